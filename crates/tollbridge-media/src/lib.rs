@@ -1,0 +1,1 @@
+//! Ingest, layered encoding and WebM muxing for Tollbridge.

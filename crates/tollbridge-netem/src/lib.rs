@@ -1,0 +1,1 @@
+//! Scenarios and the link and NAT model of the Tollbridge testbed.

@@ -1,0 +1,65 @@
+//! What a peer returns to its caller.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::Serialize;
+
+use crate::stream::Segment;
+use crate::{Duration, Instant};
+
+/// One datagram that [`Peer::poll_transmit`](crate::Peer::poll_transmit) appended to the buffer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Transmit {
+    /// Where to send it.
+    pub destination: SocketAddr,
+    /// Size of the whole IP packet, including payload bytes that the suite elides.
+    pub wire_bytes: usize,
+}
+
+/// An output for the player. From its first chunk on, a viewer reports every chunk once, in order.
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// A chunk is due, and at least its base layer is present.
+    Played(PlayedChunk),
+    /// A chunk is due and cannot be played.
+    Skipped {
+        /// The chunk number.
+        chunk: u32,
+        /// Why the base layer is absent.
+        reason: SkipReason,
+    },
+    /// The last chunk of the broadcast has been reported.
+    Ended,
+}
+
+/// The verified layers of one chunk.
+#[derive(Debug, Clone)]
+pub struct PlayedChunk {
+    /// The chunk number.
+    pub chunk: u32,
+    /// Number of layers, from 1. It rises only at a switch point of each added layer.
+    pub layer_count: usize,
+    /// The segments of those layers, in stripe order.
+    pub segments: Vec<Arc<Segment>>,
+    /// When the base layer became complete, on the caller's clock.
+    pub base_received_at: Instant,
+    /// The same moment on the stream clock.
+    pub base_received_stream_time: Duration,
+}
+
+/// Why a chunk was skipped.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SkipReason {
+    /// The base layer did not arrive before the playout deadline.
+    Late,
+    /// No origin or neighbour answers.
+    Disconnected,
+    /// The origins and relays have no uplink left for another base layer.
+    NoCapacity,
+    /// The origins receive nothing from the publisher.
+    NoFeed,
+    /// The process did not run at the playout time.
+    Suspended,
+}

@@ -1,0 +1,30 @@
+//! The Tollbridge peer as a deterministic state machine.
+//!
+//! [`Peer`] is the publisher, an origin or a viewer. It opens no socket, starts no thread and reads
+//! no clock: the caller passes in datagrams and the time, and sends what the peer returns. The
+//! same code therefore runs on a real socket and in the simulator. Media is opaque bytes.
+
+pub mod audience;
+mod config;
+mod event;
+pub mod link;
+mod peer;
+pub mod session;
+mod status;
+pub mod stream;
+mod suite;
+mod units;
+
+pub use config::{Fault, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
+pub use event::{Event, PlayedChunk, SkipReason, Transmit};
+pub use peer::Peer;
+pub use status::{Counters, Phase, Status, StripeStatus, TrafficBytes};
+pub use suite::{StandardSuite, Suite};
+pub use units::{Bitrate, Duration, Instant};
+
+/// Number of cumulative layers in a stream.
+pub const LAYER_COUNT: usize = 5;
+/// Media time in one chunk. Chunk `n` is published at stream time `n * CHUNK_DURATION`.
+pub const CHUNK_DURATION: Duration = Duration::from_millis(200);
+/// Largest UDP payload: a 1,280-byte MTU less the IPv6 and UDP headers.
+pub const MAX_DATAGRAM_BYTES: usize = 1232;

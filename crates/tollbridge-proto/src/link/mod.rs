@@ -1,0 +1,1 @@
+//! Measurement of the access link, and pacing.

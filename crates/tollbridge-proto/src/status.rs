@@ -1,0 +1,131 @@
+//! A snapshot of a peer, for status pages, metrics and run records.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::LAYER_COUNT;
+use crate::audience::AudienceSummary;
+
+/// The state of one peer. Rates count whole IP packets unless they are named as payload.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// Where the peer is in its life cycle.
+    pub phase: Phase,
+    /// The stream clock, once it is known.
+    pub stream_time_ms: Option<u64>,
+    /// Time since the last base segment was verified or published.
+    pub base_age_ms: Option<u64>,
+    /// Cumulative payload rates of the newest layout, or zeros before the first chunk.
+    pub layer_kbps: [u32; LAYER_COUNT],
+    /// Number of layers in the last reported chunk.
+    pub played_layer_count: usize,
+    /// Number of layers that the viewer receives or bids for.
+    pub target_layer_count: usize,
+    /// The measured uplink capacity.
+    pub uplink_estimate_kbps: u64,
+    /// The measured downlink capacity.
+    pub downlink_estimate_kbps: u64,
+    /// The measured queueing delay on the uplink.
+    pub uplink_queue_ms: u64,
+    /// The uplink that admission control may grant.
+    pub budget_kbps: u64,
+    /// The uplink that children hold.
+    pub granted_kbps: u64,
+    /// Media that waits in the pacer.
+    pub backlog_bytes: u64,
+    /// Whether bids were refused or children shed recently, so that the uplink is the limit.
+    pub is_in_demand: bool,
+    /// The uplink price.
+    pub price: u16,
+    /// Number of sessions.
+    pub neighbour_count: usize,
+    /// Number of stripe subscriptions that this peer serves.
+    pub child_count: usize,
+    /// The stripes that have a parent, in stripe order. Stripe 0 belongs to the base layer.
+    pub stripes: Vec<StripeStatus>,
+    /// The viewers below this peer in the base tree. At the publisher and origins, all viewers.
+    pub audience: AudienceSummary,
+    /// Totals since the start.
+    pub counters: Counters,
+}
+
+/// Where a peer is in its life cycle.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// No chunk has been played, received or published yet.
+    #[default]
+    Joining,
+    /// An origin refused the viewer's token.
+    Unauthorized,
+    /// The origins and relays have no uplink left for this viewer's base layer.
+    NoCapacity,
+    /// Media flows.
+    Live,
+    /// Media has stopped arriving.
+    Stalled,
+    /// The peer is handing its children over before it exits.
+    Draining,
+    /// The broadcast has ended.
+    Ended,
+}
+
+/// One stripe that a peer receives.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StripeStatus {
+    /// The stripe index.
+    pub stripe: usize,
+    /// The layer that the stripe belongs to.
+    pub layer: usize,
+    /// The parent's address.
+    pub parent: SocketAddr,
+    /// Hops from an origin; a child of an origin has depth 1.
+    pub depth: usize,
+    /// Number of peers that receive the stripe through this one, itself included.
+    pub subtree_size: u32,
+    /// Smoothed time from publication to arrival.
+    pub lag_ms: u64,
+}
+
+/// Bytes of whole IP packets, by kind.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrafficBytes {
+    /// Blocks pushed to children.
+    pub media: u64,
+    /// Blocks sent on request.
+    pub repair: u64,
+    /// Handshakes, bids, advertisements, feedback and heartbeats.
+    pub control: u64,
+    /// Padding that measures the uplink.
+    pub probe: u64,
+}
+
+/// Totals since the start of a peer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Bytes sent.
+    pub sent: TrafficBytes,
+    /// Bytes of the IP packets received in valid sessions.
+    pub received_bytes: u64,
+    /// Datagrams dropped as malformed, unauthenticated or replayed.
+    pub dropped_datagram_count: u64,
+    /// Segments that failed verification.
+    pub corrupt_segment_count: u64,
+    /// Blocks that the peer already held, or that came too late to use.
+    pub unused_block_count: u64,
+    /// Times that a stripe moved from one parent to another.
+    pub parent_change_count: u64,
+    /// Of those, the moves on the base layer.
+    pub base_parent_change_count: u64,
+    /// Bids sent.
+    pub bid_count: u64,
+    /// Bids of this peer that were refused.
+    pub refused_bid_count: u64,
+    /// Subscriptions that this peer preempted or shed.
+    pub revoked_child_count: u64,
+    /// Chunks played.
+    pub played_chunk_count: u64,
+    /// Chunks skipped.
+    pub skipped_chunk_count: u64,
+}

@@ -1,0 +1,1 @@
+//! Parallel, deterministic, packet-level simulator of Tollbridge peers.

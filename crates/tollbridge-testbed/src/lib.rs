@@ -1,0 +1,1 @@
+//! Swarm runner, promise checker and reports for Tollbridge.

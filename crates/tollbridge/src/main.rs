@@ -1,0 +1,3 @@
+//! The `tollbridge` command line.
+
+fn main() {}
