@@ -1,1 +1,5 @@
 //! Parallel, deterministic, packet-level simulator of Tollbridge peers.
+
+mod suite;
+
+pub use suite::SimulatedSuite;

@@ -1,0 +1,7 @@
+//! Cheap cryptography with the wire sizes of the real one.
+
+mod stream;
+
+/// Detects accidental and injected corruption, but offers no security.
+#[derive(Debug, Clone, Copy)]
+pub struct SimulatedSuite;
