@@ -1,1 +1,3 @@
 //! Scenarios and the link and NAT model of the Tollbridge testbed.
+
+pub mod records;

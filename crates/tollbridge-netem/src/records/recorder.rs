@@ -1,0 +1,182 @@
+//! Turns the lines of one viewer's player interface into records.
+
+use std::collections::VecDeque;
+
+use tollbridge_proto::LAYER_COUNT;
+
+use super::{
+    BaseGapRow, DeliveryRow, DeliveryRun, LayerChecksum, LayerDigest, Outcome, PlaybackRow, RunInfo,
+};
+
+/// A chunk that is delivered later than this after its playout time counts as a skip.
+const MAX_LATENESS_S: f64 = 0.3;
+/// Shorter intervals between base-layer completions are not recorded.
+const MIN_GAP_S: f64 = 0.5;
+/// Bounds the error of a viewer's stream clock, which timestamps its completions.
+const CLOCK_MARGIN_S: f64 = 1.0;
+
+/// Records what one viewer delivers to its player, without judging it.
+#[derive(Debug, Clone)]
+pub struct PlayerRecorder {
+    chunk_s: f64,
+    playout_delay_s: f64,
+    duration_s: f64,
+    delivery: DeliveryRow,
+    /// Sorted base-layer completion times that a later line may still precede, after the last
+    /// time that none can. Repairs complete chunks out of order.
+    completions_s: VecDeque<f64>,
+    base_gaps: Vec<BaseGapRow>,
+}
+
+/// The rows of one viewer.
+#[derive(Debug, Clone)]
+pub struct PlayerRecords {
+    /// The layers played on time, unless the viewer delivered no chunk of the run.
+    pub playback: Option<PlaybackRow>,
+    /// The gaps in base-layer completions.
+    pub base_gaps: Vec<BaseGapRow>,
+    /// The lines exactly as delivered.
+    pub delivery: DeliveryRow,
+}
+
+impl PlayerRecorder {
+    /// Returns a recorder for the viewer `peer` of `run`.
+    pub fn new(run: &RunInfo, peer: u32) -> Self {
+        Self {
+            chunk_s: run.get_chunk_s(),
+            playout_delay_s: run.get_due_s(0),
+            duration_s: run.duration_s,
+            delivery: DeliveryRow { peer, ..DeliveryRow::default() },
+            completions_s: VecDeque::new(),
+            base_gaps: Vec::new(),
+        }
+    }
+
+    /// Records a line that arrived at `now_s` and holds layers of `chunk` with these `digests`.
+    ///
+    /// `base_received_s` is the time at which the viewer completed the chunk's base layer.
+    pub fn record_played(
+        &mut self,
+        now_s: f64,
+        chunk: u32,
+        digests: &[LayerDigest],
+        base_received_s: f64,
+    ) {
+        let published_s = f64::from(chunk) * self.chunk_s;
+        let layer_count = u8::try_from(digests.len()).unwrap_or(u8::MAX);
+        let is_late = now_s > published_s + self.playout_delay_s + MAX_LATENESS_S;
+        let outcome = if is_late { Outcome::Late } else { Outcome::Played };
+        self.append_line(chunk, outcome(layer_count));
+
+        let checksums = &mut self.delivery.checksums;
+        let checksum_count = checksums.len().max(digests.len()).min(LAYER_COUNT);
+        checksums.resize(checksum_count, LayerChecksum::default());
+        for (checksum, &digest) in checksums.iter_mut().zip(digests) {
+            checksum.add_digest(chunk, digest);
+        }
+
+        let index = self.completions_s.partition_point(|&time_s| time_s <= base_received_s);
+        self.completions_s.insert(index, base_received_s);
+        // No later chunk can be complete before this one is published.
+        self.record_gaps_until(published_s - CLOCK_MARGIN_S);
+    }
+
+    /// Records a line that reports `chunk` as skipped.
+    pub fn record_skip(&mut self, chunk: u32) {
+        self.append_line(chunk, Outcome::Skipped);
+    }
+
+    /// Returns the rows. `end_s` is the viewer's exit or the end of the run.
+    pub fn finish(mut self, end_s: f64) -> PlayerRecords {
+        if self.completions_s.back().is_some_and(|&last_s| last_s < end_s) {
+            self.completions_s.push_back(end_s);
+        }
+        self.record_gaps_until(f64::INFINITY);
+        let playback = self.build_playback();
+        PlayerRecords { playback, base_gaps: self.base_gaps, delivery: self.delivery }
+    }
+
+    fn append_line(&mut self, chunk: u32, outcome: Outcome) {
+        let runs = &mut self.delivery.runs;
+        match runs.last_mut() {
+            Some(run) if run.outcome == outcome && run.last_chunk.checked_add(1) == Some(chunk) => {
+                run.last_chunk = chunk;
+            }
+            _ => runs.push(DeliveryRun { first_chunk: chunk, last_chunk: chunk, outcome }),
+        }
+    }
+
+    fn record_gaps_until(&mut self, limit_s: f64) {
+        while let Some(&end_s) = self.completions_s.get(1).filter(|&&end_s| end_s <= limit_s)
+            && let Some(start_s) = self.completions_s.pop_front()
+        {
+            if end_s - start_s > MIN_GAP_S {
+                self.base_gaps.push(BaseGapRow { peer: self.delivery.peer, start_s, end_s });
+            }
+        }
+    }
+
+    /// An omitted chunk counts as 0, and a repeated or misordered line does not count.
+    fn build_playback(&self) -> Option<PlaybackRow> {
+        let first_chunk = self.delivery.runs.first()?.first_chunk;
+        let chunk_count = (self.duration_s / self.chunk_s).ceil() as usize;
+        let max_length = chunk_count.checked_sub(first_chunk as usize)?;
+        let mut layers = String::new();
+        let mut fill_to = |end_chunk: u32, layer_count: u8| {
+            let length = (end_chunk.saturating_sub(first_chunk) as usize).min(max_length);
+            let digit = char::from(b'0' + layer_count.min(LAYER_COUNT as u8));
+            layers.extend(std::iter::repeat_n(digit, length.saturating_sub(layers.len())));
+        };
+        for run in &self.delivery.runs {
+            let layer_count = if let Outcome::Played(count) = run.outcome { count } else { 0 };
+            fill_to(run.first_chunk, 0);
+            fill_to(run.last_chunk.saturating_add(1), layer_count);
+        }
+        Some(PlaybackRow { peer: self.delivery.peer, first_chunk, layers })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DIGESTS: [LayerDigest; 2] = [LayerDigest(1), LayerDigest(2)];
+
+    fn create_recorder() -> PlayerRecorder {
+        PlayerRecorder::new(&RunInfo::default(), 7)
+    }
+
+    #[test]
+    fn late_skipped_and_omitted_chunks_count_as_zero() {
+        let mut recorder = create_recorder();
+        recorder.record_played(5.29, 10, &DIGESTS, 2.1);
+        recorder.record_played(5.51, 11, &DIGESTS, 2.3);
+        recorder.record_skip(12);
+        recorder.record_played(5.8, 14, &DIGESTS[..1], 2.7);
+        recorder.record_played(5.8, 14, &DIGESTS, 2.7);
+        let records = recorder.finish(3.0);
+        let playback = records.playback.unwrap();
+        assert_eq!((playback.first_chunk, playback.layers.as_str()), (10, "20001"));
+        let runs: Vec<_> = records.delivery.runs.iter().map(ToString::to_string).collect();
+        assert_eq!(runs, ["10-10:2", "11-11:late2", "12-12:skip", "14-14:1", "14-14:2"]);
+    }
+
+    #[test]
+    fn gaps_follow_the_order_of_completion() {
+        let mut recorder = create_recorder();
+        for (chunk, base_received_s) in [(0, 0.1), (1, 2.0), (2, 0.5), (3, 0.9), (4, 2.1)] {
+            recorder.record_played(3.0, chunk, &DIGESTS, base_received_s);
+        }
+        let gaps = recorder.finish(6.0).base_gaps;
+        let intervals: Vec<_> = gaps.iter().map(|gap| (gap.start_s, gap.end_s)).collect();
+        assert_eq!(intervals, [(0.9, 2.0), (2.1, 6.0)]);
+    }
+
+    #[test]
+    fn playback_is_limited_to_the_chunks_of_the_run() {
+        let mut recorder = create_recorder();
+        recorder.record_skip(0);
+        recorder.record_skip(u32::MAX);
+        assert_eq!(recorder.finish(60.0).playback.unwrap().layers.len(), 300);
+    }
+}
