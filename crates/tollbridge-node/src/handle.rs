@@ -1,0 +1,143 @@
+//! Control of a running node from other threads.
+
+use std::os::unix::net::UnixDatagram;
+use std::sync::{Arc, OnceLock};
+
+use tokio::sync::{mpsc, oneshot, watch};
+use tollbridge_proto::stream::Segment;
+use tollbridge_proto::{Duration, PeerConfig, Role, Status, ViewerLimits};
+
+use crate::playout::{ChunkReader, PlayoutLog};
+
+/// A request to the event loop.
+pub(crate) enum Command {
+    GetStatus(oneshot::Sender<(Status, ViewerLimits)>),
+    UpdateLimits(Box<dyn FnOnce(&mut ViewerLimits) + Send>, oneshot::Sender<ViewerLimits>),
+    PublishChunk(Vec<Arc<Segment>>),
+    Drain,
+}
+
+/// The error of a request to a node that no longer runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the node has stopped")]
+pub struct NodeStopped;
+
+/// A cheaply cloned handle to a [`Node`](crate::Node). Its futures run on any executor.
+#[derive(Debug, Clone)]
+pub struct NodeHandle(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    role: Role,
+    playout_delay: Duration,
+    commands: mpsc::Sender<Command>,
+    wake_sender: UnixDatagram,
+    playout: watch::Receiver<PlayoutLog>,
+    final_status: OnceLock<(Status, ViewerLimits)>,
+}
+
+impl NodeHandle {
+    pub(crate) fn new(
+        config: &PeerConfig,
+        commands: mpsc::Sender<Command>,
+        wake_sender: UnixDatagram,
+        playout: watch::Receiver<PlayoutLog>,
+    ) -> Self {
+        Self(Arc::new(Shared {
+            role: config.role,
+            playout_delay: config.descriptor.playout_delay,
+            commands,
+            wake_sender,
+            playout,
+            final_status: OnceLock::new(),
+        }))
+    }
+
+    /// Returns the part that the node plays.
+    pub fn get_role(&self) -> Role {
+        self.0.role
+    }
+
+    /// Returns the time from the publication of a chunk to its playout.
+    pub fn get_playout_delay(&self) -> Duration {
+        self.0.playout_delay
+    }
+
+    /// Returns a reader of the chunks that a viewer plays. It starts with the next chunk, or with
+    /// the viewer's first one if that was played in the last 5 s.
+    pub fn read_chunks(&self) -> ChunkReader {
+        ChunkReader::start_at_next_chunk(self.0.playout.clone())
+    }
+
+    /// Returns a snapshot of the peer; after the node has stopped, the last one.
+    pub async fn get_status(&self) -> Status {
+        self.get_status_and_limits().await.0
+    }
+
+    /// Returns the limits in force.
+    pub async fn get_limits(&self) -> ViewerLimits {
+        self.get_status_and_limits().await.1
+    }
+
+    /// Changes the limits atomically and returns the result. Children beyond the new limits are
+    /// handed over first.
+    pub async fn update_limits(
+        &self,
+        update: impl FnOnce(&mut ViewerLimits) + Send + 'static,
+    ) -> Result<ViewerLimits, NodeStopped> {
+        self.send_request(|reply| Command::UpdateLimits(Box::new(update), reply)).await
+    }
+
+    /// At the publisher, sends the signed segments of one chunk to the origins.
+    pub async fn publish_chunk(&self, segments: Vec<Arc<Segment>>) -> Result<(), NodeStopped> {
+        self.send_command(Command::PublishChunk(segments)).await
+    }
+
+    /// Makes the node hand its children over and stop, which takes at most 3 s.
+    pub async fn start_drain(&self) {
+        // A node that has stopped needs no drain.
+        let _ = self.send_command(Command::Drain).await;
+    }
+
+    /// Returns whether the node has stopped.
+    pub fn is_stopped(&self) -> bool {
+        self.0.commands.is_closed()
+    }
+
+    /// Completes when the node has stopped.
+    pub async fn wait_until_stopped(&self) {
+        self.0.commands.closed().await;
+    }
+
+    pub(crate) async fn get_status_and_limits(&self) -> (Status, ViewerLimits) {
+        match self.send_request(Command::GetStatus).await {
+            Ok(snapshot) => snapshot,
+            Err(NodeStopped) => self.0.final_status.get().cloned().unwrap_or_default(),
+        }
+    }
+
+    pub(crate) fn set_final_status(&self, snapshot: (Status, ViewerLimits)) {
+        self.0.final_status.get_or_init(|| snapshot);
+    }
+
+    async fn send_request<T>(
+        &self,
+        create_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T, NodeStopped> {
+        let (reply, response) = oneshot::channel();
+        self.send_command(create_command(reply)).await?;
+        // A command that is queued while the loop stops is neither answered nor dropped.
+        tokio::select! {
+            biased;
+            result = response => result.map_err(|_| NodeStopped),
+            () = self.wait_until_stopped() => Err(NodeStopped),
+        }
+    }
+
+    async fn send_command(&self, command: Command) -> Result<(), NodeStopped> {
+        self.0.commands.send(command).await.map_err(|_| NodeStopped)?;
+        // This fails only if the loop has wake-ups pending already, or has just stopped.
+        let _ = self.0.wake_sender.send(&[0]);
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! The thread that serves HTTP and handles signals for a node.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::thread::JoinHandle;
+
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::NodeHandle;
+
+/// What a [`Service`] does.
+#[derive(Debug, Clone, Default)]
+pub struct ServiceConfig {
+    /// Where to serve the HTTP interface, if anywhere. Port 0 selects a free port.
+    pub http_address: Option<SocketAddr>,
+    /// Host names that HTTP requests may use, besides `localhost` and IP addresses.
+    pub http_host_names: Vec<String>,
+    /// Whether SIGTERM and SIGINT drain the node. The handlers stay for the life of the process.
+    pub drain_on_signal: bool,
+}
+
+/// A background thread that serves a node's HTTP interface, so that no player can delay relaying.
+#[derive(Debug)]
+pub struct Service {
+    http_address: Option<SocketAddr>,
+    thread: JoinHandle<()>,
+}
+
+impl Service {
+    /// Binds the listener, installs the signal handlers and starts the thread.
+    pub fn start(node: NodeHandle, config: ServiceConfig) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = config.http_address.map(TcpListener::bind).transpose()?;
+        let http_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
+        let _context = runtime.enter();
+        if config.drain_on_signal {
+            for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+                let (mut signals, node) = (signal(kind)?, node.clone());
+                runtime.spawn(async move {
+                    signals.recv().await;
+                    tracing::info!(signal = kind.as_raw_value(), "draining");
+                    node.start_drain().await;
+                });
+            }
+        }
+        let thread = std::thread::Builder::new().name("service".into()).spawn(move || {
+            let _listener = listener;
+            runtime.block_on(node.wait_until_stopped());
+        })?;
+        Ok(Self { http_address, thread })
+    }
+
+    /// Returns the address of the HTTP listener.
+    pub fn get_http_address(&self) -> Option<SocketAddr> {
+        self.http_address
+    }
+
+    /// Blocks until the node has stopped or been dropped, and the open responses have ended.
+    pub fn wait_until_finished(self) {
+        if let Err(panic) = self.thread.join() {
+            std::panic::resume_unwind(panic);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The datagram socket beneath the event loop.
+
+mod udp;
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
+
+use tollbridge_proto::Instant;
+
+pub use udp::UdpSocket;
+
+/// What a [`Node`](crate::Node) sends and receives through: a [`UdpSocket`], or a link emulator.
+///
+/// Each iteration of the loop calls [`receive`](Self::receive), then [`send`](Self::send) any
+/// number of times, then [`flush`](Self::flush). No method may block.
+pub trait DatagramSocket {
+    /// Passes the datagrams that have arrived to `handle_datagram`, oldest first, each with its
+    /// arrival time and source. It may stop early to bound the work of one call.
+    fn receive(
+        &mut self,
+        now: Instant,
+        handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
+    ) -> io::Result<()>;
+
+    /// Sends `batch`. A datagram that cannot be sent is lost, as it would be on the network.
+    fn send(&mut self, now: Instant, batch: DatagramBatch<'_>);
+
+    /// Ends one iteration's calls to [`send`](Self::send).
+    fn flush(&mut self, _now: Instant) {}
+
+    /// Returns a descriptor that is readable when a datagram has arrived. A socket without one
+    /// must ask for each [`receive`](Self::receive) through [`poll_timeout`](Self::poll_timeout).
+    fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>>;
+
+    /// Returns when the loop must run at the latest. It is not rounded to the node's tick.
+    fn poll_timeout(&self) -> Instant {
+        Instant::NEVER
+    }
+}
+
+/// Consecutive datagrams to one destination. All but the last have the same size.
+#[derive(Debug, Clone, Copy)]
+pub struct DatagramBatch<'a> {
+    /// Where to send them.
+    pub destination: SocketAddr,
+    /// The datagrams, back to back.
+    pub contents: &'a [u8],
+    /// The size of each datagram; the last may be shorter. It is not 0.
+    pub datagram_bytes: usize,
+}
+
+impl<'a> DatagramBatch<'a> {
+    /// Returns the datagrams in order.
+    pub fn iter_datagrams(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.contents.chunks(self.datagram_bytes)
+    }
+}

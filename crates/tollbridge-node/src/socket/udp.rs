@@ -1,0 +1,191 @@
+//! A kernel UDP socket with segmentation offload and receive timestamps.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Socket, Type};
+use tollbridge_proto::{Duration, Instant};
+
+use super::{DatagramBatch, DatagramSocket};
+use crate::clock::{read_clock, read_unix_time};
+
+/// Requested size of each kernel buffer: 30 ms at 1 Gbit/s. The kernel caps it at
+/// `net.core.rmem_max` or `wmem_max`, and charges only the bytes that are queued.
+const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// Messages read by one `recvmmsg` call.
+const SLOT_COUNT: usize = 8;
+/// Receive offload can merge datagrams up to the largest IP packet. Only the pages that the
+/// kernel has written to become resident.
+const SLOT_BYTES: usize = 1 << 16;
+/// `recvmmsg` calls in one [`DatagramSocket::receive`], so that a flood cannot starve sending.
+const MAX_READ_COUNT: usize = 32;
+
+/// A non-blocking UDP socket. Bound to `[::]`, it carries IPv4 and IPv6.
+#[derive(Debug)]
+pub struct UdpSocket {
+    socket: std::net::UdpSocket,
+    state: UdpSocketState,
+    local_address: SocketAddr,
+    receive_buffer: Vec<u8>,
+    has_unread_datagrams: bool,
+}
+
+impl UdpSocket {
+    /// Binds to `address`. `[::]` stands for all addresses, also on a host without IPv6.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = match Socket::new(Domain::for_address(address), Type::DGRAM, None) {
+            Err(_) if address.ip() == Ipv6Addr::UNSPECIFIED => {
+                return Self::bind((Ipv4Addr::UNSPECIFIED, address.port()).into());
+            }
+            result => result?,
+        };
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
+        socket.bind(&address.into())?;
+        let socket = std::net::UdpSocket::from(socket);
+        Ok(Self {
+            state: UdpSocketState::new((&socket).into())?,
+            local_address: socket.local_addr()?,
+            socket,
+            receive_buffer: vec![0; SLOT_COUNT * SLOT_BYTES],
+            has_unread_datagrams: false,
+        })
+    }
+
+    /// Binds to all addresses, on a port that the operating system chooses.
+    pub fn bind_any() -> io::Result<Self> {
+        Self::bind((Ipv6Addr::UNSPECIFIED, 0).into())
+    }
+
+    /// Returns the bound address.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Reads up to [`SLOT_COUNT`] messages and returns their number.
+    fn read_messages(
+        &mut self,
+        handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
+    ) -> io::Result<usize> {
+        let mut chunks = self.receive_buffer.chunks_mut(SLOT_BYTES);
+        let mut slots: [IoSliceMut<'_>; SLOT_COUNT] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut messages = [RecvMeta::default(); SLOT_COUNT];
+        let message_count = match self.state.recv((&self.socket).into(), &mut slots, &mut messages)
+        {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(0),
+            result => result?,
+        };
+
+        // Kernel timestamps are on the wall clock, so only their age is used.
+        let (now, unix_time) = (read_clock(), read_unix_time());
+        for (message, slot) in messages.iter().zip(&mut slots).take(message_count) {
+            let age = message.timestamp.map_or(Duration::ZERO, |time| unix_time - time.into());
+            let mut source = message.addr;
+            source.set_ip(source.ip().to_canonical());
+            for datagram in slot[..message.len].chunks_mut(message.stride.max(1)) {
+                handle_datagram(now - age, source, datagram);
+            }
+        }
+        Ok(message_count)
+    }
+}
+
+impl DatagramSocket for UdpSocket {
+    fn receive(
+        &mut self,
+        _now: Instant,
+        handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
+    ) -> io::Result<()> {
+        for _ in 0..MAX_READ_COUNT {
+            self.has_unread_datagrams = self.read_messages(handle_datagram)? == SLOT_COUNT;
+            if !self.has_unread_datagrams {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, _now: Instant, batch: DatagramBatch<'_>) {
+        let mut destination = batch.destination;
+        match (destination.ip(), self.local_address) {
+            (IpAddr::V4(ip), SocketAddr::V6(_)) => destination.set_ip(ip.to_ipv6_mapped().into()),
+            (IpAddr::V6(_), SocketAddr::V4(_)) => return,
+            _ => {}
+        }
+        for contents in batch.contents.chunks(batch.datagram_bytes * self.state.max_gso_segments())
+        {
+            let segment_size = Some(batch.datagram_bytes);
+            let transmit =
+                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
+                tracing::debug!(%error, destination = %batch.destination, "send failed");
+            }
+        }
+    }
+
+    fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.socket.as_fd())
+    }
+
+    fn poll_timeout(&self) -> Instant {
+        if self.has_unread_datagrams { Instant::ZERO } else { Instant::NEVER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dual_stack_socket_splits_a_batch_and_reports_plain_ipv4_sources() {
+        let (mut sender, mut receiver) = (UdpSocket::bind_any().unwrap(), bind_loopback());
+        send_batch(&mut sender, receiver.get_local_address(), &[7; 2500], 1000);
+        let datagrams = receive_datagrams(&mut receiver, 3);
+        let sizes: Vec<_> = datagrams.iter().map(|(_, _, size)| *size).collect();
+        assert_eq!(sizes, [1000, 1000, 500]);
+
+        send_batch(&mut receiver, datagrams[0].1, &[7; 10], 10);
+        assert_eq!(receive_datagrams(&mut sender, 1)[0].1, receiver.get_local_address());
+    }
+
+    #[test]
+    fn arrival_time_is_not_the_time_of_the_read() {
+        let (mut sender, mut receiver) = (bind_loopback(), bind_loopback());
+        // The kernel enables timestamps asynchronously for the first socket that asks.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        send_batch(&mut sender, receiver.get_local_address(), &[7; 10], 10);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let (arrival, _, _) = receive_datagrams(&mut receiver, 1)[0];
+        assert!(read_clock() - arrival >= Duration::from_millis(100));
+    }
+
+    fn bind_loopback() -> UdpSocket {
+        UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap()
+    }
+
+    fn send_batch(socket: &mut UdpSocket, destination: SocketAddr, contents: &[u8], size: usize) {
+        socket.send(read_clock(), DatagramBatch { destination, contents, datagram_bytes: size });
+    }
+
+    fn receive_datagrams(
+        socket: &mut UdpSocket,
+        count: usize,
+    ) -> Vec<(Instant, SocketAddr, usize)> {
+        let deadline = read_clock() + Duration::from_secs(10);
+        let mut datagrams = Vec::new();
+        while datagrams.len() < count {
+            assert!(read_clock() < deadline, "received {} of {count} datagrams", datagrams.len());
+            let mut record = |arrival, source, datagram: &mut [u8]| {
+                datagrams.push((arrival, source, datagram.len()));
+            };
+            socket.receive(read_clock(), &mut record).unwrap();
+        }
+        datagrams
+    }
+}
