@@ -1,3 +1,22 @@
-//! Scenarios and the link and NAT model of the Tollbridge testbed.
+//! Scenarios and the link and NAT model, shared by the simulator and the swarm of real processes.
+//!
+//! A [`Scenario`] describes a run, and a [`Driver`] turns it into timed [`Action`]s. A packet passes
+//! the sender's [`Nat`] and uplink [`Link`], the [`CoreNetwork`], and the receiver's downlink and
+//! NAT. Nothing here opens a socket or reads a clock.
 
+mod address;
+mod driver;
+mod link;
+mod nat;
+mod plan;
 pub mod records;
+pub mod scenario;
+
+pub use address::{LinkId, PEER_PORT};
+pub use driver::{
+    Action, ActionKind, Driver, EmptySelectionError, Host, Ranking, TrueState, convert_seconds,
+};
+pub use link::{Link, LinkCounters, LinkSettings, UNLIMITED_RATE};
+pub use nat::{MAPPING_TIMEOUT, Nat};
+pub use plan::{CoreNetwork, LinkProfile, SeedPurpose, derive_seed};
+pub use scenario::Scenario;

@@ -1,0 +1,129 @@
+//! The `[[class]]` table.
+
+use fastrand::Rng;
+use serde::Deserialize;
+
+use super::validation::{
+    FACTOR_BOUNDS, KeyError, MAX_KBPS, MAX_SECONDS, check_between, check_condition, check_unit_sum,
+};
+
+/// A kind of access link, and its share of the audience.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkClass {
+    /// The name in selectors and records.
+    pub name: String,
+    /// The share of viewers.
+    pub share: f64,
+    /// Nominal downlink rate, drawn log-uniformly per viewer.
+    pub downlink_kbps: Range,
+    /// Nominal uplink rate, drawn log-uniformly per viewer.
+    pub uplink_kbps: Range,
+    /// One-way delay of each direction, drawn uniformly per viewer.
+    pub delay_ms: Range,
+    /// The largest extra delay of a packet.
+    pub jitter_ms: f64,
+    /// Probability that a packet is lost, in each direction.
+    pub loss: f64,
+    /// Size of the drop-tail queue at the nominal rate.
+    pub queue_ms: f64,
+    /// Depth of the token bucket; 0 serializes every packet.
+    #[serde(default)]
+    pub burst_bytes: u32,
+    /// Time between two redraws of a direction's capacity factor.
+    pub change_interval_s: Option<Range>,
+    /// Capacity over the nominal rate, drawn uniformly. Absent, it is 1.
+    pub change_factor: Option<Range>,
+    /// The shares of the NAT types.
+    #[serde(default = "get_open_shares")]
+    pub nat: NatShares,
+    /// Whether the viewers relay.
+    #[serde(default = "get_true")]
+    pub relay: bool,
+}
+
+/// The shares of the NAT types in a class.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NatShares {
+    /// No NAT.
+    pub open: f64,
+    /// Endpoint-independent mapping.
+    pub cone: f64,
+    /// Address-and-port-dependent mapping.
+    pub symmetric: f64,
+}
+
+/// A closed interval, written `[minimum, maximum]`.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(try_from = "Vec<f64>")]
+pub struct Range {
+    /// The lower bound.
+    pub minimum: f64,
+    /// The upper bound.
+    pub maximum: f64,
+}
+
+impl TryFrom<Vec<f64>> for Range {
+    type Error = String;
+
+    fn try_from(values: Vec<f64>) -> Result<Self, String> {
+        match values[..] {
+            [minimum, maximum] => Ok(Self { minimum, maximum }),
+            _ => Err(format!("expected [minimum, maximum], but found {values:?}")),
+        }
+    }
+}
+
+impl Range {
+    pub(crate) fn draw_uniform(self, rng: &mut Rng) -> f64 {
+        self.minimum + (self.maximum - self.minimum) * rng.f64()
+    }
+
+    pub(crate) fn draw_log_uniform(self, rng: &mut Rng) -> f64 {
+        self.minimum * (self.maximum / self.minimum).powf(rng.f64())
+    }
+
+    pub(super) fn check_bounds(self, key: &str, lower: f64, upper: f64) -> Result<(), KeyError> {
+        check_between(key, self.minimum, lower, upper)?;
+        check_between(key, self.maximum, lower, upper)?;
+        check_condition(key, self.minimum <= self.maximum, || {
+            format!("must be [minimum, maximum], but is [{}, {}]", self.minimum, self.maximum)
+        })
+    }
+}
+
+impl LinkClass {
+    pub(super) fn validate_values(&self) -> Result<(), KeyError> {
+        check_condition("name", !self.name.is_empty(), || "must not be empty".to_owned())?;
+        check_between("share", self.share, 0.0, 1.0)?;
+        self.downlink_kbps.check_bounds("downlink_kbps", 1.0, MAX_KBPS)?;
+        self.uplink_kbps.check_bounds("uplink_kbps", 1.0, MAX_KBPS)?;
+        self.delay_ms.check_bounds("delay_ms", 0.0, 10_000.0)?;
+        check_between("jitter_ms", self.jitter_ms, 0.0, 10_000.0)?;
+        check_between("loss", self.loss, 0.0, 1.0)?;
+        check_between("queue_ms", self.queue_ms, 0.0, 60_000.0)?;
+        if let Some(interval) = self.change_interval_s {
+            interval.check_bounds("change_interval_s", 0.01, MAX_SECONDS)?;
+            check_condition("change_factor", self.change_factor.is_some(), || {
+                "is required with change_interval_s".to_owned()
+            })?;
+        }
+        if let Some(factor) = self.change_factor {
+            factor.check_bounds("change_factor", FACTOR_BOUNDS.0, FACTOR_BOUNDS.1)?;
+        }
+        let NatShares { open, cone, symmetric } = self.nat;
+        check_between("nat.open", open, 0.0, 1.0)?;
+        check_between("nat.cone", cone, 0.0, 1.0)?;
+        check_between("nat.symmetric", symmetric, 0.0, 1.0)?;
+        check_unit_sum("nat", [open, cone, symmetric])
+    }
+}
+
+fn get_open_shares() -> NatShares {
+    NatShares { open: 1.0, ..NatShares::default() }
+}
+
+fn get_true() -> bool {
+    true
+}

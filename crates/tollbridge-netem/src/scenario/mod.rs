@@ -1,0 +1,205 @@
+//! The scenario file: an audience, its access links and what happens to them.
+
+mod class;
+mod event;
+mod run_info;
+mod validation;
+
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use tollbridge_proto::{CHUNK_DURATION, Instant, LAYER_COUNT};
+
+pub use class::{LinkClass, NatShares, Range};
+pub use event::{Amount, Event, EventKind, Operation, Select, Selector};
+pub use validation::KeyError;
+use validation::{
+    MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition, check_unit_sum,
+};
+
+/// The largest audience of a scenario.
+pub const MAX_VIEWER_COUNT: u32 = 1_000_000;
+/// Rescaling shrinks an origin's uplink to no less than this.
+const MIN_SCALED_ORIGIN_KBPS: f64 = 10_000.0;
+
+/// A validated scenario. `docs/scenarios.md` describes the format.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// The name in records and reports.
+    pub name: String,
+    /// Determines every random draw.
+    pub seed: u64,
+    /// Length of the run, from the publication of chunk 0.
+    pub duration_s: f64,
+    /// Number of viewers that the join events start.
+    pub viewers: u32,
+    /// Cumulative payload rates.
+    pub layer_kbps: [u32; LAYER_COUNT],
+    /// Time between keyframes, a multiple of the chunk duration.
+    #[serde(default = "get_one")]
+    pub keyframe_interval_s: f64,
+    /// Size of a keyframe chunk over the mean chunk size.
+    #[serde(default = "get_one")]
+    pub keyframe_factor: f64,
+    /// Time from the publication of a chunk to its playout.
+    #[serde(default = "get_default_playout_delay_ms")]
+    pub playout_delay_ms: u64,
+    /// One-way delay between two access links, fixed per pair.
+    pub core_delay_ms: Range,
+    /// The origins.
+    pub origins: Origins,
+    /// The kinds of access link in the audience.
+    #[serde(rename = "class")]
+    pub classes: Vec<LinkClass>,
+    /// The events, in file order.
+    #[serde(rename = "event")]
+    pub events: Vec<Event>,
+}
+
+/// The `[origins]` table.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Origins {
+    /// Number of origins.
+    pub count: u32,
+    /// Uplink capacity of each.
+    pub uplink_kbps: f64,
+}
+
+/// Why a scenario's text was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum ParseError {
+    /// A key is unknown, missing or of the wrong type.
+    #[error("{}{}", format_key_prefix(.0.path()), .0.inner())]
+    Structure(Box<serde_path_to_error::Error<toml::de::Error>>),
+    /// The text is not TOML.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    /// A value is out of range.
+    #[error(transparent)]
+    Value(#[from] KeyError),
+}
+
+/// Why a scenario file was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// The file cannot be read as UTF-8 text.
+    #[error("cannot read scenario {}: {cause}", path.display())]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: std::io::Error,
+    },
+    /// The content is invalid.
+    #[error("invalid scenario {}: {cause}", path.display())]
+    Parse {
+        /// The file.
+        path: PathBuf,
+        /// The key and the violated rule.
+        cause: ParseError,
+    },
+}
+
+impl Scenario {
+    /// Reads and validates the file at `path`.
+    pub fn load_file(path: &Path) -> Result<Self, LoadError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|cause| LoadError::Read { path: path.to_owned(), cause })?;
+        Self::parse_text(&text).map_err(|cause| LoadError::Parse { path: path.to_owned(), cause })
+    }
+
+    /// Parses and validates the TOML in `text`.
+    pub fn parse_text(text: &str) -> Result<Self, ParseError> {
+        let scenario: Self = serde_path_to_error::deserialize(toml::Deserializer::parse(text)?)
+            .map_err(|error| ParseError::Structure(Box::new(error)))?;
+        scenario.validate_values()?;
+        Ok(scenario)
+    }
+
+    /// Changes the audience to `viewer_count`, with event counts and origin uplinks in proportion.
+    /// Origin uplinks never grow.
+    pub fn rescale_viewers(&mut self, viewer_count: u32) -> Result<(), KeyError> {
+        check_between("viewers", viewer_count.into(), 1.0, MAX_VIEWER_COUNT.into())?;
+        let factor = f64::from(viewer_count) / f64::from(self.viewers);
+        self.viewers = viewer_count;
+        let uplink_kbps = self.origins.uplink_kbps;
+        self.origins.uplink_kbps =
+            (uplink_kbps * factor).max(MIN_SCALED_ORIGIN_KBPS).min(uplink_kbps);
+        for event in &mut self.events {
+            if let EventKind::Apply { selector, .. } = &mut event.kind
+                && selector.select != Select::Origins
+                && let Amount::Count(count) = &mut selector.amount
+            {
+                *count = ((f64::from(*count) * factor).round() as u32).max(1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the end of the run.
+    pub fn get_end_time(&self) -> Instant {
+        crate::convert_seconds(self.duration_s)
+    }
+
+    /// Returns the number of chunks from one keyframe to the next.
+    pub fn get_keyframe_chunk_count(&self) -> u32 {
+        (self.keyframe_interval_s / CHUNK_DURATION.as_secs_f64()).round() as u32
+    }
+
+    /// Checks every value. Call it after changing a field.
+    pub fn validate_values(&self) -> Result<(), KeyError> {
+        check_between("duration_s", self.duration_s, MIN_SECONDS, MAX_SECONDS)?;
+        check_between("viewers", self.viewers.into(), 1.0, MAX_VIEWER_COUNT.into())?;
+        self.validate_stream()?;
+        self.core_delay_ms.check_bounds("core_delay_ms", 0.0, 10_000.0)?;
+        check_between("origins.count", self.origins.count.into(), 1.0, 255.0)?;
+        check_between("origins.uplink_kbps", self.origins.uplink_kbps, 1.0, MAX_KBPS)?;
+        for (index, class) in self.classes.iter().enumerate() {
+            let is_unique = self.classes[..index].iter().all(|other| other.name != class.name);
+            check_condition("name", is_unique, || format!("repeats {:?}", class.name))
+                .and_then(|()| class.validate_values())
+                .map_err(|error| error.prepend_table("class", index))?;
+        }
+        check_unit_sum("class.share", self.classes.iter().map(|class| class.share))?;
+        for (index, event) in self.events.iter().enumerate() {
+            event.validate_values(self).map_err(|error| error.prepend_table("event", index))?;
+        }
+        let join_fractions = self.events.iter().filter_map(|event| match event.kind {
+            EventKind::Join { fraction, .. } => Some(fraction),
+            _ => None,
+        });
+        check_unit_sum("event.fraction of the join events", join_fractions)
+    }
+
+    fn validate_stream(&self) -> Result<(), KeyError> {
+        let rates = self.layer_kbps;
+        check_condition("layer_kbps", rates[0] > 0 && rates.is_sorted_by(|a, b| a < b), || {
+            format!("must be positive and increasing, but is {rates:?}")
+        })?;
+        let chunk_s = CHUNK_DURATION.as_secs_f64();
+        let interval_s = self.keyframe_interval_s;
+        check_between("keyframe_interval_s", interval_s, chunk_s, 60.0)?;
+        let chunk_count = f64::from(self.get_keyframe_chunk_count());
+        let is_multiple = (chunk_count * chunk_s - interval_s).abs() < 1e-6;
+        check_condition("keyframe_interval_s", is_multiple, || {
+            format!("must be a multiple of {chunk_s}, but is {interval_s}")
+        })?;
+        // Beyond this factor, the keyframe alone exceeds the bytes of its whole interval.
+        check_between("keyframe_factor", self.keyframe_factor, 0.01, chunk_count)?;
+        check_between("playout_delay_ms", self.playout_delay_ms as f64, 200.0, 60_000.0)
+    }
+}
+
+fn format_key_prefix(path: &serde_path_to_error::Path) -> String {
+    if path.iter().next().is_none() { String::new() } else { format!("{path}: ") }
+}
+
+fn get_one() -> f64 {
+    1.0
+}
+
+fn get_default_playout_delay_ms() -> u64 {
+    3000
+}
