@@ -1,10 +1,12 @@
 //! Hashes and signatures.
 
 use std::fmt;
+use std::sync::Arc;
 
 use ed25519_dalek::Signer;
 use sha2::{Digest as _, Sha256};
 
+use super::Segment;
 use crate::StandardSuite;
 
 /// Size of a [`Digest`].
@@ -62,6 +64,12 @@ pub trait StreamCrypto {
         message: &[u8],
         signature: &Signature,
     ) -> bool;
+
+    /// Moves a verified segment to the heap. A simulator may return an equal segment instead, so
+    /// that its peers share one copy.
+    fn share_segment(segment: Segment) -> Arc<Segment> {
+        Arc::new(segment)
+    }
 }
 
 impl StreamCrypto for StandardSuite {

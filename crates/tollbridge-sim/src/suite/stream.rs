@@ -1,11 +1,25 @@
 //! Stream hashes and signatures, replaced by XXH3 checksums.
 
+use std::cell::RefCell;
+use std::sync::Arc;
+
 use tollbridge_proto::stream::{
-    DIGEST_BYTES, Digest, HashDomain, Signature, SigningKey, StreamCrypto, VerifyingKey,
+    DIGEST_BYTES, Digest, HashDomain, MAX_STRIPE_COUNT, Segment, Signature, SigningKey,
+    StreamCrypto, VerifyingKey,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::SimulatedSuite;
+
+/// Number of consecutive chunks that the segment cache holds.
+const CACHED_CHUNK_COUNT: usize = 64;
+
+thread_local! {
+    /// The segments that this thread's peers share, direct-mapped by chunk and stripe. One cache
+    /// per thread keeps the reference counts from being contended.
+    static SEGMENT_CACHE: RefCell<Vec<Option<Arc<Segment>>>> =
+        RefCell::new(vec![None; CACHED_CHUNK_COUNT * MAX_STRIPE_COUNT]);
+}
 
 impl StreamCrypto for SimulatedSuite {
     const PAYLOAD_SCALE: usize = 32;
@@ -28,6 +42,15 @@ impl StreamCrypto for SimulatedSuite {
         signature: &Signature,
     ) -> bool {
         *signature == Self::sign_message(&SigningKey(verifying_key.0), message)
+    }
+
+    fn share_segment(segment: Segment) -> Arc<Segment> {
+        let row = segment.get_chunk() as usize % CACHED_CHUNK_COUNT;
+        let index = row * MAX_STRIPE_COUNT + segment.get_stripe();
+        SEGMENT_CACHE.with_borrow_mut(|cache| match &mut cache[index] {
+            Some(cached) if **cached == segment => Arc::clone(cached),
+            entry => Arc::clone(entry.insert(Arc::new(segment))),
+        })
     }
 }
 

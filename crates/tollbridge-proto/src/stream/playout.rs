@@ -1,0 +1,184 @@
+//! The decision, at each chunk's due time, of how many layers to play.
+
+use std::sync::Arc;
+
+use super::{ChunkHeader, SegmentStore, StreamCrypto, get_chunk_at, get_chunk_time};
+use crate::{Duration, Event, Instant, LAYER_COUNT, PlayedChunk, SkipReason};
+
+/// A chunk that is overdue by more than this is not played.
+const MAX_LATENESS: Duration = Duration::from_millis(250);
+
+/// Reports every chunk once and in order, from the first keyframe whose base layer is on time.
+///
+/// The position is a chunk number that only increments, so a correction of the stream clock can
+/// delay a report or turn it into a skip, but cannot repeat or omit one.
+#[derive(Debug, Clone)]
+pub struct Playout {
+    playout_delay: Duration,
+    max_layer_count: usize,
+    state: State,
+    /// The next chunk to report; while waiting, the oldest chunk that is still playable.
+    next_chunk: u32,
+    /// Number of layers that are unbroken since their switch points.
+    decodable_layer_count: usize,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    WaitingForKeyframe,
+    Playing,
+    /// The last chunk has been reported, and [`Event::Ended`] has not.
+    Ending,
+    Ended,
+}
+
+impl Playout {
+    /// Creates a playout that reports each chunk `playout_delay` after its scheduled publication.
+    pub fn new(playout_delay: Duration) -> Self {
+        Self {
+            playout_delay,
+            max_layer_count: LAYER_COUNT,
+            state: State::WaitingForKeyframe,
+            next_chunk: 0,
+            decodable_layer_count: 0,
+        }
+    }
+
+    /// Limits the layers of later chunks. The base layer is always played.
+    pub fn set_max_layer_count(&mut self, max_layer_count: usize) {
+        self.max_layer_count = max_layer_count.clamp(1, LAYER_COUNT);
+    }
+
+    /// Returns the next chunk to report, once the first has been played.
+    pub fn get_next_chunk(&self) -> Option<u32> {
+        (self.state != State::WaitingForKeyframe).then_some(self.next_chunk)
+    }
+
+    /// Returns the number of layers that the next chunk can play without a switch point.
+    pub fn get_decodable_layer_count(&self) -> usize {
+        self.decodable_layer_count
+    }
+
+    /// Returns whether [`Event::Ended`] has been reported.
+    pub fn is_ended(&self) -> bool {
+        self.state == State::Ended
+    }
+
+    /// Returns the stream time at which `chunk` is due.
+    pub fn get_due_time(&self, chunk: u32) -> Duration {
+        get_chunk_time(chunk) + self.playout_delay
+    }
+
+    /// Returns the stream time at which to call [`poll_event`](Self::poll_event) next. Until the
+    /// first chunk is played, a new base segment in `store` can change it.
+    pub fn poll_timeout<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<Duration> {
+        match self.state {
+            State::WaitingForKeyframe => {
+                let chunk = self.find_keyframe(store).or_else(|| get_last_chunk(store))?;
+                Some(self.get_due_time(chunk))
+            }
+            State::Playing => Some(self.get_due_time(self.next_chunk)),
+            State::Ending => Some(Duration::ZERO),
+            State::Ended => None,
+        }
+    }
+
+    /// Returns the next event that is due at `stream_time`, which is `now` on the stream clock.
+    /// Call it until it returns `None`. `skip_reason` explains a base layer that is absent.
+    pub fn poll_event<S: StreamCrypto>(
+        &mut self,
+        store: &SegmentStore<S>,
+        now: Instant,
+        stream_time: Duration,
+        skip_reason: SkipReason,
+    ) -> Option<Event> {
+        let last_chunk = get_last_chunk(store);
+        match self.state {
+            State::WaitingForKeyframe => self.start_if_due(store, stream_time),
+            // The header of the last chunk can arrive after that chunk was skipped.
+            State::Playing if last_chunk.is_some_and(|last| last < self.next_chunk) => {
+                self.state = State::Ending;
+            }
+            State::Playing | State::Ending | State::Ended => {}
+        }
+        if self.state == State::Ending {
+            self.state = State::Ended;
+            return Some(Event::Ended);
+        }
+        let chunk = self.next_chunk;
+        let due_time = self.get_due_time(chunk);
+        if self.state != State::Playing || stream_time < due_time {
+            return None;
+        }
+        match chunk.checked_add(1) {
+            Some(next_chunk) if last_chunk != Some(chunk) => self.next_chunk = next_chunk,
+            _ => self.state = State::Ending,
+        }
+        if stream_time - due_time > MAX_LATENESS {
+            return Some(self.skip_chunk(chunk, SkipReason::Suspended));
+        }
+        let Some((header, base_received_at)) =
+            store.get_header(chunk).zip(store.get_base_received_at(chunk))
+        else {
+            return Some(self.skip_chunk(chunk, skip_reason));
+        };
+        let received_count = header.layout.count_complete_layers(store.get_complete_mask(chunk));
+        let layer_count = self.select_layer_count(header, received_count);
+        let stripes = 0..header.layout.get_cumulative_stripe_count(layer_count);
+        let mut segments = Vec::with_capacity(stripes.len());
+        segments
+            .extend(stripes.filter_map(|stripe| store.get_segment(chunk, stripe)).map(Arc::clone));
+        Some(Event::Played(PlayedChunk {
+            chunk,
+            layer_count,
+            segments,
+            base_received_at,
+            base_received_stream_time: stream_time - (now - base_received_at),
+        }))
+    }
+
+    fn start_if_due<S: StreamCrypto>(&mut self, store: &SegmentStore<S>, stream_time: Duration) {
+        self.next_chunk = get_chunk_at(stream_time - self.playout_delay - MAX_LATENESS);
+        if stream_time - self.get_due_time(self.next_chunk) > MAX_LATENESS {
+            self.next_chunk = self.next_chunk.saturating_add(1);
+        }
+        if self.poll_timeout(store).is_none_or(|due_time| due_time > stream_time) {
+            return;
+        }
+        match self.find_keyframe(store) {
+            Some(chunk) => (self.state, self.next_chunk) = (State::Playing, chunk),
+            None => self.state = State::Ending,
+        }
+    }
+
+    /// Returns the first playable keyframe chunk whose base layer is complete.
+    fn find_keyframe<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
+        let window = store.get_window();
+        (window.start.max(self.next_chunk)..window.end).find(|&chunk| {
+            store.get_base_received_at(chunk).is_some()
+                && store.get_header(chunk).is_some_and(ChunkHeader::is_keyframe)
+        })
+    }
+
+    fn skip_chunk(&mut self, chunk: u32, reason: SkipReason) -> Event {
+        self.decodable_layer_count = 0;
+        Event::Skipped { chunk, reason }
+    }
+
+    /// Steps down to the `received_count` layers, then up through layers at a switch point.
+    fn select_layer_count(&mut self, header: &ChunkHeader, received_count: usize) -> usize {
+        let available_count = received_count.min(self.max_layer_count);
+        let mut layer_count = self.decodable_layer_count.min(available_count);
+        while layer_count < available_count && header.is_switch_point(layer_count) {
+            layer_count += 1;
+        }
+        self.decodable_layer_count = layer_count;
+        // Between a skip and the next keyframe, the base layer still carries usable audio.
+        layer_count.max(1)
+    }
+}
+
+/// Returns the chunk that ends the broadcast, if `store` has seen its header.
+fn get_last_chunk<S: StreamCrypto>(store: &SegmentStore<S>) -> Option<u32> {
+    store.get_newest_header().filter(|header| header.is_last).map(|header| header.chunk)
+}
