@@ -1,1 +1,3 @@
 //! Swarm runner, promise checker and reports for Tollbridge.
+
+pub mod check;

@@ -11,6 +11,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use serde_with::formats::SpaceSeparator;
 use serde_with::{DeserializeFromStr, SerializeDisplay, StringWithSeparator, serde_as};
+use tollbridge_proto::LAYER_COUNT;
+
+use super::PlaybackRow;
 
 /// 64 bits of a hash of one layer of one chunk. One run uses one hash function throughout.
 #[derive(
@@ -73,6 +76,28 @@ pub struct DeliveryRow {
     /// One checksum for each position in the lines' layer lists, up to the longest list.
     #[serde_as(as = "StringWithSeparator::<SpaceSeparator, LayerChecksum>")]
     pub checksums: Vec<LayerChecksum>,
+}
+
+impl DeliveryRow {
+    /// Returns the layers played on time among the first `chunk_count` chunks of the run.
+    ///
+    /// An omitted chunk counts as 0, and a repeated or misordered line does not count.
+    pub fn to_playback(&self, chunk_count: usize) -> Option<PlaybackRow> {
+        let first_chunk = self.runs.first()?.first_chunk;
+        let max_length = chunk_count.checked_sub(first_chunk as usize)?;
+        let mut layers = String::new();
+        let mut fill_to = |end_chunk: u32, layer_count: u8| {
+            let length = (end_chunk.saturating_sub(first_chunk) as usize).min(max_length);
+            let digit = char::from(b'0' + layer_count.min(LAYER_COUNT as u8));
+            layers.extend(std::iter::repeat_n(digit, length.saturating_sub(layers.len())));
+        };
+        for run in &self.runs {
+            let layer_count = if let Outcome::Played(count) = run.outcome { count } else { 0 };
+            fill_to(run.first_chunk, 0);
+            fill_to(run.last_chunk.saturating_add(1), layer_count);
+        }
+        Some(PlaybackRow { peer: self.peer, first_chunk, layers })
+    }
 }
 
 /// What a line of the player interface held.

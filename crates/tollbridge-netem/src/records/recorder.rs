@@ -20,7 +20,7 @@ const CLOCK_MARGIN_S: f64 = 1.0;
 pub struct PlayerRecorder {
     chunk_s: f64,
     playout_delay_s: f64,
-    duration_s: f64,
+    chunk_count: usize,
     delivery: DeliveryRow,
     /// Sorted base-layer completion times that a later line may still precede, after the last
     /// time that none can. Repairs complete chunks out of order.
@@ -45,7 +45,7 @@ impl PlayerRecorder {
         Self {
             chunk_s: run.get_chunk_s(),
             playout_delay_s: run.get_due_s(0),
-            duration_s: run.duration_s,
+            chunk_count: run.get_chunk_count(),
             delivery: DeliveryRow { peer, ..DeliveryRow::default() },
             completions_s: VecDeque::new(),
             base_gaps: Vec::new(),
@@ -92,7 +92,7 @@ impl PlayerRecorder {
             self.completions_s.push_back(end_s);
         }
         self.record_gaps_until(f64::INFINITY);
-        let playback = self.build_playback();
+        let playback = self.delivery.to_playback(self.chunk_count);
         PlayerRecords { playback, base_gaps: self.base_gaps, delivery: self.delivery }
     }
 
@@ -114,25 +114,6 @@ impl PlayerRecorder {
                 self.base_gaps.push(BaseGapRow { peer: self.delivery.peer, start_s, end_s });
             }
         }
-    }
-
-    /// An omitted chunk counts as 0, and a repeated or misordered line does not count.
-    fn build_playback(&self) -> Option<PlaybackRow> {
-        let first_chunk = self.delivery.runs.first()?.first_chunk;
-        let chunk_count = (self.duration_s / self.chunk_s).ceil() as usize;
-        let max_length = chunk_count.checked_sub(first_chunk as usize)?;
-        let mut layers = String::new();
-        let mut fill_to = |end_chunk: u32, layer_count: u8| {
-            let length = (end_chunk.saturating_sub(first_chunk) as usize).min(max_length);
-            let digit = char::from(b'0' + layer_count.min(LAYER_COUNT as u8));
-            layers.extend(std::iter::repeat_n(digit, length.saturating_sub(layers.len())));
-        };
-        for run in &self.delivery.runs {
-            let layer_count = if let Outcome::Played(count) = run.outcome { count } else { 0 };
-            fill_to(run.first_chunk, 0);
-            fill_to(run.last_chunk.saturating_add(1), layer_count);
-        }
-        Some(PlaybackRow { peer: self.delivery.peer, first_chunk, layers })
     }
 }
 

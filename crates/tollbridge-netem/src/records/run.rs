@@ -95,6 +95,11 @@ impl RunInfo {
         f64::from(self.chunk_ms) / 1e3
     }
 
+    /// Returns the number of whole chunks in the run.
+    pub fn get_chunk_count(&self) -> usize {
+        (self.duration_s / self.get_chunk_s()) as usize
+    }
+
     /// Returns the playout time of `chunk`.
     pub fn get_due_s(&self, chunk: u32) -> f64 {
         f64::from(chunk) * self.get_chunk_s() + f64::from(self.playout_delay_ms) / 1e3

@@ -1,0 +1,123 @@
+//! Scores a run and checks the four promises, from its records alone.
+//!
+//! The metrics equal those of the reference scorer, `tools/score_run.py`. `docs/metrics.md`
+//! defines them.
+
+mod fair_share;
+mod gaps;
+mod hosts;
+mod integrity;
+mod loss;
+mod metrics;
+mod peer_metrics;
+mod replay;
+mod roster;
+mod series;
+mod steady;
+mod text;
+mod verdict;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tollbridge_netem::records::RunRecords;
+
+pub use hosts::{HostHealth, assess_hosts};
+pub use loss::{LossBreakdown, QualityLoss, UplinkUse};
+pub use metrics::Metrics;
+pub use peer_metrics::{ClassMetrics, PeerMetrics};
+pub use series::{QualitySeries, QualitySums};
+pub use verdict::{Offender, Verdict, Violation};
+
+use roster::Roster;
+
+/// The records contradict each other or are too large.
+#[derive(Debug, thiserror::Error)]
+pub enum CheckError {
+    /// No peer ever started.
+    #[error("timeline.csv: no rows")]
+    EmptyTimeline,
+    /// A row names a peer that never started.
+    #[error("{file_name}, field peer: {peer} is not in timeline.csv")]
+    UnknownPeer {
+        /// The file that holds the row.
+        file_name: &'static str,
+        /// The peer's number.
+        peer: u32,
+    },
+    /// A playback row holds something other than layer counts.
+    #[error("playback.csv, field layers: peer {peer} has a character other than 0 to 5")]
+    InvalidLayers {
+        /// The peer's number.
+        peer: u32,
+    },
+    /// The tables by chunk and peer would not fit in memory.
+    #[error("{peer_count} peers times {chunk_count} chunks exceed the limit of 4,000,000,000")]
+    TooLarge {
+        /// Number of peers in the timeline.
+        peer_count: usize,
+        /// Number of chunks in the run.
+        chunk_count: usize,
+    },
+}
+
+/// Everything that the checker finds. It serializes to the output of `tollbridge check --json`,
+/// and displays as the output without `--json`.
+#[derive(Debug, Clone, Serialize)]
+pub struct CheckResult {
+    /// The reference scorer's metrics.
+    #[serde(flatten)]
+    pub metrics: Metrics,
+    /// Whether each promise holds, by its number; `None` if the records hold no evidence for it.
+    pub promises: BTreeMap<u8, Option<bool>>,
+    /// The reason for each entry of `promises`.
+    pub verdicts: BTreeMap<u8, Verdict>,
+    /// The metrics from the peers' own counters.
+    #[serde(flatten)]
+    pub peer_metrics: PeerMetrics,
+    /// The health of a swarm's hosts.
+    pub hosts: Option<HostHealth>,
+    /// Where quality was lost during the whole run.
+    pub loss: LossBreakdown,
+    /// Where quality was lost in the scored part of the steady periods.
+    pub steady_loss: Option<LossBreakdown>,
+    /// Quality by second and link class.
+    #[serde(skip)]
+    pub series: QualitySeries,
+}
+
+impl CheckResult {
+    /// Returns whether any promise is broken.
+    pub fn has_broken_promise(&self) -> bool {
+        self.promises.values().any(|&holds| holds == Some(false))
+    }
+}
+
+/// Scores `records` and checks the promises.
+pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
+    let roster = Roster::new(records)?;
+    let replay = replay::replay_run(records, &roster)?;
+    let gaps = gaps::find_longest_gaps(records, &roster, &replay)?;
+    let base_violations = gaps::find_violations(&records.run, &roster, &replay, &gaps);
+    let metrics = Metrics::compute(records, &roster, &replay, &gaps, base_violations.len())?;
+    let integrity_violations = integrity::find_violations(records, &roster)?;
+    let verdicts = BTreeMap::from([
+        (1, verdict::judge_integrity(records, integrity_violations.as_deref(), 1)),
+        (2, verdict::judge_integrity(records, integrity_violations.as_deref(), 2)),
+        (3, verdict::judge_base_layer(records, &base_violations)),
+        (4, verdict::judge_steady_periods(records, &roster, &replay.steady_windows)),
+    ]);
+    let series = replay.series;
+    let is_steady = |second| series.is_steady(second);
+    Ok(CheckResult {
+        metrics,
+        promises: verdicts.iter().map(|(&number, verdict)| (number, verdict.holds)).collect(),
+        verdicts,
+        peer_metrics: PeerMetrics::compute(records, &roster, &series),
+        hosts: assess_hosts(&records.hosts),
+        loss: LossBreakdown::compute(records, &series, |_| true),
+        steady_loss: (!series.steady_seconds.is_empty())
+            .then(|| LossBreakdown::compute(records, &series, is_steady)),
+        series,
+    })
+}

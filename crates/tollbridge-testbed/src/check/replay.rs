@@ -1,0 +1,239 @@
+//! Steps through a run one chunk time at a time, and compares playback with the fair rates.
+
+use std::collections::VecDeque;
+
+use tollbridge_netem::records::{PlaybackRow, RunRecords};
+use tollbridge_proto::LAYER_COUNT;
+
+use super::fair_share::{CONTROL_KBPS, Network, Rates, WIRE_FACTOR, get_rates};
+use super::roster::Roster;
+use super::series::sum_all;
+use super::steady::{self, Miss, SteadyWindow};
+use super::{CheckError, QualitySeries, QualitySums};
+
+const SKIP_GRACE_S: f64 = 5.0;
+const QUALITY_GRACE_S: f64 = 10.0;
+const SKIP_WINDOW_S: f64 = 10.0;
+
+/// Bits of [`Replay::flags`].
+pub(super) const ELIGIBLE: u8 = 1;
+pub(super) const RUNNING: u8 = 2;
+const SKIPPED: u8 = 4;
+
+/// The running totals of one peer.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct ViewerTotals {
+    /// Chunks for which skips count.
+    pub counted_count: u32,
+    /// Of those, the chunks without a picture.
+    pub no_picture_count: u32,
+    /// The most skips in any 10 s, and the end of the first such interval.
+    pub peak_skip_count: u32,
+    pub peak_skip_s: f64,
+    pub first_picture_at_s: Option<f64>,
+    recent_skip_count: u32,
+    eligible_s: f64,
+    decodable_layer_count: u8,
+}
+
+/// The result of stepping through a run. Step `n` is the time at which chunk `n` is published.
+#[derive(Debug, Default)]
+pub(super) struct Replay {
+    pub delay_steps: usize,
+    pub viewers: Vec<ViewerTotals>,
+    /// By step, then by peer.
+    pub flags: Vec<Vec<u8>>,
+    pub series: QualitySeries,
+    /// The windows that are long enough to be scored.
+    pub steady_windows: Vec<SteadyWindow>,
+    pub eligible_count: u64,
+    pub running_viewer_count: u64,
+    pub miss_count: u64,
+    pub switch_count: u64,
+}
+
+/// The chunk that is due at one step. The slices are by peer.
+struct DueChunk<'a> {
+    now_s: f64,
+    is_keyframe: bool,
+    rates: Rates,
+    played: &'a [u8],
+    /// The fair rates at the chunk's publication.
+    fair_rates: &'a [f64],
+    /// The step whose skips leave the 10 s window.
+    expired_step: Option<usize>,
+}
+
+pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay, CheckError> {
+    let run = &records.run;
+    let chunk_s = run.get_chunk_s();
+    let count_steps = |ratio: f64| ratio.round_ties_even() as usize;
+    let delay_steps = count_steps(f64::from(run.playout_delay_ms) / f64::from(run.chunk_ms));
+    let keyframe_steps = count_steps(run.keyframe_interval_s / chunk_s).max(1);
+    let played = load_playback(records, roster)?;
+    let mut network = Network::new(roster);
+    let mut fair_history = VecDeque::new();
+    let viewers = vec![ViewerTotals::default(); roster.peers.len()];
+    let mut replay = Replay { delay_steps, viewers, ..Replay::default() };
+    replay.series.classes = roster.classes.clone();
+
+    for step in 0..played.len() {
+        let now_s = step as f64 * chunk_s;
+        let rates = get_rates(records, step);
+        network.advance_to(now_s);
+        let fair_rates = network.compute_fair_rates(&rates);
+        let mut sums = replay.track_eligibility(roster, &network, &fair_rates, chunk_s);
+        for (peer, &layer_count) in roster.peers.iter().zip(&played[step]) {
+            sums[peer.class_index].payload_kbit += rates[usize::from(layer_count)] * chunk_s;
+        }
+        fair_history.push_back(fair_rates);
+        if let Some(chunk) = step.checked_sub(delay_steps)
+            && let Some(fair_rates) = fair_history.pop_front()
+        {
+            let due = DueChunk {
+                now_s,
+                is_keyframe: chunk % keyframe_steps == 0,
+                rates: get_rates(records, chunk),
+                played: &played[chunk],
+                fair_rates: &fair_rates,
+                expired_step: step.checked_sub(count_steps(SKIP_WINDOW_S / chunk_s)),
+            };
+            let misses = replay.score_chunk(roster, &due, &mut sums);
+            replay.count_skips(roster, &due, step, &mut sums);
+            let windows = &mut replay.steady_windows;
+            steady::add_chunk(windows, network.last_change_s, now_s, &sum_all(&sums), &misses);
+        }
+        replay.add_to_series(step * run.chunk_ms as usize / 1_000, &sums);
+    }
+    replay.steady_windows.retain(|window| window.is_scored(chunk_s));
+    replay.series.steady_seconds =
+        replay.steady_windows.iter().map(SteadyWindow::get_scored_seconds).collect();
+    Ok(replay)
+}
+
+/// Returns the number of layers played, by chunk and peer. An unreported chunk counts as 0.
+fn load_playback(records: &RunRecords, roster: &Roster) -> Result<Vec<Vec<u8>>, CheckError> {
+    let mut played = vec![vec![0; roster.peers.len()]; records.run.get_chunk_count()];
+    for row in &records.playback {
+        let index = roster.get_index::<PlaybackRow>(row.peer)?;
+        let layer_counts = row.layers.bytes().map(|digit| digit.wrapping_sub(b'0'));
+        if layer_counts.clone().any(|layer_count| usize::from(layer_count) > LAYER_COUNT) {
+            return Err(CheckError::InvalidLayers { peer: row.peer });
+        }
+        for (by_peer, count) in played.iter_mut().skip(row.first_chunk as usize).zip(layer_counts) {
+            by_peer[index] = count;
+        }
+    }
+    Ok(played)
+}
+
+impl Replay {
+    /// Appends the flags of a new step, and returns that step's first sums by class.
+    fn track_eligibility(
+        &mut self,
+        roster: &Roster,
+        network: &Network,
+        fair_rates: &[f64],
+        chunk_s: f64,
+    ) -> Vec<QualitySums> {
+        let mut sums = vec![QualitySums::default(); roster.classes.len()];
+        let mut flags = vec![0; roster.peers.len()];
+        for (index, peer) in roster.peers.iter().enumerate() {
+            let (viewer, sums) = (&mut self.viewers[index], &mut sums[peer.class_index]);
+            if network.states[index].is_running {
+                flags[index] |= RUNNING;
+                sums.running_s += chunk_s;
+                self.running_viewer_count += u64::from(peer.is_viewer);
+            }
+            if fair_rates[index] > 0.0 {
+                flags[index] |= ELIGIBLE;
+                sums.fair_cost_kbit += (fair_rates[index] * WIRE_FACTOR + CONTROL_KBPS) * chunk_s;
+                self.eligible_count += 1;
+                viewer.eligible_s += chunk_s;
+            } else {
+                viewer.eligible_s = 0.0;
+            }
+        }
+        self.flags.push(flags);
+        sums
+    }
+
+    /// Adds the quality of `due` to `sums`, and returns the viewers far below their fair layer.
+    fn score_chunk(
+        &mut self,
+        roster: &Roster,
+        due: &DueChunk,
+        sums: &mut [QualitySums],
+    ) -> Vec<Miss> {
+        let mut misses = Vec::new();
+        for (peer_index, viewer) in self.viewers.iter_mut().enumerate() {
+            let (played, previous) = (due.played[peer_index], viewer.decodable_layer_count);
+            let decodable = if due.is_keyframe { played } else { played.min(previous) };
+            viewer.decodable_layer_count = decodable;
+            if decodable > 0 && viewer.first_picture_at_s.is_none() {
+                viewer.first_picture_at_s = Some(due.now_s);
+            }
+            if viewer.eligible_s <= QUALITY_GRACE_S {
+                continue;
+            }
+            let (layer_count, optimum_kbps) = (usize::from(decodable), due.fair_rates[peer_index]);
+            let fair_layer_count =
+                due.rates[1..].iter().filter(|&&kbps| kbps <= optimum_kbps).count();
+            let get_capped_kbps = |count: usize| due.rates[count.min(fair_layer_count)];
+            let sums = &mut sums[roster.peers[peer_index].class_index];
+            sums.layer_counts[layer_count] += 1;
+            sums.played_kbps += due.rates[layer_count];
+            sums.optimum_kbps += optimum_kbps;
+            sums.fair_kbps += due.rates[fair_layer_count];
+            sums.capped_kbps += get_capped_kbps(layer_count);
+            sums.undecodable_kbps += get_capped_kbps(played.into()) - get_capped_kbps(layer_count);
+            sums.max_fair_layer_count = sums.max_fair_layer_count.max(fair_layer_count);
+            if played == 0 {
+                sums.skipped_kbps += due.rates[fair_layer_count];
+            }
+            self.switch_count += u64::from(decodable != previous);
+            if layer_count < fair_layer_count.saturating_sub(1).max(1) {
+                misses.push(Miss { peer_index, time_s: due.now_s, layer_count, fair_layer_count });
+            }
+        }
+        self.miss_count += misses.len() as u64;
+        misses
+    }
+
+    fn count_skips(
+        &mut self,
+        roster: &Roster,
+        due: &DueChunk,
+        step: usize,
+        sums: &mut [QualitySums],
+    ) {
+        for (index, viewer) in self.viewers.iter_mut().enumerate() {
+            if viewer.eligible_s > SKIP_GRACE_S {
+                viewer.counted_count += 1;
+                if viewer.decodable_layer_count == 0 {
+                    viewer.no_picture_count += 1;
+                    sums[roster.peers[index].class_index].skip_count += 1;
+                }
+                if due.played[index] == 0 {
+                    self.flags[step][index] |= SKIPPED;
+                    viewer.recent_skip_count += 1;
+                }
+            }
+            if due.expired_step.is_some_and(|expired| self.flags[expired][index] & SKIPPED != 0) {
+                viewer.recent_skip_count -= 1;
+            }
+            if viewer.recent_skip_count > viewer.peak_skip_count {
+                (viewer.peak_skip_count, viewer.peak_skip_s) =
+                    (viewer.recent_skip_count, due.now_s);
+            }
+        }
+    }
+
+    fn add_to_series(&mut self, second: usize, sums: &[QualitySums]) {
+        let seconds = &mut self.series.seconds;
+        seconds.resize(second + 1, vec![QualitySums::default(); sums.len()]);
+        for (total, sums) in seconds[second].iter_mut().zip(sums) {
+            *total += sums;
+        }
+    }
+}
