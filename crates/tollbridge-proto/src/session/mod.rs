@@ -1,38 +1,36 @@
 //! Authenticated, encrypted sessions over one UDP socket.
+//!
+//! [`Sessions`] runs Noise IK handshakes, seals and opens datagrams, replaces keys, follows address
+//! changes and checks viewer tokens. It does not retransmit the caller's data or detect idle
+//! peers. `docs/sessions.md` specifies the wire format and the timers.
 
-use std::net::SocketAddr;
+mod access;
+mod config;
+mod crypto;
+mod event;
+mod guard;
+mod handshake;
+mod keys;
+mod noise;
+mod packet;
+mod replay;
+mod sessions;
+mod table;
+mod timers;
+mod token;
+mod transport;
 
-use serde::{Deserialize, Serialize};
+pub use config::{SessionConfig, SessionLimits};
+pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionCrypto};
+pub use event::{CloseReason, DropReason, SessionEvent};
+pub use keys::{Contact, PublicKey, SecretKey};
+pub use sessions::Sessions;
+pub use table::SessionId;
+pub use token::{ParseTokenError, ViewerToken};
 
-/// The cryptography of sessions.
-pub trait SessionCrypto {
-    /// Returns the public key of `secret_key`.
-    fn derive_public_key(secret_key: &SecretKey) -> PublicKey;
-}
-
-impl SessionCrypto for crate::StandardSuite {
-    fn derive_public_key(_secret_key: &SecretKey) -> PublicKey {
-        unimplemented!()
-    }
-}
-
-/// A peer's X25519 public key.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PublicKey(pub [u8; 32]);
-
-/// A peer's X25519 secret key.
-#[derive(Debug, Clone)]
-pub struct SecretKey(pub [u8; 32]);
-
-/// What is needed to connect to a peer.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contact {
-    /// The peer's session key.
-    pub key: PublicKey,
-    /// The peer's public address.
-    pub address: SocketAddr,
-}
-
-/// A signed, expiring permission to watch one stream.
-#[derive(Debug, Clone)]
-pub struct ViewerToken;
+/// Bytes before the plaintext of a transport packet.
+pub const HEADER_BYTES: usize = 8;
+/// Bytes after the plaintext of a transport packet.
+pub const TAG_BYTES: usize = 16;
+/// Bytes that a session adds to each datagram.
+pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;

@@ -1,0 +1,61 @@
+//! The configuration of the session layer.
+
+use super::{PublicKey, SecretKey, ViewerToken};
+use crate::stream::VerifyingKey;
+use crate::{PeerConfig, Role};
+
+/// The configuration of [`Sessions`](super::Sessions).
+#[derive(Debug, Clone)]
+pub struct SessionConfig {
+    /// The local static key.
+    pub secret_key: SecretKey,
+    /// Identifies the stream. Peers with different values cannot complete a handshake.
+    pub stream_key: VerifyingKey,
+    /// If present, a remote peer needs a token signed by this key or an entry in `exempt_keys`.
+    pub token_key: Option<VerifyingKey>,
+    /// The local token, for a stream that requires one.
+    pub token: Option<ViewerToken>,
+    /// Remote keys that need no token.
+    pub exempt_keys: Vec<PublicKey>,
+    /// Bounds on memory and handshake work.
+    pub limits: SessionLimits,
+}
+
+impl From<&PeerConfig> for SessionConfig {
+    fn from(config: &PeerConfig) -> Self {
+        let descriptor = &config.descriptor;
+        let origin_keys = descriptor.origins.iter().map(|origin| origin.key);
+        Self {
+            secret_key: config.secret_key.clone(),
+            stream_key: descriptor.verifying_key,
+            token_key: descriptor.token_key,
+            token: config.token.clone(),
+            exempt_keys: origin_keys.chain([descriptor.feed_key]).collect(),
+            limits: match config.role {
+                Role::Origin => SessionLimits::ORIGIN,
+                Role::Viewer | Role::Publisher { .. } => SessionLimits::VIEWER,
+            },
+        }
+    }
+}
+
+/// Bounds on the memory and the handshake work of one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SessionLimits {
+    /// Largest number of sessions, including unconfirmed ones. Remote peers cannot take the last
+    /// sixteenth, which is reserved for `connect`.
+    pub capacity: u16,
+    /// Initiations per second beyond which an initiator must prove its address with a cookie.
+    pub cookie_threshold: u32,
+    /// Initiations per second beyond which all further ones are dropped.
+    pub max_initiation_rate: u32,
+}
+
+impl SessionLimits {
+    /// The limits of a viewer or the publisher.
+    pub const VIEWER: Self =
+        Self { capacity: 1_024, cookie_threshold: 200, max_initiation_rate: 1_000 };
+    /// The limits of an origin.
+    pub const ORIGIN: Self =
+        Self { capacity: 65_000, cookie_threshold: 1_500, max_initiation_rate: 20_000 };
+}

@@ -1,0 +1,207 @@
+//! The entry points of the session layer.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{RngCore, SeedableRng};
+
+use super::access::AccessControl;
+use super::guard::Guard;
+use super::packet::{self, Packet, Parameters};
+use super::table::{Phase, Session, Table};
+use super::timers::TimerQueue;
+use super::{Contact, DropReason, PublicKey, SessionConfig, SessionEvent, SessionId};
+use crate::{Duration, Instant, Suite};
+
+const PROLOGUE_LABEL: &[u8] = b"tollbridge session 1";
+/// The transmit queue holds one packet per session and this many more.
+const SPARE_TRANSMIT_COUNT: usize = 64;
+
+/// All sessions of one node.
+///
+/// After each call of [`handle_datagram`](Self::handle_datagram), drain
+/// [`poll_event`](Self::poll_event) *before* processing the plaintext: the first packet of a new or
+/// replaced session yields both. After any other call, drain the events and
+/// [`poll_transmit`](Self::poll_transmit), then arm a timer for
+/// [`poll_timeout`](Self::poll_timeout).
+pub struct Sessions<S: Suite> {
+    pub(super) table: Table<S>,
+    pub(super) timers: TimerQueue,
+    pub(super) events: VecDeque<SessionEvent>,
+    transmits: VecDeque<(SocketAddr, Vec<u8>)>,
+    pub(super) payload_bytes: usize,
+    pub(super) capacity: u16,
+    pub(super) local_key: PublicKey,
+    pub(super) identity: S::Identity,
+    pub(super) access: AccessControl,
+    pub(super) guard: Guard<S>,
+    pub(super) random: ChaCha20Rng,
+}
+
+impl<S: Suite> Sessions<S> {
+    /// Creates an empty table. Outside a simulator, `seed` must come from the operating system.
+    pub fn new(config: SessionConfig, seed: [u8; 32], now: Instant) -> Self {
+        let mut random = ChaCha20Rng::from_seed(seed);
+        // A simulated node that restarts with the same seed still gets new keys and incarnations.
+        random.set_stream(now.as_micros());
+        let local_key = S::derive_public_key(&config.secret_key);
+        let prologue = [PROLOGUE_LABEL, &config.stream_key.0].concat();
+        Self {
+            table: Table::new(),
+            timers: TimerQueue::new(),
+            events: VecDeque::new(),
+            transmits: VecDeque::new(),
+            payload_bytes: Parameters::get_payload_bytes(config.token_key.is_some()),
+            capacity: config.limits.capacity,
+            local_key,
+            identity: S::create_identity(&config.secret_key, &prologue),
+            access: AccessControl::new::<S>(&config, &local_key),
+            guard: Guard::new(&config, local_key, generate_seed(&mut random)),
+            random,
+        }
+    }
+
+    /// Returns the local public key.
+    pub fn get_local_key(&self) -> PublicKey {
+        self.local_key
+    }
+
+    /// Returns the number of table entries, including unconfirmed and terminated sessions.
+    pub fn get_session_count(&self) -> usize {
+        self.table.get_session_count()
+    }
+
+    /// Sets the time since the Unix epoch at `now`, against which tokens are checked. Until the
+    /// first call, a node with a token key has sessions only with exempt keys.
+    pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
+        if self.access.set_unix_time(now, unix_time) {
+            for id in self.table.list_ids() {
+                self.schedule_timer(id);
+            }
+        }
+    }
+
+    /// Starts a handshake with `contact`, or returns the session that [`find`](Self::find) returns.
+    ///
+    /// Returns `None` if the table is full, or if the key is the local one, is invalid, or needs a
+    /// token check before [`set_unix_time`](Self::set_unix_time).
+    pub fn connect(&mut self, now: Instant, contact: Contact) -> Option<SessionId> {
+        if let Some(id) = self.find(&contact.key) {
+            return Some(id);
+        }
+        if contact.key == self.local_key || !self.access.can_decide(&contact.key) {
+            return None;
+        }
+        let id = self.find_or_insert_session(contact, self.capacity)?;
+        let session = &mut self.table[id];
+        session.state.phase = Phase::Connecting;
+        session.address = contact.address;
+        if self.start_handshake(now, id).is_none() {
+            self.close(id);
+            return None;
+        }
+        self.schedule_timer(id);
+        Some(id)
+    }
+
+    /// Returns the connecting or established session with `remote_key`.
+    pub fn find(&self, remote_key: &PublicKey) -> Option<SessionId> {
+        let id = *self.table.ids_by_key.get(remote_key)?;
+        (self.table[id].state.phase != Phase::Accepting).then_some(id)
+    }
+
+    /// Returns whether [`seal`](Self::seal) accepts `id`.
+    pub fn is_established(&self, id: SessionId) -> bool {
+        self.table.get(id).is_some_and(|session| session.current.is_some())
+    }
+
+    /// Returns the remote key and the current remote address, until `id` is closed.
+    pub fn get_contact(&self, id: SessionId) -> Option<Contact> {
+        let session = self.table.get(id)?;
+        Some(Contact { key: session.state.remote_key, address: session.address })
+    }
+
+    /// Forgets the session and its pending events, and frees `id` for reuse. It sends nothing: the
+    /// remote peer gets a stateless reset in reply to its next packet.
+    pub fn close(&mut self, id: SessionId) {
+        if self.table.get(id).is_some() {
+            self.table.terminate(id);
+            self.schedule_timer(id);
+            self.table.release(id);
+            self.events.retain(|event| event.get_id() != id);
+        }
+    }
+
+    /// Queues a one-byte packet that opens a local cone NAT for `address`. Its receiver ignores it.
+    pub fn send_punch(&mut self, _now: Instant, address: SocketAddr) {
+        self.queue_transmit(address, packet::encode_punch());
+    }
+
+    /// Processes a datagram, and returns the plaintext, decrypted in place, if it carries any.
+    #[inline]
+    pub fn handle_datagram<'a>(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+    ) -> Result<Option<(SessionId, &'a [u8])>, DropReason> {
+        match Packet::parse(datagram, self.payload_bytes)? {
+            Packet::Transport(packet) => return self.handle_transport(now, source, packet),
+            Packet::Initiation(initiation) => self.handle_initiation(now, source, &initiation)?,
+            Packet::Response { reference, message } => {
+                self.handle_response(now, reference, message)?;
+            }
+            Packet::Cookie { reference, cookie } => self.handle_cookie(reference, cookie)?,
+            Packet::Reset { token } => self.handle_reset(token)?,
+            Packet::Punch => {}
+        }
+        Ok(None)
+    }
+
+    /// Appends the layer's next own packet to `buffer`, and returns its destination.
+    #[inline]
+    pub fn poll_transmit(&mut self, _now: Instant, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        let (destination, datagram) = self.transmits.pop_front()?;
+        buffer.extend_from_slice(&datagram);
+        Some(destination)
+    }
+
+    /// Returns the next change in the state of a session.
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<SessionEvent> {
+        self.events.pop_front()
+    }
+
+    /// Returns the session of `contact.key` in any phase, or a new one in [`Phase::Accepting`].
+    pub(super) fn find_or_insert_session(
+        &mut self,
+        contact: Contact,
+        capacity: u16,
+    ) -> Option<SessionId> {
+        if let Some(&id) = self.table.ids_by_key.get(&contact.key) {
+            return Some(id);
+        }
+        self.table.insert(Session::new(contact, self.random.next_u64()), capacity)
+    }
+
+    /// Ends the session of `event`, and reports it.
+    pub(super) fn terminate_session(&mut self, event: SessionEvent) {
+        self.table.terminate(event.get_id());
+        self.schedule_timer(event.get_id());
+        self.events.push_back(event);
+    }
+
+    /// Drops `datagram` if the queue is full, as the network might.
+    pub(super) fn queue_transmit(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
+        if self.transmits.len() < usize::from(self.capacity) + SPARE_TRANSMIT_COUNT {
+            self.transmits.push_back((destination, datagram));
+        }
+    }
+}
+
+pub(super) fn generate_seed(random: &mut ChaCha20Rng) -> [u8; 32] {
+    let mut seed = [0; 32];
+    random.fill_bytes(&mut seed);
+    seed
+}

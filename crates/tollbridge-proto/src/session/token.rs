@@ -1,0 +1,157 @@
+//! Viewer tokens.
+//!
+//! A token is a secret holder key and a certificate for its public half. A handshake reveals only
+//! the certificate and the holder's signature of one session key, which is useless with any other.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use zeroize::{Zeroize, Zeroizing};
+
+use super::PublicKey;
+use super::packet::take_array;
+use crate::Duration;
+use crate::stream::{Signature, SigningKey, StreamCrypto, VerifyingKey};
+
+const TEXT_PREFIX: &str = "tbt1_";
+/// The holder key, the expiry and the issuer's signature, in base64.
+const ENCODED_CHARACTER_COUNT: usize = ((32 + 8 + 64) * 4_usize).div_ceil(3);
+
+/// A signed, expiring permission to watch one stream.
+///
+/// `Display` writes the whole secret token, and `FromStr` reads it. `Debug` shows only the expiry.
+#[derive(Clone)]
+pub struct ViewerToken {
+    holder_key: SigningKey,
+    expiry_seconds: u64,
+    issuer_signature: Signature,
+}
+
+/// Why a text is not a [`ViewerToken`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ParseTokenError {
+    /// The prefix is absent.
+    #[error("viewer token does not start with \"{TEXT_PREFIX}\"")]
+    MissingPrefix,
+    /// The text has this wrong number of characters after the prefix.
+    #[error(
+        "viewer token has {0} characters after \"{TEXT_PREFIX}\", expected {ENCODED_CHARACTER_COUNT}"
+    )]
+    InvalidLength(usize),
+    /// The text after the prefix is not base64url.
+    #[error("viewer token is not valid base64url")]
+    InvalidEncoding,
+}
+
+impl ViewerToken {
+    /// Issues a token for the stream `stream_key`, valid until `expiry` after the Unix epoch,
+    /// rounded down to seconds. `holder_seed` must be secret, random and new for each token.
+    pub fn issue<S: StreamCrypto>(
+        token_signing_key: &SigningKey,
+        stream_key: &VerifyingKey,
+        expiry: Duration,
+        holder_seed: [u8; 32],
+    ) -> Self {
+        let holder_key = SigningKey(holder_seed);
+        let expiry_seconds = expiry.as_millis() / 1_000;
+        let certificate =
+            encode_certificate(stream_key, &S::derive_verifying_key(&holder_key), expiry_seconds);
+        let issuer_signature = S::sign_message(token_signing_key, &certificate);
+        Self { holder_key, expiry_seconds, issuer_signature }
+    }
+
+    /// Returns the time since the Unix epoch at which the token expires.
+    pub fn get_expiry(&self) -> Duration {
+        Duration::from_secs(self.expiry_seconds)
+    }
+
+    /// Returns the public proof that the owner of `session_key` holds this token.
+    pub(super) fn create_credential<S: StreamCrypto>(&self, session_key: &PublicKey) -> Vec<u8> {
+        [
+            &S::derive_verifying_key(&self.holder_key).0[..],
+            &self.expiry_seconds.to_be_bytes(),
+            &self.issuer_signature,
+            &S::sign_message(&self.holder_key, &encode_binding(session_key)),
+        ]
+        .concat()
+    }
+}
+
+/// Returns the expiry of `credential` if it is authentic for the three keys.
+pub(super) fn verify_credential<S: StreamCrypto>(
+    mut credential: &[u8],
+    token_key: &VerifyingKey,
+    stream_key: &VerifyingKey,
+    session_key: &PublicKey,
+) -> Option<Duration> {
+    let holder_key = VerifyingKey(take_array(&mut credential)?);
+    let expiry_seconds = u64::from_be_bytes(take_array(&mut credential)?);
+    let issuer_signature = take_array(&mut credential)?;
+    let holder_signature = take_array(&mut credential)?;
+    let certificate = encode_certificate(stream_key, &holder_key, expiry_seconds);
+    let is_authentic = S::verify_signature(token_key, &certificate, &issuer_signature)
+        && S::verify_signature(&holder_key, &encode_binding(session_key), &holder_signature);
+    is_authentic.then_some(Duration::from_secs(expiry_seconds))
+}
+
+fn encode_certificate(
+    stream_key: &VerifyingKey,
+    holder_key: &VerifyingKey,
+    expiry_seconds: u64,
+) -> Vec<u8> {
+    let label = b"tollbridge token certificate 1";
+    [&label[..], &stream_key.0, &holder_key.0, &expiry_seconds.to_be_bytes()].concat()
+}
+
+fn encode_binding(session_key: &PublicKey) -> Vec<u8> {
+    [&b"tollbridge token binding 1"[..], &session_key.0].concat()
+}
+
+impl Drop for ViewerToken {
+    fn drop(&mut self) {
+        self.holder_key.0.zeroize();
+    }
+}
+
+impl fmt::Debug for ViewerToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("ViewerToken");
+        fields.field("expiry_seconds", &self.expiry_seconds).finish_non_exhaustive()
+    }
+}
+
+impl fmt::Display for ViewerToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let expiry = self.expiry_seconds.to_be_bytes();
+        let bytes =
+            Zeroizing::new([&self.holder_key.0[..], &expiry, &self.issuer_signature].concat());
+        write!(formatter, "{TEXT_PREFIX}{}", *Zeroizing::new(URL_SAFE_NO_PAD.encode(&*bytes)))
+    }
+}
+
+/// Ignores a byte order mark and surrounding whitespace.
+impl FromStr for ViewerToken {
+    type Err = ParseTokenError;
+
+    fn from_str(text: &str) -> Result<Self, ParseTokenError> {
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let encoded = text.strip_prefix(TEXT_PREFIX).ok_or(ParseTokenError::MissingPrefix)?;
+        let character_count = encoded.chars().count();
+        if character_count != ENCODED_CHARACTER_COUNT {
+            return Err(ParseTokenError::InvalidLength(character_count));
+        }
+        decode_token(encoded).ok_or(ParseTokenError::InvalidEncoding)
+    }
+}
+
+fn decode_token(encoded: &str) -> Option<ViewerToken> {
+    let bytes = Zeroizing::new(URL_SAFE_NO_PAD.decode(encoded).ok()?);
+    let mut rest = bytes.as_slice();
+    Some(ViewerToken {
+        holder_key: SigningKey(take_array(&mut rest)?),
+        expiry_seconds: u64::from_be_bytes(take_array(&mut rest)?),
+        issuer_signature: take_array(&mut rest)?,
+    })
+}
