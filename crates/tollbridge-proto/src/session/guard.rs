@@ -89,7 +89,9 @@ impl<S: SessionCrypto> Guard<S> {
             let epoch = now.as_micros() / COOKIE_EPOCH.as_micros();
             let cookie = compute_address_mac::<S>(&*self.cookie_key, epoch, source);
             let is_proven = |cookie: &Mac| -> bool {
-                Self::compute_mac2(cookie, &initiation.reference.mac1).ct_eq(&initiation.mac2).into()
+                Self::compute_mac2(cookie, &initiation.reference.mac1)
+                    .ct_eq(&initiation.mac2)
+                    .into()
             };
             let previous_epoch = epoch.wrapping_sub(1);
             if !is_proven(&cookie)

@@ -159,7 +159,12 @@ impl<S: Suite> Sessions<S> {
         path_probe.take_if(|probe| probe.address != source);
         let probe = path_probe.get_or_insert_with(|| {
             let challenge = self.random.next_u64();
-            Box::new(PathProbe { address: source, challenge, credit_bytes: 0, next_challenge_at: now })
+            Box::new(PathProbe {
+                address: source,
+                challenge,
+                credit_bytes: 0,
+                next_challenge_at: now,
+            })
         });
         probe.credit_bytes = probe.credit_bytes.saturating_add(byte_count);
         if now >= probe.next_challenge_at && probe.credit_bytes >= CONTROL_PACKET_BYTES {

@@ -1,5 +1,6 @@
 //! Cheap cryptography with the wire sizes of the real one.
 
+mod session;
 mod stream;
 
 /// Detects accidental and injected corruption, but offers no security.

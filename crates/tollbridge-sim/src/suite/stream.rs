@@ -55,7 +55,7 @@ impl StreamCrypto for SimulatedSuite {
 }
 
 /// Returns the chained 64-bit checksum of `parts`, repeated to fill `SIZE` bytes.
-fn compute_checksum<const SIZE: usize>(seed: u64, parts: &[&[u8]]) -> [u8; SIZE] {
+pub(super) fn compute_checksum<const SIZE: usize>(seed: u64, parts: &[&[u8]]) -> [u8; SIZE] {
     let checksum = parts.iter().fold(seed, |state, part| xxh3_64_with_seed(part, state));
     let bytes = checksum.to_le_bytes();
     std::array::from_fn(|index| bytes[index % bytes.len()])
