@@ -33,9 +33,4 @@ impl LinkId {
         let [first, low, middle, high] = ip.octets();
         FIRST_OCTETS.contains(&first).then(|| Self(u32::from_le_bytes([low, middle, high, 0])))
     }
-
-    /// Returns the index of the host that runs this link. The publisher runs on host 0.
-    pub fn get_host_index(self, host_count: u32) -> u32 {
-        if self == Self::PUBLISHER { 0 } else { self.0 % host_count }
-    }
 }

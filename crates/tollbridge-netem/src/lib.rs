@@ -8,6 +8,7 @@ mod address;
 mod driver;
 mod link;
 mod nat;
+mod placement;
 mod plan;
 pub mod records;
 pub mod scenario;
@@ -18,5 +19,6 @@ pub use driver::{
 };
 pub use link::{Link, LinkCounters, LinkSettings, UNLIMITED_RATE};
 pub use nat::{MAPPING_TIMEOUT, Nat};
+pub use placement::Placement;
 pub use plan::{CoreNetwork, LinkProfile, SeedPurpose, derive_seed};
 pub use scenario::Scenario;

@@ -24,7 +24,7 @@ impl Driver {
             let count = (joined_fraction * viewers_per_unit).round() as u32 - first_viewer;
             for index in 0..count {
                 let link = LinkId(self.scenario.origins.count + first_viewer + index);
-                if self.host.owns_link(link) {
+                if self.owns_link(link) {
                     let time = convert_seconds(at_s + over_s * f64::from(index) / f64::from(count));
                     self.schedule_task(time, Task::Join(link));
                     self.audience.push(link);

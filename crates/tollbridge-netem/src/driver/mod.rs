@@ -15,9 +15,9 @@ use endpoint::{Direction, Effect, Endpoint, list_changes};
 pub use selection::Ranking;
 
 use crate::scenario::{EventKind, Operation};
-use crate::{LinkId, Scenario};
+use crate::{LinkId, Placement, Scenario};
 
-/// One machine's place in a run. It runs the links whose number is `index` modulo `count`.
+/// One machine's place in a run. [`Placement`] says which links it runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Host {
     /// From 0 to `count - 1`.
@@ -29,11 +29,6 @@ pub struct Host {
 impl Host {
     /// The only machine of a run.
     pub const SINGLE: Self = Self { index: 0, count: 1 };
-
-    /// Returns whether `link` runs on this host.
-    pub fn owns_link(self, link: LinkId) -> bool {
-        link.get_host_index(self.count) == self.index
-    }
 }
 
 /// An event selected no peer.
@@ -56,6 +51,7 @@ pub struct EmptySelectionError {
 pub struct Driver {
     scenario: Scenario,
     host: Host,
+    placement: Placement,
     /// Ordered by time, then by insertion.
     tasks: BTreeMap<(Instant, u64), Task>,
     task_count: u64,
@@ -82,16 +78,21 @@ enum Task {
 impl Driver {
     /// Creates the driver for `host`'s share of `scenario`.
     pub fn new(scenario: &Scenario, host: Host) -> Self {
-        let first_free_peer =
-            (scenario.origins.count + scenario.viewers).next_multiple_of(host.count);
+        Self::with_origin_hosts(scenario, host, 0)
+    }
+
+    /// Creates the driver for a run whose last `origin_host_count` hosts run only the origins.
+    pub fn with_origin_hosts(scenario: &Scenario, host: Host, origin_host_count: u32) -> Self {
+        let placement = Placement::new(scenario, host.count, origin_host_count);
         let mut driver = Self {
             scenario: scenario.clone(),
             host,
+            placement,
             tasks: BTreeMap::new(),
             task_count: 0,
             endpoints: BTreeMap::new(),
             audience: Vec::new(),
-            next_peer: first_free_peer + host.index,
+            next_peer: placement.get_first_spare_number() + host.index,
             side_count: 0,
             crashed_hosts: Vec::new(),
             actions: Vec::new(),
@@ -176,6 +177,10 @@ impl Driver {
         self.endpoints.values().map(Endpoint::get_state)
     }
 
+    fn owns_link(&self, link: LinkId) -> bool {
+        self.placement.get_host_index(link) == self.host.index
+    }
+
     fn schedule_task(&mut self, time: Instant, task: Task) {
         self.task_count += 1;
         self.tasks.insert((time, self.task_count), task);
@@ -187,7 +192,7 @@ impl Driver {
     }
 
     fn emit_action(&mut self, time: Instant, link: LinkId, kind: ActionKind) {
-        if self.host.owns_link(link) {
+        if self.owns_link(link) {
             self.actions.extend(self.endpoints.get(&link).map(|e| e.build_action(time, kind)));
         }
     }
@@ -204,7 +209,7 @@ impl Driver {
     }
 
     fn restart_peer(&mut self, time: Instant, link: LinkId) {
-        let peer = if self.host.owns_link(link) { self.allocate_peer_number() } else { link.0 };
+        let peer = if self.owns_link(link) { self.allocate_peer_number() } else { link.0 };
         if let Some(endpoint) = self.endpoints.get_mut(&link) {
             endpoint.peer = peer;
             endpoint.is_alive = true;

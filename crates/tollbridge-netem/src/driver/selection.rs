@@ -71,7 +71,7 @@ impl Driver {
             selector.amount,
             viewers.len(),
             self.host.index,
-            self.host.count,
+            self.placement.get_viewer_host_count(),
         ));
         viewers
     }
@@ -90,13 +90,15 @@ impl Driver {
     /// Picks `count` hosts that have not crashed yet, and returns this host's viewers on them.
     pub(super) fn select_host_viewers(&mut self, event_index: usize, count: u32) -> Vec<TrueState> {
         let is_single = self.host.count == 1;
-        let host_count = if is_single { HOSTS_PER_MACHINE } else { self.host.count };
+        let host_count =
+            if is_single { HOSTS_PER_MACHINE } else { self.placement.get_viewer_host_count() };
+        let get_host = |link: LinkId| if is_single { link.0 % host_count } else { self.host.index };
         let mut viewers: Vec<TrueState> = (self.list_states())
             .filter(|state| state.role == PeerRole::Viewer && state.process != PeerState::Stopped)
             .collect();
         let is_candidate = |host: &u32| {
             if is_single {
-                viewers.iter().any(|viewer| viewer.link.get_host_index(host_count) == *host)
+                viewers.iter().any(|viewer| get_host(viewer.link) == *host)
             } else {
                 !self.crashed_hosts.contains(host)
             }
@@ -104,7 +106,7 @@ impl Driver {
         let mut hosts: Vec<u32> = (0..host_count).filter(is_candidate).collect();
         self.create_event_rng(event_index, None).shuffle(&mut hosts);
         hosts.truncate(count as usize);
-        viewers.retain(|viewer| hosts.contains(&viewer.link.get_host_index(host_count)));
+        viewers.retain(|viewer| hosts.contains(&get_host(viewer.link)));
         self.crashed_hosts.extend(hosts);
         viewers
     }
