@@ -1,0 +1,177 @@
+//! The order, timing and layer counts of playout.
+
+use proptest::prelude::*;
+use tollbridge_proto::stream::{ChunkHeader, Layout, Playout, SegmentStore};
+use tollbridge_proto::{Duration, Event, Instant, SkipReason};
+
+use crate::fixture::*;
+
+const PLAYOUT_DELAY: Duration = Duration::from_secs(3);
+
+struct Viewer {
+    store: SegmentStore<ScaledSuite>,
+    playout: Playout,
+}
+
+impl Viewer {
+    fn new() -> Self {
+        Self { store: create_store(), playout: Playout::new(PLAYOUT_DELAY) }
+    }
+
+    fn receive_stripes(&mut self, header: &ChunkHeader, stripe_mask: u32) {
+        for segment in generate_chunk::<ScaledSuite>(header) {
+            if stripe_mask >> segment.get_stripe() & 1 == 1 {
+                self.store.insert_segment(NOW, segment);
+            }
+        }
+    }
+
+    /// Receives, from chunk 0, the number of layers that each digit gives.
+    fn receive_layers(&mut self, layer_counts: &str) {
+        for (chunk, digit) in (0..).zip(layer_counts.bytes()) {
+            let stripe_count = Layout::default().get_cumulative_stripe_count((digit - b'0').into());
+            self.receive_stripes(&create_header(chunk), (1 << stripe_count) - 1);
+        }
+    }
+
+    fn poll_events(&mut self, stream_time: Duration) -> Vec<Event> {
+        let now = NOW + stream_time;
+        std::iter::from_fn(|| {
+            self.playout.poll_event(&self.store, now, stream_time, SkipReason::Late)
+        })
+        .collect()
+    }
+
+    /// Follows the timeouts for `poll_count` polls, and returns one character per event.
+    fn play_on_time(&mut self, poll_count: usize) -> String {
+        let mut record = String::new();
+        for _ in 0..poll_count {
+            let Some(due_time) = self.playout.poll_timeout(&self.store) else { break };
+            record.extend(self.poll_events(due_time).iter().map(format_event));
+        }
+        record
+    }
+}
+
+fn format_event(event: &Event) -> char {
+    match event {
+        Event::Played(played) => char::from(b'0' + played.layer_count as u8),
+        Event::Skipped { reason: SkipReason::Suspended, .. } => 's',
+        Event::Skipped { .. } => '0',
+        Event::Ended => 'E',
+    }
+}
+
+#[test]
+fn playout_starts_at_a_keyframe_and_steps_up_only_at_keyframes() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("05555255555535550555");
+    assert_eq!(viewer.play_on_time(15), "222225533350111");
+}
+
+#[test]
+fn layer_is_joined_at_its_own_switch_point_only_above_an_unbroken_layer() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("1");
+    for (chunk, switch_mask) in [(1, 0b1_1100), (2, 0b0_1010), (3, 0b0_1100), (5, 0b1_1110)] {
+        viewer.receive_stripes(&ChunkHeader { switch_mask, ..create_header(chunk) }, u32::MAX);
+    }
+    assert_eq!(viewer.play_on_time(6), "112401");
+}
+
+#[test]
+fn raised_layer_limit_takes_effect_at_the_next_keyframe() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("555555");
+    assert_eq!(viewer.play_on_time(1), "5");
+    viewer.playout.set_max_layer_count(2);
+    assert_eq!(viewer.play_on_time(1), "2");
+    viewer.playout.set_max_layer_count(4);
+    assert_eq!(viewer.play_on_time(4), "2224");
+}
+
+#[test]
+fn base_arrival_is_reported_on_both_clocks() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("1");
+    let now = Instant::from_micros(3_500_000);
+    let event = viewer.playout.poll_event(&viewer.store, now, PLAYOUT_DELAY, SkipReason::Late);
+    let Some(Event::Played(played)) = event else {
+        panic!("expected a played chunk, got {event:?}")
+    };
+    assert_eq!(
+        (played.base_received_at, played.base_received_stream_time),
+        (NOW, Duration::from_millis(500))
+    );
+}
+
+#[test]
+fn five_minute_pause_is_reported_as_suspended_skips() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("55555");
+    assert_eq!(viewer.play_on_time(1), "5");
+    let events = viewer.poll_events(PLAYOUT_DELAY + Duration::from_secs(300));
+    assert_eq!(events.iter().map(format_event).collect::<String>(), "s".repeat(1_498) + "00");
+}
+
+#[test]
+fn end_is_reported_once_whenever_the_last_header_is_known() {
+    let last_header = ChunkHeader { is_last: true, ..create_header(2) };
+    for (layer_counts, stripe_mask, expected) in
+        [("11", 0b01, "111E"), ("11", 0b10, "110E"), ("00", 0b01, "E")]
+    {
+        let mut viewer = Viewer::new();
+        viewer.receive_layers(layer_counts);
+        viewer.receive_stripes(&last_header, stripe_mask);
+        assert_eq!(viewer.play_on_time(10), expected);
+    }
+
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("11");
+    assert_eq!(viewer.play_on_time(4), "1100");
+    viewer.receive_stripes(&last_header, 1);
+    assert_eq!(viewer.play_on_time(10), "E");
+}
+
+proptest! {
+    #[test]
+    fn promises_hold_under_loss_and_clock_corrections(
+        chunks in prop::collection::vec((prop_oneof![Just(0xffff), 0..0x1_0000_u32], 0..32_u8), 1..40),
+        clock_steps in prop::collection::vec(prop_oneof![8 => 0..300_i64, 1 => -2_000..2_000_i64], 80),
+    ) {
+        let mut viewer = Viewer::new();
+        for (chunk, &(stripe_mask, switch_mask)) in (0..).zip(&chunks) {
+            viewer.receive_stripes(&ChunkHeader { switch_mask, ..create_header(chunk) }, stripe_mask);
+        }
+        let mut millis = 2_500_u64;
+        // The number and the layer count of the last reported chunk.
+        let mut previous: Option<(u32, usize)> = None;
+        for step in clock_steps {
+            millis = millis.saturating_add_signed(step);
+            let stream_time = Duration::from_millis(millis);
+            for event in viewer.poll_events(stream_time) {
+                let (chunk, segments, layer_count) = match &event {
+                    Event::Played(played) => (played.chunk, played.segments.as_slice(), played.layer_count),
+                    Event::Skipped { chunk, .. } => (*chunk, [].as_slice(), 0),
+                    Event::Ended => panic!("no chunk is marked as the last"),
+                };
+                let (stripe_mask, switch_mask) = chunks.get(chunk as usize).copied().unwrap_or_default();
+                let due_time = viewer.playout.get_due_time(chunk);
+                prop_assert!(due_time <= stream_time);
+                let is_on_time = stream_time - due_time <= Duration::from_millis(250);
+                prop_assert_eq!(layer_count > 0, is_on_time && stripe_mask & 1 == 1);
+                match previous {
+                    Some((previous_chunk, _)) => prop_assert_eq!(chunk, previous_chunk + 1),
+                    None => prop_assert!(layer_count > 0 && switch_mask & 1 == 1),
+                }
+                let previous_count = previous.map_or(0, |(_, count)| count);
+                prop_assert!((previous_count.max(1)..layer_count).all(|layer| switch_mask >> layer & 1 == 1));
+                let positions = segments.iter().map(|segment| (segment.get_chunk(), segment.get_stripe()));
+                let stripes = 0..Layout::default().get_cumulative_stripe_count(layer_count);
+                prop_assert!(positions.eq(stripes.map(|stripe| (chunk, stripe))));
+                previous = Some((chunk, layer_count));
+            }
+            prop_assert!(viewer.playout.poll_timeout(&viewer.store).is_none_or(|timeout| timeout > stream_time));
+        }
+    }
+}
