@@ -1,0 +1,131 @@
+//! The checker and the reference scorer give the same metrics.
+
+use std::path::Path;
+use std::process::Command;
+
+use fastrand::Rng;
+use tollbridge_netem::records::{NatKind, PeerState, RunInfo, RunRecords, TimelineRow, TrafficRow};
+use tollbridge_testbed::check::{Metrics, check_run};
+
+use crate::fixtures::{Line, create_origin_row, create_records, create_viewer_row, record_lines};
+
+/// No peer changes after this time, so that the run ends with a steady period.
+const LAST_CHANGE_S: f64 = 45.0;
+
+/// Scores `directory` with both programs, requires equal results, and returns them.
+pub fn assert_agreement(directory: &Path) -> Metrics {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/score_run.py");
+    let output = Command::new("python3").arg(script).arg(directory).output().expect("python3 runs");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let expected: serde_json::Value =
+        serde_json::from_slice(&output.stdout).expect("the output is JSON");
+    let records = RunRecords::read(directory).expect("the records are valid");
+    let metrics = check_run(&records).expect("the records are consistent").metrics;
+    assert_eq!(serde_json::json!(metrics), expected);
+    metrics
+}
+
+/// Returns a run with NATs, partitions, pauses, exits, changing links and erratic playback.
+pub fn generate_run(seed: u64) -> RunRecords {
+    let mut rng = Rng::with_seed(seed);
+    let mut records = create_records(RunInfo {
+        duration_s: 90.0 + rng.f64(),
+        playout_delay_ms: [2_000, 3_000, 2_500, 6_000][seed as usize % 4],
+        keyframe_interval_s: [1.0, 2.0, 0.5][seed as usize % 3],
+        layer_kbps: [250.0 + 100.0 * rng.f64(), 700.0, 1_500.0, 2_600.0, 5_000.0],
+        ..RunInfo::default()
+    });
+    let uplink_scale = [900.0, 2_000.0, 6_000.0][rng.usize(..3)];
+    for peer in 0..2 {
+        let row = TimelineRow { uplink_kbps: uplink_scale * 5.0, ..create_origin_row(peer) };
+        let side = peer * u32::from(rng.bool());
+        records.timeline.extend([row.clone(), TimelineRow { time_s: 20.0, side, ..row }]);
+        records.traffic.push(TrafficRow { peer, sent_bytes: rng.u64(..100_000_000) });
+    }
+    // Peer numbers have gaps, as they do in a run on several hosts.
+    for peer in (2..400).step_by(2) {
+        let rows = generate_changes(&mut rng, peer, uplink_scale);
+        let exit = rows.last().filter(|row| row.state == PeerState::Stopped);
+        let (start_s, end_s) =
+            (rows[0].time_s, exit.map_or(records.run.duration_s, |row| row.time_s));
+        let lines = generate_lines(&mut rng, &records.run, start_s, end_s);
+        record_lines(&mut records, peer, &lines, end_s);
+        records.timeline.extend(rows);
+        records.traffic.push(TrafficRow { peer, sent_bytes: rng.u64(..30_000_000) });
+    }
+    records
+}
+
+fn generate_changes(rng: &mut Rng, peer: u32, uplink_scale: f64) -> Vec<TimelineRow> {
+    use PeerState::{Corrupt, Paused, Running, Stopped};
+    let mut row = TimelineRow {
+        time_s: 20.0 * rng.f64(),
+        class: ["cable", "dsl", "4g"][rng.usize(..3)].into(),
+        nat: [NatKind::Open, NatKind::Cone, NatKind::Cone, NatKind::Symmetric, NatKind::Symmetric]
+            [rng.usize(..5)],
+        relay: rng.f64() < 0.9,
+        ..create_viewer_row(peer)
+    };
+    let mut rows = Vec::new();
+    while row.time_s < LAST_CHANGE_S {
+        row.uplink_kbps = 2.0 * uplink_scale * rng.f64();
+        row.downlink_kbps = 300.0 * 50_f64.powf(rng.f64());
+        rows.push(row.clone());
+        if row.state == Stopped {
+            break;
+        }
+        row.time_s += 15.0 * rng.f64();
+        row.side = u32::from(rng.f64() < 0.2);
+        row.state = [Stopped, Paused, Corrupt].get(rng.usize(..20)).copied().unwrap_or(Running);
+    }
+    rows
+}
+
+fn generate_lines(rng: &mut Rng, run: &RunInfo, start_s: f64, end_s: f64) -> Vec<Line> {
+    let first_due_s = if rng.f64() < 0.03 { end_s } else { start_s + 3.0 * rng.f64() };
+    let chunks = (0..run.get_chunk_count() as u32)
+        .filter(|&chunk| (first_due_s..end_s).contains(&run.get_due_s(chunk)));
+    let mut layer_count = 1;
+    let lines = chunks.map(|chunk| {
+        if rng.f64() < if layer_count == 0 { 0.15 } else { 0.01 } {
+            layer_count = rng.usize(..=5);
+        }
+        let lateness_s = if rng.f64() < 0.002 { 0.5 } else { 0.0 };
+        Line { lateness_s, base_lag_s: 0.6 * rng.f64(), ..Line::new(chunk, layer_count) }
+    });
+    lines.collect()
+}
+
+#[test]
+fn metrics_equal_the_reference_on_generated_runs() {
+    for seed in 0..12 {
+        let directory = tempfile::tempdir().unwrap();
+        generate_run(seed).write(directory.path()).unwrap();
+        let metrics = assert_agreement(directory.path());
+        assert!(metrics.steady_efficiency.is_some() && metrics.base_gap_violation_count > 0);
+    }
+}
+
+#[test]
+fn metrics_equal_the_reference_without_viewers() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut records = create_records(RunInfo::default());
+    records.timeline.push(create_origin_row(0));
+    records.write(directory.path()).unwrap();
+    assert_eq!(assert_agreement(directory.path()).quality_efficiency, None);
+}
+
+#[test]
+fn losses_sum_to_the_lost_share() {
+    let result = check_run(&generate_run(1)).unwrap();
+    let loss = result.loss;
+    let lost_share = 1.0 - loss.played_ratio.unwrap();
+    let class_sum: f64 =
+        ["4g", "cable", "dsl"].iter().map(|&class| loss.quality[class].total).sum();
+    assert!((loss.quality["(all)"].total - lost_share).abs() < 1e-5);
+    assert!((class_sum - lost_share).abs() < 1e-5);
+    assert_eq!(
+        result.metrics.quality_efficiency,
+        loss.played_ratio.zip(loss.capped_ratio).map(|(a, b)| a.min(b))
+    );
+}

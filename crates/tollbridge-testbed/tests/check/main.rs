@@ -1,0 +1,7 @@
+//! Tests of the checker and the report on generated records.
+
+mod agreement;
+mod files;
+mod fixtures;
+mod peer_metrics;
+mod promises;

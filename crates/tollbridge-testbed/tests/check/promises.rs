@@ -1,0 +1,198 @@
+//! Each kind of fault breaks its promise and no other, and is named with its viewer.
+
+use tollbridge_netem::records::{EventMarker, LayerDigest, PeerState, RunRecords, TimelineRow};
+use tollbridge_testbed::check::{Violation, check_run};
+
+use crate::fixtures::{EDITED_PEER, Line, build_run, create_viewer_row, get_digests};
+
+#[track_caller]
+fn assert_broken(records: &RunRecords, promises: &[u8], expected: Violation) {
+    let result = check_run(records).expect("the records are consistent");
+    assert!(result.has_broken_promise());
+    for (number, verdict) in &result.verdicts {
+        let found: Vec<_> =
+            verdict.offenders.iter().map(|found| (found.peer, found.violation)).collect();
+        let is_broken = promises.contains(number);
+        assert_eq!(
+            found,
+            Vec::from_iter(is_broken.then_some((EDITED_PEER, expected))),
+            "promise {number}"
+        );
+        assert_eq!(result.promises[number], Some(!is_broken));
+    }
+}
+
+#[track_caller]
+fn assert_all_hold(records: &RunRecords) {
+    let result = check_run(records).expect("the records are consistent");
+    assert!(result.promises.values().all(|&holds| holds == Some(true)), "{result}");
+}
+
+fn get_layers(line: &mut Line) -> &mut Vec<LayerDigest> {
+    line.digests.as_mut().expect("the line is not a skip")
+}
+
+fn skip_lines(lines: &mut [Line]) {
+    lines.iter_mut().for_each(|line| line.digests = None);
+}
+
+#[test]
+fn perfect_run_keeps_every_promise() {
+    let records = build_run(|_| {});
+    assert_all_hold(&records);
+    let metrics = check_run(&records).unwrap().metrics;
+    assert_eq!((metrics.quality_efficiency, metrics.steady_efficiency), (Some(1.0), Some(1.0)));
+}
+
+#[test]
+fn explicit_skips_and_lower_layers_keep_every_promise() {
+    assert_all_hold(&build_run(|lines| {
+        skip_lines(&mut lines[100..110]);
+        lines[200] = Line::new(200, 4);
+    }));
+}
+
+#[test]
+fn flipped_byte_breaks_promise_1() {
+    for chunk in [0, 128, 284] {
+        let records = build_run(|lines| get_layers(&mut lines[chunk as usize])[3].0 ^= 0xff);
+        assert_broken(&records, &[1], Violation::WrongBytes { chunk, layer: 3 });
+    }
+}
+
+#[test]
+fn swapped_contents_break_promise_1() {
+    let records = build_run(|lines| {
+        (lines[50].digests, lines[60].digests) = (Some(get_digests(60)), Some(get_digests(50)));
+    });
+    assert_broken(&records, &[1], Violation::WrongBytesInSeveralChunks { layer: 0 });
+}
+
+#[test]
+fn wrong_bytes_in_a_late_chunk_break_promise_1() {
+    let records = build_run(|lines| {
+        lines[50].lateness_s = 1.0;
+        get_layers(&mut lines[50])[0].0 ^= 1;
+    });
+    assert_broken(&records, &[1], Violation::WrongBytes { chunk: 50, layer: 0 });
+}
+
+#[test]
+fn missing_lower_layer_breaks_promise_1() {
+    let records = build_run(|lines| _ = get_layers(&mut lines[90]).remove(1));
+    assert_broken(&records, &[1], Violation::MissingLowerLayer { chunk: 90, layer: 1 });
+}
+
+#[test]
+fn repeated_chunk_breaks_promise_1() {
+    let records = build_run(|lines| lines.insert(91, Line::new(90, 5)));
+    assert_broken(&records, &[1], Violation::RepeatedChunk { chunk: 90 });
+}
+
+#[test]
+fn misordered_chunk_breaks_promise_1() {
+    let records = build_run(|lines| lines.swap(0, 1));
+    assert_broken(&records, &[1], Violation::MisorderedChunk { chunk: 0 });
+}
+
+#[test]
+fn unpublished_chunk_breaks_promise_1() {
+    let records = build_run(|lines| lines.extend((285..=300).map(|chunk| Line::new(chunk, 1))));
+    assert_broken(&records, &[1], Violation::UnpublishedChunk { chunk: 300 });
+}
+
+#[test]
+fn chunk_published_with_two_contents_breaks_promise_1() {
+    let mut records = build_run(|lines| lines.push(Line::new(285, 5)));
+    let mut second_row = records.published[285].clone();
+    second_row.digests[4].0 ^= 1;
+    records.published.push(second_row);
+    assert_broken(&records, &[1], Violation::UnpublishedChunk { chunk: 285 });
+}
+
+#[test]
+fn silent_gap_breaks_promise_2() {
+    let records = build_run(|lines| _ = lines.drain(90..92));
+    assert_broken(&records, &[2], Violation::SilentGap { chunk: 90, count: 2 });
+}
+
+#[test]
+fn gap_filled_with_an_earlier_chunk_breaks_promises_1_and_2() {
+    let records = build_run(|lines| lines[90].digests = Some(get_digests(89)));
+    assert_broken(
+        &records,
+        &[1, 2],
+        Violation::SilentFill { chunk: 90, layer: 0, source_chunk: 89 },
+    );
+}
+
+#[test]
+fn line_without_layers_breaks_promise_2() {
+    let records = build_run(|lines| get_layers(&mut lines[90]).clear());
+    assert_broken(&records, &[2], Violation::EmptyLine { chunk: 90 });
+}
+
+#[test]
+fn silence_breaks_promise_2_unless_the_viewer_stopped() {
+    let mut records = build_run(|lines| lines.truncate(100));
+    let result = check_run(&records).unwrap();
+    assert_eq!(result.verdicts[&2].offenders[0].violation, Violation::SilentEnd { chunk: 100 });
+
+    let state = PeerState::Stopped;
+    records.timeline.push(TimelineRow { time_s: 23.0, state, ..create_viewer_row(EDITED_PEER) });
+    assert_all_hold(&records);
+}
+
+#[test]
+fn playback_without_evidence_breaks_promises_1_and_2() {
+    let mut records = build_run(|_| {});
+    records.deliveries.retain(|row| row.peer != EDITED_PEER);
+    assert_broken(&records, &[1, 2], Violation::UnverifiedPlayback);
+}
+
+#[test]
+fn records_of_another_tool_leave_promises_1_and_2_unchecked() {
+    let mut records = build_run(|_| {});
+    records.run.runner = None;
+    records.deliveries.clear();
+    let result = check_run(&records).unwrap();
+    assert_eq!(Vec::from_iter(result.promises.into_values()), [None, None, Some(true), Some(true)]);
+}
+
+#[test]
+fn long_gap_breaks_promise_3() {
+    let records = build_run(|lines| skip_lines(&mut lines[50..67]));
+    assert_broken(&records, &[3], Violation::BaseGap { length_s: 3.6 });
+}
+
+#[test]
+fn frequent_late_chunks_break_promise_3() {
+    let records = build_run(|lines| {
+        lines[50..82].iter_mut().step_by(2).for_each(|line| line.lateness_s = 0.4)
+    });
+    assert_broken(&records, &[3], Violation::Skips { skipped_s: 3.2 });
+}
+
+#[test]
+fn steady_viewer_two_layers_low_breaks_promise_4() {
+    let records =
+        build_run(|lines| lines[200..220].iter_mut().for_each(|line| get_layers(line).truncate(3)));
+    let expected = Violation::BelowFairLayer {
+        layer_count: 3,
+        fair_layer_count: 5,
+        miss_count: 20,
+        chunk_count: 150,
+    };
+    assert_broken(&records, &[4], expected);
+}
+
+#[test]
+fn promise_4_needs_a_steady_period_only_if_the_scenario_has_one() {
+    let mut records = build_run(|_| {});
+    records.timeline.push(TimelineRow { time_s: 30.0, ..create_viewer_row(1) });
+    assert_all_hold(&records);
+
+    records.run.events.push(EventMarker { at_s: 10.0, duration_s: 50.0, action: "steady".into() });
+    let result = check_run(&records).unwrap();
+    assert_eq!((result.metrics.steady_efficiency, result.promises[&4]), (None, Some(false)));
+}
