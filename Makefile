@@ -1,0 +1,66 @@
+# Every target installs what it needs on a Debian machine that has Rust.
+
+BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev
+RUN_PACKAGES := ffmpeg fonts-dejavu-core
+TEST_PACKAGES := chromium curl iproute2 nftables python3-venv shellcheck
+
+VENV := .venv/installed
+NODE_MODULES := node_modules/.package-lock.json
+export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/node_modules/.bin:$(PATH)
+
+.PHONY: build demo test lint lint-rust lint-scripts test-rust test-web deb
+.PHONY: install-build-packages install-test-packages
+# The real-time tests need the machine to themselves.
+.NOTPARALLEL:
+
+build: install-build-packages
+	cargo build --release --locked
+
+demo: build
+	target/release/tollbridge demo $(DEMO_FLAGS)
+
+deb: build
+	packaging/build-deb
+
+test: lint test-rust test-web
+
+lint: lint-rust lint-scripts
+
+lint-rust: install-build-packages
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets --all-features -- -D warnings
+	RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps --all-features
+	scripts/check-viewer-build
+
+lint-scripts: $(VENV) $(NODE_MODULES)
+	ruff format --check
+	ruff check
+	mypy
+	eslint --max-warnings 0
+	prettier --check '**/*.js'
+	tsc
+	scripts/check-shell-scripts
+
+# Cargo runs one test program at a time. The tests with `real_time` in their path also run one at a
+# time within their program, so nothing competes with them for the CPU.
+test-rust: $(VENV)
+	cargo test --locked --workspace --all-features --no-fail-fast -- --skip real_time
+	cargo test --locked --workspace --all-features --no-fail-fast -- --test-threads 1 real_time
+
+test-web: $(NODE_MODULES)
+	npm test
+
+install-build-packages:
+	scripts/install-packages $(BUILD_PACKAGES) $(RUN_PACKAGES)
+
+# Other builds of Node.js include npm, and conflict with Debian's package of it.
+install-test-packages: install-build-packages
+	scripts/install-packages $(TEST_PACKAGES) $(if $(shell command -v npm),,npm)
+
+$(VENV): requirements-dev.txt | install-test-packages
+	python3 -m venv .venv
+	.venv/bin/pip install --quiet --disable-pip-version-check --requirement $<
+	touch $@
+
+$(NODE_MODULES): package-lock.json | install-test-packages
+	npm ci --no-audit --no-fund
