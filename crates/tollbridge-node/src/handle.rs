@@ -1,6 +1,7 @@
 //! Control of a running node from other threads.
 
 use std::os::unix::net::UnixDatagram;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{mpsc, oneshot, watch};
@@ -34,6 +35,7 @@ struct Shared {
     wake_sender: UnixDatagram,
     playout: watch::Receiver<PlayoutLog>,
     final_status: OnceLock<(Status, ViewerLimits)>,
+    is_end_requested: AtomicBool,
 }
 
 impl NodeHandle {
@@ -50,6 +52,7 @@ impl NodeHandle {
             wake_sender,
             playout,
             final_status: OnceLock::new(),
+            is_end_requested: AtomicBool::new(false),
         }))
     }
 
@@ -67,6 +70,11 @@ impl NodeHandle {
     /// the viewer's first one if that was played in the last 5 s.
     pub fn read_chunks(&self) -> ChunkReader {
         ChunkReader::start_at_next_chunk(self.0.playout.clone())
+    }
+
+    /// Returns a reader that starts at the latest keyframe, for a decoder.
+    pub fn read_chunks_from_keyframe(&self) -> ChunkReader {
+        ChunkReader::start_at_keyframe(self.0.playout.clone())
     }
 
     /// Returns a snapshot of the peer; after the node has stopped, the last one.
@@ -93,6 +101,12 @@ impl NodeHandle {
         self.send_command(Command::PublishChunk(segments)).await
     }
 
+    /// Makes the [`Publisher`](crate::publisher::Publisher) mark its next chunk as the last, which
+    /// ends the broadcast for every viewer.
+    pub fn request_end(&self) {
+        self.0.is_end_requested.store(true, Ordering::Relaxed);
+    }
+
     /// Makes the node hand its children over and stop, which takes at most 3 s.
     pub async fn start_drain(&self) {
         // A node that has stopped needs no drain.
@@ -107,6 +121,15 @@ impl NodeHandle {
     /// Completes when the node has stopped.
     pub async fn wait_until_stopped(&self) {
         self.0.commands.closed().await;
+    }
+
+    pub(crate) fn is_end_requested(&self) -> bool {
+        self.0.is_end_requested.load(Ordering::Relaxed)
+    }
+
+    /// Locks the log against the event loop: release it at once.
+    pub(crate) fn borrow_playout_log(&self) -> watch::Ref<'_, PlayoutLog> {
+        self.0.playout.borrow()
     }
 
     pub(crate) async fn get_status_and_limits(&self) -> (Status, ViewerLimits) {

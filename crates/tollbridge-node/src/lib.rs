@@ -1,10 +1,26 @@
 //! Runs one Tollbridge peer on a UDP socket, with the player interface and metrics.
+//!
+//! - [`Node`] is the event loop. It runs on one thread and needs no async runtime.
+//! - [`NodeHandle`] controls it from other threads, and creates a [`ChunkReader`] for each player.
+//! - [`Service`] adds the HTTP interface and the drain on SIGTERM, on a second thread.
+//! - [`files`] reads descriptors and keys, and [`publisher`] signs a feed.
+//!
+//! No native library is needed unless the `encoder` feature is on.
+//!
+//! # A complete viewer
+//!
+//! ```no_run
+#![doc = include_str!("../examples/embed_viewer.rs")]
+//! ```
 
 mod batcher;
 mod clock;
+pub mod files;
 mod handle;
+mod http;
 mod node;
 mod playout;
+pub mod publisher;
 mod service;
 mod socket;
 
@@ -15,6 +31,20 @@ pub use playout::{ChunkReader, ChunkReport};
 pub use service::{Service, ServiceConfig};
 pub use socket::{DatagramBatch, DatagramSocket, UdpSocket};
 pub use tollbridge_proto as proto;
+
+/// Returns the configuration of a viewer of `descriptor`: a new key, no token and no limits.
+pub fn create_viewer_config(
+    descriptor: proto::StreamDescriptor,
+) -> std::io::Result<proto::PeerConfig> {
+    Ok(proto::PeerConfig {
+        role: proto::Role::Viewer,
+        descriptor,
+        secret_key: proto::session::SecretKey(generate_random_bytes()?),
+        token: None,
+        limits: proto::ViewerLimits::default(),
+        mechanisms: proto::Mechanisms::default(),
+    })
+}
 
 /// Returns 32 bytes from the operating system's random number generator, for a key or a seed.
 pub fn generate_random_bytes() -> std::io::Result<[u8; 32]> {

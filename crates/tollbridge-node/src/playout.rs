@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use tokio::sync::watch;
+use tollbridge_proto::stream::join_layer;
 use tollbridge_proto::{Event, PlayedChunk, SkipReason};
 
 /// Played chunks kept at the start, for a reader that connects in the first 5 s.
@@ -43,6 +44,20 @@ impl ChunkReport {
             | Self::Overrun { chunk } => *chunk,
         }
     }
+
+    /// Returns the payload of each played layer, base layer first; none for a skip or an overrun.
+    pub fn join_layers(&self) -> Vec<Vec<u8>> {
+        self.get_played().map_or_else(Vec::new, |played| {
+            (0..played.layer_count).map(|layer| join_layer(&played.segments, layer)).collect()
+        })
+    }
+
+    fn get_played(&self) -> Option<&PlayedChunk> {
+        match self {
+            Self::Played(played) => Some(played),
+            _ => None,
+        }
+    }
 }
 
 /// The reports of the most recent chunks, which have consecutive numbers.
@@ -76,6 +91,26 @@ impl PlayoutLog {
         }
     }
 
+    /// Returns why the latest chunk was skipped, or `None` if it was played.
+    pub(crate) fn get_skip_reason(&self) -> Option<SkipReason> {
+        match self.reports.back()? {
+            ChunkReport::Skipped { reason, .. } => Some(*reason),
+            _ => None,
+        }
+    }
+
+    /// Returns the most recently played chunk.
+    pub(crate) fn find_last_played(&self) -> Option<&PlayedChunk> {
+        self.reports.iter().rev().find_map(ChunkReport::get_played)
+    }
+
+    /// Returns the index of the latest keyframe with no skip after it, or else of the next chunk.
+    fn find_keyframe_index(&self) -> usize {
+        let age = (self.reports.iter().rev().map_while(ChunkReport::get_played))
+            .position(|played| played.segments[0].get_header().is_keyframe());
+        self.total_count - age.map_or(0, |age| age + 1)
+    }
+
     /// Returns the report at `index`, counted from the viewer's first chunk, once it exists.
     fn get_report(&self, index: usize) -> Option<ChunkReport> {
         let evicted_count = self.total_count - self.reports.len();
@@ -100,6 +135,11 @@ impl ChunkReader {
         Self { log, next_index }
     }
 
+    pub(crate) fn start_at_keyframe(log: watch::Receiver<PlayoutLog>) -> Self {
+        let next_index = log.borrow().find_keyframe_index();
+        Self { log, next_index }
+    }
+
     /// Waits for the playout time of the next chunk. Returns `None` after the last chunk of the
     /// broadcast, or once the node has stopped. Dropping the future loses no chunk.
     pub async fn read_chunk(&mut self) -> Option<ChunkReport> {
@@ -108,5 +148,74 @@ impl ChunkReader {
         let report = log.get_report(index)?;
         self.next_index += 1;
         Some(report)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use pollster::block_on;
+    use tollbridge_proto::stream::{Layout, SigningKey, SyntheticSource};
+    use tollbridge_proto::{Duration, Instant, StandardSuite};
+
+    use super::*;
+
+    #[test]
+    fn reader_starts_at_the_first_chunk_only_in_the_first_seconds() {
+        let (log, receiver) = watch::channel(PlayoutLog::default());
+        play_chunks(&log, 100..125);
+        let early = ChunkReader::start_at_next_chunk(receiver.clone());
+        play_chunks(&log, 125..130);
+        let late = ChunkReader::start_at_next_chunk(receiver);
+        play_chunks(&log, 130..132);
+        log.send_modify(|log| log.push_event(Event::Ended));
+        assert_eq!(read_all(early), (100..132).map(|chunk| (chunk, true)).collect::<Vec<_>>());
+        assert_eq!(read_all(late), [(130, true), (131, true)]);
+    }
+
+    #[test]
+    fn stalled_reader_gets_every_number_while_the_log_stays_bounded() {
+        let (log, receiver) = watch::channel(PlayoutLog::default());
+        let reader = ChunkReader::start_at_next_chunk(receiver);
+        play_chunks(&log, 7..107);
+        assert_eq!(log.borrow().reports.len(), RETAINED_CHUNK_COUNT);
+        drop(log);
+        let expected: Vec<_> = (7..107).map(|chunk| (chunk, chunk >= 96)).collect();
+        assert_eq!(read_all(reader), expected);
+    }
+
+    #[test]
+    fn video_reader_starts_at_the_latest_keyframe_unless_a_skip_follows_it() {
+        let (log, receiver) = watch::channel(PlayoutLog::default());
+        play_chunks(&log, 0..8);
+        assert_eq!(ChunkReader::start_at_keyframe(receiver.clone()).next_index, 5);
+        log.send_modify(|log| {
+            log.push_event(Event::Skipped { chunk: 8, reason: SkipReason::Late })
+        });
+        assert_eq!(ChunkReader::start_at_keyframe(receiver).next_index, 9);
+    }
+
+    fn play_chunks(log: &watch::Sender<PlayoutLog>, chunks: Range<u32>) {
+        let source = SyntheticSource::<StandardSuite>::new(1, Duration::from_secs(1), 1.0);
+        let layout = Layout::new([10, 20, 30, 40, 50]).unwrap();
+        for chunk in chunks {
+            let header = source.build_header(chunk, layout);
+            let played = PlayedChunk {
+                chunk,
+                layer_count: 5,
+                segments: source.generate_segments(&SigningKey([1; 32]), &header).unwrap(),
+                base_received_at: Instant::ZERO,
+                base_received_stream_time: Duration::ZERO,
+            };
+            log.send_modify(|log| log.push_event(Event::Played(played)));
+        }
+    }
+
+    /// Returns each chunk number, and whether its layers were delivered.
+    fn read_all(mut reader: ChunkReader) -> Vec<(u32, bool)> {
+        std::iter::from_fn(|| block_on(reader.read_chunk()))
+            .map(|report| (report.get_chunk(), report.get_played().is_some()))
+            .collect()
     }
 }

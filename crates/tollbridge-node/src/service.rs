@@ -1,12 +1,17 @@
 //! The thread that serves HTTP and handles signals for a node.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
+use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tollbridge_proto::Phase;
 
-use crate::NodeHandle;
+use crate::{NodeHandle, http};
+
+const PHASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a [`Service`] does.
 #[derive(Debug, Clone, Default)]
@@ -30,9 +35,9 @@ impl Service {
     /// Binds the listener, installs the signal handlers and starts the thread.
     pub fn start(node: NodeHandle, config: ServiceConfig) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let listener = config.http_address.map(TcpListener::bind).transpose()?;
-        let http_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
         let _context = runtime.enter();
+        let listener = config.http_address.map(http::bind_listener).transpose()?;
+        let http_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
         if config.drain_on_signal {
             for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
                 let (mut signals, node) = (signal(kind)?, node.clone());
@@ -44,8 +49,15 @@ impl Service {
             }
         }
         let thread = std::thread::Builder::new().name("service".into()).spawn(move || {
-            let _listener = listener;
-            runtime.block_on(node.wait_until_stopped());
+            runtime.spawn(log_phase_changes(node.clone()));
+            match listener {
+                Some(listener) => runtime.block_on(http::serve_connections(
+                    listener,
+                    node,
+                    config.http_host_names,
+                )),
+                None => runtime.block_on(node.wait_until_stopped()),
+            }
         })?;
         Ok(Self { http_address, thread })
     }
@@ -59,6 +71,25 @@ impl Service {
     pub fn wait_until_finished(self) {
         if let Err(panic) = self.thread.join() {
             std::panic::resume_unwind(panic);
+        }
+    }
+}
+
+async fn log_phase_changes(node: NodeHandle) {
+    let mut logged_phase = Phase::Joining;
+    while tracing::enabled!(tracing::Level::WARN) {
+        tokio::time::sleep(PHASE_POLL_INTERVAL).await;
+        let phase = node.get_status().await.phase;
+        if std::mem::replace(&mut logged_phase, phase) == phase {
+            continue;
+        }
+        match phase {
+            Phase::Joining | Phase::Draining => {}
+            Phase::Live => tracing::info!("the stream is live"),
+            Phase::Ended => tracing::info!("the broadcast has ended"),
+            Phase::Stalled => tracing::warn!("no media is arriving"),
+            Phase::NoCapacity => tracing::warn!("the origins and relays have no uplink to spare"),
+            Phase::Unauthorized => tracing::warn!("an origin refused the viewer token"),
         }
     }
 }

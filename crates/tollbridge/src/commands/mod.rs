@@ -4,10 +4,22 @@ use std::process::ExitCode;
 
 mod check;
 mod completions;
+mod keygen;
+mod origin;
+mod publish;
+mod token;
+mod view;
+
+pub use publish::SOURCE_KEYWORDS;
 
 /// A subcommand and its arguments. The doc comment of each `Arguments` type is its help text.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    Keygen(keygen::Arguments),
+    Token(token::Arguments),
+    Publish(publish::Arguments),
+    Origin(origin::Arguments),
+    View(view::Arguments),
     Check(check::Arguments),
     Completions(completions::Arguments),
 }
@@ -15,6 +27,11 @@ pub enum Command {
 /// Runs `command` to its end.
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Keygen(arguments) => keygen::run_command(arguments),
+        Command::Token(arguments) => token::run_command(arguments),
+        Command::Publish(arguments) => publish::run_command(arguments),
+        Command::Origin(arguments) => origin::run_command(arguments),
+        Command::View(arguments) => view::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
     }

@@ -1,0 +1,100 @@
+//! An origin's address, as the broadcaster wrote it.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+/// RFC 1035, section 2.3.4, less the length octets at both ends.
+const MAX_HOST_NAME_LENGTH: usize = 253;
+
+/// `HOST:PORT`, where the host is a DNS name, an IPv4 address, or an IPv6 address in brackets.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct OriginAddress {
+    host: String,
+    port: u16,
+}
+
+/// Text that is not an [`OriginAddress`].
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a reachable HOST:PORT, such as a.example:7400 or [2001:db8::1]:7400")]
+pub struct InvalidAddress(String);
+
+impl OriginAddress {
+    /// Returns the UDP port.
+    pub fn get_port(&self) -> u16 {
+        self.port
+    }
+
+    /// Returns the host's first IPv4 address and its first IPv6 address, where it has them.
+    pub fn resolve_host(&self) -> io::Result<Vec<SocketAddr>> {
+        let addresses: Vec<_> = self.to_string().to_socket_addrs()?.collect();
+        let families = [SocketAddr::is_ipv4, SocketAddr::is_ipv6];
+        Ok(families.iter().filter_map(|test| addresses.iter().copied().find(test)).collect())
+    }
+}
+
+impl FromStr for OriginAddress {
+    type Err = InvalidAddress;
+
+    fn from_str(text: &str) -> Result<Self, InvalidAddress> {
+        let create_error = || InvalidAddress(text.to_owned());
+        let (host, port) = text.trim().rsplit_once(':').ok_or_else(create_error)?;
+        let port = port.parse().ok().filter(|&port| port != 0).ok_or_else(create_error)?;
+        let is_valid = match text.trim().parse::<SocketAddr>() {
+            Ok(address) => !address.ip().is_unspecified() && !address.ip().is_multicast(),
+            Err(_) => is_host_name(host),
+        };
+        is_valid.then(|| Self { host: host.to_owned(), port }).ok_or_else(create_error)
+    }
+}
+
+/// A name needs a letter: a resolver would read `10.1` as the address 10.0.0.1.
+fn is_host_name(host: &str) -> bool {
+    host.len() <= MAX_HOST_NAME_LENGTH
+        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
+        && host.bytes().any(|byte| byte.is_ascii_alphabetic())
+}
+
+impl fmt::Display for OriginAddress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
+impl TryFrom<String> for OriginAddress {
+    type Error = InvalidAddress;
+
+    fn try_from(text: String) -> Result<Self, InvalidAddress> {
+        text.parse()
+    }
+}
+
+impl From<OriginAddress> for String {
+    fn from(address: OriginAddress) -> Self {
+        address.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_and_both_address_families_round_trip() {
+        for text in ["origin-1.example:7400", "192.0.2.1:1", "[2001:db8::1]:65535"] {
+            assert_eq!(text.parse::<OriginAddress>().unwrap().to_string(), text);
+        }
+    }
+
+    #[test]
+    fn ambiguous_and_unreachable_addresses_are_refused() {
+        let texts =
+            ["a.example", "a:0", "a:65536", ":1", "::1:7400", "0.0.0.0:1", "10.1:1", "a b:1"];
+        for text in texts {
+            assert!(text.parse::<OriginAddress>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! The stream descriptor, as a TOML file and as a `tollbridge://` URL.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest, Sha256};
+use tollbridge_proto::session::{Contact, PublicKey};
+use tollbridge_proto::stream::VerifyingKey;
+use tollbridge_proto::{Duration, StreamDescriptor};
+
+use super::{FileError, OriginAddress, parse_toml, read_text_file};
+
+const CHECKSUM_BYTES: usize = 4;
+
+/// What the broadcaster hands to origins and viewers. It holds no secret.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Descriptor {
+    /// The format version, [`Self::VERSION`].
+    pub version: u32,
+    /// Verifies chunk signatures, and identifies the stream.
+    pub verifying_key: KeyBytes,
+    /// The publisher's public session key.
+    pub feed_key: KeyBytes,
+    /// Verifies viewer tokens, for a stream that requires them.
+    pub token_key: Option<KeyBytes>,
+    /// Time from the publication of a chunk to its playout.
+    pub playout_delay_ms: u32,
+    /// The origins. One that has several addresses has an entry for each.
+    #[serde(rename = "origin")]
+    pub origins: Vec<Origin>,
+}
+
+/// One address of one origin.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Origin {
+    /// Where viewers reach the origin.
+    pub address: OriginAddress,
+    /// The origin's public session key.
+    pub key: KeyBytes,
+}
+
+/// A public key: hexadecimal digits in a file, and raw bytes in a URL.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct KeyBytes(pub [u8; 32]);
+
+/// Why a descriptor cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum DescriptorError {
+    /// The file cannot be read, or its contents are invalid.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The URL fails its checksum.
+    #[error("the stream URL is incomplete or mistyped; copy all of it again")]
+    DamagedUrl,
+    /// The descriptor has another format version.
+    #[error("version: {0} is not supported; this program reads version {v}", v = Descriptor::VERSION)]
+    UnsupportedVersion(u32),
+    /// A field is out of its range.
+    #[error("{field}: expected {} to {}, found {value}", range.start(), range.end())]
+    OutOfRange {
+        /// The name of the field.
+        field: &'static str,
+        /// Its value.
+        value: u32,
+        /// The valid values.
+        range: RangeInclusive<u32>,
+    },
+    /// DNS gave an address for none of the origins.
+    #[error("no origin's host name can be resolved")]
+    Unresolved,
+}
+
+impl Descriptor {
+    /// The format version that this library reads and writes.
+    pub const VERSION: u32 = 1;
+    /// The start of every stream URL.
+    pub const URL_PREFIX: &str = "tollbridge://";
+    /// The valid values of `playout_delay_ms`.
+    pub const PLAYOUT_DELAY_RANGE_MS: RangeInclusive<u32> = 1_000..=10_000;
+    /// The valid numbers of origin entries.
+    pub const ORIGIN_COUNT_RANGE: RangeInclusive<u32> = 1..=64;
+
+    /// Reads `location`: a stream URL, or the path of a file that holds a descriptor or a URL.
+    pub fn load(location: &str) -> Result<Self, DescriptorError> {
+        if Self::is_url(location) {
+            return Self::parse_url(location);
+        }
+        let path = Path::new(location);
+        let text = read_text_file(path)?;
+        let result = if Self::is_url(&text) {
+            Self::parse_url(&text)
+        } else {
+            Self::parse_file(path, &text)
+        };
+        result.map_err(|error| match error {
+            DescriptorError::File(_) => error,
+            _ => FileError::from_contents(path, error).into(),
+        })
+    }
+
+    /// Returns whether `location` is a stream URL and not a path.
+    pub fn is_url(location: &str) -> bool {
+        location.trim_start().starts_with(Self::URL_PREFIX)
+    }
+
+    /// Checks the fields against their ranges.
+    pub fn validate_fields(&self) -> Result<(), DescriptorError> {
+        check_version(self.version)?;
+        check_range("playout_delay_ms", self.playout_delay_ms, Self::PLAYOUT_DELAY_RANGE_MS)?;
+        check_range("number of origins", self.origins.len() as u32, Self::ORIGIN_COUNT_RANGE)
+    }
+
+    /// Returns the contents of the descriptor file.
+    pub fn format_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML representation")
+    }
+
+    /// Returns the stream URL, which needs no quoting in a shell.
+    pub fn format_url(&self) -> String {
+        let mut bytes = postcard::to_stdvec(self).expect("every field has a known length");
+        bytes.extend(compute_checksum(&bytes));
+        format!("{}{}", Self::URL_PREFIX, URL_SAFE_NO_PAD.encode(bytes))
+    }
+
+    /// Resolves the origins' host names, in parallel. One that fails is logged and left out.
+    pub fn resolve_origins(&self) -> Result<StreamDescriptor, DescriptorError> {
+        let origins: Vec<_> = std::thread::scope(|scope| {
+            let lookups: Vec<_> = self
+                .origins
+                .iter()
+                .map(|origin| scope.spawn(|| origin.resolve_contacts()))
+                .collect();
+            lookups.into_iter().flat_map(|lookup| lookup.join().unwrap_or_default()).collect()
+        });
+        if origins.is_empty() {
+            return Err(DescriptorError::Unresolved);
+        }
+        Ok(StreamDescriptor {
+            verifying_key: VerifyingKey(self.verifying_key.0),
+            feed_key: PublicKey(self.feed_key.0),
+            origins,
+            playout_delay: Duration::from_millis(self.playout_delay_ms.into()),
+            token_key: self.token_key.map(|key| VerifyingKey(key.0)),
+        })
+    }
+
+    fn parse_file(path: &Path, text: &str) -> Result<Self, DescriptorError> {
+        /// Read first, because another version may have other fields.
+        #[derive(Deserialize)]
+        struct Header {
+            version: u32,
+        }
+        check_version(parse_toml::<Header>(path, text)?.version)?;
+        let descriptor: Self = parse_toml(path, text)?;
+        descriptor.validate_fields().map(|()| descriptor)
+    }
+
+    fn parse_url(url: &str) -> Result<Self, DescriptorError> {
+        use DescriptorError::DamagedUrl;
+        // Mail programs wrap long lines, and browsers append a slash.
+        let url: String = url.split_whitespace().collect();
+        let encoded = url.trim_start_matches(Self::URL_PREFIX).trim_end_matches('/');
+        let bytes = URL_SAFE_NO_PAD.decode(encoded).map_err(|_| DamagedUrl)?;
+        let (body, checksum) = bytes.split_last_chunk().ok_or(DamagedUrl)?;
+        if *checksum != compute_checksum(body) {
+            return Err(DamagedUrl);
+        }
+        check_version(postcard::from_bytes(body).map_err(|_| DamagedUrl)?)?;
+        let descriptor: Self = postcard::from_bytes(body).map_err(|_| DamagedUrl)?;
+        descriptor.validate_fields().map(|()| descriptor)
+    }
+}
+
+impl Origin {
+    fn resolve_contacts(&self) -> Vec<Contact> {
+        let addresses = self.address.resolve_host().unwrap_or_else(|error| {
+            tracing::warn!(%error, origin = %self.address, "cannot resolve an origin");
+            Vec::new()
+        });
+        let key = PublicKey(self.key.0);
+        addresses.into_iter().map(|address| Contact { key, address }).collect()
+    }
+}
+
+impl Serialize for KeyBytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            hex::serialize(self.0, serializer)
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for KeyBytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Deserialize::deserialize(deserializer).map(Self);
+        }
+        hex::FromHex::from_hex(String::deserialize(deserializer)?.trim())
+            .map(Self)
+            .map_err(|_| serde::de::Error::custom("expected 64 hexadecimal digits"))
+    }
+}
+
+fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = Sha256::digest(bytes);
+    std::array::from_fn(|index| hash[index])
+}
+
+fn check_version(version: u32) -> Result<(), DescriptorError> {
+    match version {
+        Descriptor::VERSION => Ok(()),
+        _ => Err(DescriptorError::UnsupportedVersion(version)),
+    }
+}
+
+fn check_range(
+    field: &'static str,
+    value: u32,
+    range: RangeInclusive<u32>,
+) -> Result<(), DescriptorError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(DescriptorError::OutOfRange { field, value, range })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_and_url_round_trip_as_editors_and_mail_programs_save_them() {
+        let descriptor = create_descriptor();
+        let (toml, url) = (descriptor.format_toml(), descriptor.format_url());
+        assert_eq!(Descriptor::load(&url).unwrap(), descriptor);
+        let windows_toml = format!("\u{feff}{}", toml.replace('\n', " \r\n"));
+        let wrapped_url = format!("\u{feff} {}\r\n{}/\r\n", &url[..70], &url[70..]);
+        for text in [toml, windows_toml, wrapped_url] {
+            assert_eq!(load_text(&text).unwrap(), descriptor);
+        }
+    }
+
+    #[test]
+    fn every_truncation_and_changed_character_of_a_url_is_detected() {
+        let url = create_descriptor().format_url();
+        for index in Descriptor::URL_PREFIX.len()..url.len() {
+            let other = if &url[index..=index] == "A" { "B" } else { "A" };
+            let changed = format!("{}{other}{}", &url[..index], &url[index + 1..]);
+            for damaged in [&url[..index], &changed] {
+                assert!(matches!(Descriptor::load(damaged), Err(DescriptorError::DamagedUrl)));
+            }
+        }
+    }
+
+    #[test]
+    fn errors_name_the_file_and_the_field() {
+        let toml = create_descriptor().format_toml();
+        for (from, to, expected) in [
+            ("version = 1", "version = 2\nadded = 1", "version: 2 is not supported"),
+            ("= 3000", "= 30", "playout_delay_ms: expected 1000 to 10000, found 30"),
+            ("playout_delay_ms", "playout_delay", "unknown field `playout_delay`"),
+            ("feed_key = \"02", "feed_key = \"", "feed_key"),
+            ("[::1]:7401", "::1", "origin[1].address"),
+        ] {
+            let message = load_text(&toml.replace(from, to)).unwrap_err().to_string();
+            assert!(message.contains("stream.toml") && message.contains(expected), "{message}");
+        }
+    }
+
+    fn load_text(text: &str) -> Result<Descriptor, DescriptorError> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("stream.toml");
+        std::fs::write(&path, text).unwrap();
+        Descriptor::load(path.to_str().unwrap())
+    }
+
+    fn create_descriptor() -> Descriptor {
+        let create_origin =
+            |address: &str| Origin { address: address.parse().unwrap(), key: KeyBytes([4; 32]) };
+        Descriptor {
+            version: Descriptor::VERSION,
+            verifying_key: KeyBytes([1; 32]),
+            feed_key: KeyBytes([2; 32]),
+            token_key: Some(KeyBytes([3; 32])),
+            playout_delay_ms: 3000,
+            origins: ["localhost:7400", "[::1]:7401"].map(create_origin).into(),
+        }
+    }
+}

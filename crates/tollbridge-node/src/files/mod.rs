@@ -1,0 +1,95 @@
+//! The files of a broadcast: its descriptor, its secret keys and the publisher's state.
+
+mod address;
+mod descriptor;
+mod publisher_state;
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+
+pub use address::{InvalidAddress, OriginAddress};
+pub use descriptor::{Descriptor, DescriptorError, KeyBytes, Origin};
+pub use publisher_state::{PublisherState, StateError};
+
+/// The permissions of a file that only its owner may read.
+pub const SECRET_FILE_MODE: u32 = 0o600;
+/// The permissions of a file that anyone may read.
+pub const PUBLIC_FILE_MODE: u32 = 0o644;
+
+const MAX_FILE_BYTES: u64 = 64 << 10;
+
+/// A file that cannot be used, and why.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct FileError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it. Invalid contents have the kind [`io::ErrorKind::InvalidData`].
+    pub cause: io::Error,
+}
+
+impl FileError {
+    fn new(path: &Path, cause: io::Error) -> Self {
+        Self { path: path.into(), cause }
+    }
+
+    fn from_contents(path: &Path, message: impl ToString) -> Self {
+        Self::new(path, io::Error::new(io::ErrorKind::InvalidData, message.to_string()))
+    }
+}
+
+/// Reads a UTF-8 file of at most 64 KiB, without its byte order mark.
+pub fn read_text_file(path: &Path) -> Result<String, FileError> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(|cause| FileError::new(path, cause))?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(FileError::from_contents(path, format!("larger than {MAX_FILE_BYTES} bytes")));
+    }
+    let text = str::from_utf8(&bytes)
+        .map_err(|_| FileError::from_contents(path, "not valid UTF-8 text"))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Parses `text`, the contents of `path`, as TOML. An error names the field and the line.
+pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
+    let document =
+        toml::Deserializer::parse(text).map_err(|error| FileError::from_contents(path, error))?;
+    serde_path_to_error::deserialize(document)
+        .map_err(|error| FileError::from_contents(path, error.to_string().trim_end()))
+}
+
+/// Creates `path` with the permissions `mode` and flushes it to disk. It never replaces a file.
+pub fn create_file(path: &Path, contents: &str, mode: u32) -> Result<(), FileError> {
+    let write_file = || {
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(contents.as_bytes())?;
+        file.sync_all()?;
+        let directory = std::path::absolute(path)?.with_file_name(".");
+        File::open(directory)?.sync_all()
+    };
+    write_file().map_err(|cause| FileError::new(path, cause))
+}
+
+/// Reads a secret key, stored as 64 hexadecimal digits.
+pub fn read_key_file(path: &Path) -> Result<[u8; 32], FileError> {
+    let mut key = [0; 32];
+    // The decoder's own message would quote a character of the secret.
+    hex::decode_to_slice(read_text_file(path)?.trim(), &mut key).map_err(|_| {
+        FileError::from_contents(path, "not a key file: expected 64 hexadecimal digits")
+    })?;
+    if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o004 != 0) {
+        tracing::warn!(path = %path.display(), "all users can read this secret key; use mode 0600");
+    }
+    Ok(key)
+}
+
+/// Returns the contents of the file that stores `key`.
+pub fn format_key_file(key: &[u8; 32]) -> String {
+    hex::encode(key) + "\n"
+}

@@ -1,0 +1,135 @@
+//! Keeps other web sites, and other hosts, from using the interface through a browser.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+use super::REQUEST_TIMEOUT;
+
+const RESPONSE_HEADERS: [(&str, &str); 6] = [
+    (
+        "content-security-policy",
+        "default-src 'self'; media-src 'self' blob:; img-src 'self' data:; object-src 'none'; \
+         base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+    ),
+    ("cross-origin-resource-policy", "same-origin"),
+    ("cross-origin-opener-policy", "same-origin"),
+    ("x-content-type-options", "nosniff"),
+    ("referrer-policy", "same-origin"),
+    ("cache-control", "no-store"),
+];
+
+/// Refuses foreign requests, bounds the time to a response's head, and adds the security headers.
+pub(super) async fn guard_request(
+    State(host_names): State<Arc<[String]>>,
+    Extension(client_address): Extension<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let response = match check_request(&request, client_address.ip(), &host_names) {
+        Ok(()) => (tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await)
+            .unwrap_or_else(|_| StatusCode::REQUEST_TIMEOUT.into_response()),
+        Err(reason) => (StatusCode::FORBIDDEN, reason).into_response(),
+    };
+    (RESPONSE_HEADERS, response).into_response()
+}
+
+fn check_request(
+    request: &Request,
+    client_ip: IpAddr,
+    host_names: &[String],
+) -> Result<(), &'static str> {
+    let get_header = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or(""));
+
+    // DNS rebinding gives a foreign page this server's origin, but only under the page's own name.
+    let host = get_header("host").filter(|host| is_trusted_host(host, host_names));
+    let host =
+        host.ok_or("Host must be localhost, an IP address or a name given to --http-host\n")?;
+
+    let origin_host = get_header("origin").map(|origin| origin.split_once("://").unzip().1);
+    if origin_host.is_some_and(|origin_host| origin_host != Some(host)) {
+        return Err("Origin must be this server\n");
+    }
+
+    // A link may open the page in its own window, which the linking site cannot read.
+    let opens_page = request.method() == Method::GET
+        && request.uri().path() == "/"
+        && get_header("sec-fetch-dest") == Some("document");
+    if !opens_page && !matches!(get_header("sec-fetch-site"), None | Some("same-origin" | "none")) {
+        return Err("requests from other sites are not allowed\n");
+    }
+
+    if !request.method().is_safe() && !client_ip.to_canonical().is_loopback() {
+        return Err("changes are accepted only from loopback\n");
+    }
+    Ok(())
+}
+
+fn is_trusted_host(host: &str, host_names: &[String]) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host();
+        name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+            || name.eq_ignore_ascii_case("localhost")
+            || host_names.iter().any(|trusted| name.eq_ignore_ascii_case(trusted))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOOPBACK: &str = "::ffff:127.0.0.1";
+    const HOST: (&str, &str) = ("host", "127.0.0.1:8080");
+
+    #[test]
+    fn host_must_be_an_address_or_a_trusted_name() {
+        for host in ["127.0.0.1:8080", "[::1]:8080", "LocalHost", "origin.example:9100"] {
+            assert!(is_allowed("GET /status", &[("host", host)], LOOPBACK), "{host}");
+        }
+        for host in ["other.example:8080", "127.0.0.1.other.example", "localhost.example", ""] {
+            assert!(!is_allowed("GET /status", &[("host", host)], LOOPBACK), "{host}");
+        }
+        assert!(!is_allowed("GET /status", &[], LOOPBACK));
+    }
+
+    #[test]
+    fn origin_must_match_the_host_and_port() {
+        let check = |origin| is_allowed("PATCH /limits", &[HOST, ("origin", origin)], LOOPBACK);
+        assert!(check("http://127.0.0.1:8080"));
+        assert!(!check("http://127.0.0.1:8081") && !check("null") && !check("https://a.example"));
+    }
+
+    #[test]
+    fn another_site_can_only_link_to_the_page() {
+        let check = |line, site, destination| {
+            let headers = [HOST, ("sec-fetch-site", site), ("sec-fetch-dest", destination)];
+            is_allowed(line, &headers, LOOPBACK)
+        };
+        assert!(check("GET /", "cross-site", "document"));
+        assert!(check("GET /live.webm", "same-origin", "video"));
+        assert!(!check("GET /", "cross-site", "iframe"));
+        assert!(!check("GET /live.webm", "same-site", "video"));
+        assert!(!check("GET /chunks", "cross-site", "document"));
+        assert!(!check("POST /end", "cross-site", "document"));
+    }
+
+    #[test]
+    fn another_host_can_read_but_not_change() {
+        assert!(is_allowed("GET /metrics", &[HOST], "192.0.2.1"));
+        assert!(!is_allowed("POST /end", &[HOST], "192.0.2.1"));
+    }
+
+    fn is_allowed(request_line: &str, headers: &[(&str, &str)], client_ip: &str) -> bool {
+        let (method, path) = request_line.split_once(' ').unwrap();
+        let builder = Request::builder().method(method).uri(path);
+        let builder = headers.iter().fold(builder, |builder, (k, v)| builder.header(*k, *v));
+        let request = builder.body(axum::body::Body::empty()).unwrap();
+        check_request(&request, client_ip.parse().unwrap(), &["origin.example".into()]).is_ok()
+    }
+}

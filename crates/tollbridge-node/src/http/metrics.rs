@@ -1,0 +1,147 @@
+//! Prometheus metrics, in base units.
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use prometheus::{Counter, Gauge, Opts, Registry, Result, TextEncoder};
+use tollbridge_proto::{Counters, Role, Status};
+
+use super::control::{check_health, get_role_name};
+use crate::NodeHandle;
+
+pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Response {
+    match format_metrics(node.get_role(), &node.get_status().await) {
+        Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+fn format_metrics(role: Role, status: &Status) -> Result<String> {
+    let metrics = Metrics(Registry::new_custom(Some("tollbridge".into()), None)?);
+    let labels = [("role", get_role_name(role)), ("version", env!("CARGO_PKG_VERSION"))];
+    metrics.add_sample("build_info", "The node's role and version.", &labels, 1.0)?;
+    add_stream_metrics(&metrics, status)?;
+    add_link_metrics(&metrics, status)?;
+    add_counters(&metrics, &status.counters)?;
+    if role != Role::Viewer {
+        add_audience_metrics(&metrics, status)?;
+    }
+    TextEncoder::new().encode_to_string(&metrics.0.gather())
+}
+
+fn add_stream_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
+    let is_healthy = f64::from(check_health(status).is_ok());
+    metrics.add_sample("healthy", "1 while /health succeeds.", &[], is_healthy)?;
+    if let Some(age_ms) = status.base_age_ms {
+        let help = "Time since the newest base segment arrived.";
+        metrics.add_sample("base_age_seconds", help, &[], age_ms as f64 / 1e3)?;
+    }
+    for (layer, kbps) in status.layer_kbps.into_iter().enumerate() {
+        metrics.add_sample(
+            "layer_rate_bytes_per_second",
+            "Cumulative payload rate up to each layer.",
+            &[("layer", &layer.to_string())],
+            convert_rate(kbps.into()),
+        )?;
+    }
+    for (name, help, count) in [
+        ("played_layers", "Layers in the last reported chunk.", status.played_layer_count),
+        ("target_layers", "Layers that are received or bid for.", status.target_layer_count),
+        ("neighbours", "Open sessions.", status.neighbour_count),
+        ("children", "Stripe subscriptions that this node serves.", status.child_count),
+    ] {
+        metrics.add_sample(name, help, &[], count as f64)?;
+    }
+    Ok(())
+}
+
+#[rustfmt::skip]
+fn add_link_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
+    [
+        ("uplink_estimate_bytes_per_second", "Measured uplink.", convert_rate(status.uplink_estimate_kbps)),
+        ("downlink_estimate_bytes_per_second", "Measured downlink.", convert_rate(status.downlink_estimate_kbps)),
+        ("uplink_budget_bytes_per_second", "Uplink that may be granted.", convert_rate(status.budget_kbps)),
+        ("uplink_granted_bytes_per_second", "Uplink that children hold.", convert_rate(status.granted_kbps)),
+        ("uplink_queue_seconds", "Queueing delay on the uplink.", status.uplink_queue_ms as f64 / 1e3),
+        ("uplink_price", "The advertised uplink price.", status.price.into()),
+        ("backlog_bytes", "Media that waits in the pacer.", status.backlog_bytes as f64),
+    ]
+    .into_iter()
+    .try_for_each(|(name, help, value)| metrics.add_sample(name, help, &[], value))
+}
+
+#[rustfmt::skip]
+fn add_counters(metrics: &Metrics, counters: &Counters) -> Result<()> {
+    let sent = counters.sent;
+    for (kind, bytes) in [("media", sent.media), ("repair", sent.repair), ("control", sent.control), ("probe", sent.probe)] {
+        metrics.add_sample("sent_bytes_total", "IP bytes sent.", &[("kind", kind)], bytes as f64)?;
+    }
+    [
+        ("received_bytes_total", "IP bytes received in valid sessions.", counters.received_bytes),
+        ("dropped_datagrams_total", "Malformed, unauthenticated or replayed datagrams.", counters.dropped_datagram_count),
+        ("corrupt_segments_total", "Segments that failed verification.", counters.corrupt_segment_count),
+        ("unused_blocks_total", "Duplicate or late blocks.", counters.unused_block_count),
+        ("parent_changes_total", "Moves of a stripe to another parent.", counters.parent_change_count),
+        ("bids_total", "Bids sent.", counters.bid_count),
+        ("refused_bids_total", "Bids that were refused.", counters.refused_bid_count),
+        ("revoked_children_total", "Subscriptions preempted or shed.", counters.revoked_child_count),
+        ("played_chunks_total", "Chunks played.", counters.played_chunk_count),
+        ("skipped_chunks_total", "Chunks skipped.", counters.skipped_chunk_count),
+    ]
+    .into_iter()
+    .try_for_each(|(name, help, count)| metrics.add_sample(name, help, &[], count as f64))
+}
+
+fn add_audience_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
+    let audience = &status.audience;
+    for (layer_count, viewer_count) in audience.layer_counts.into_iter().enumerate() {
+        let help = "Viewers of the whole stream, by the number of layers that they play.";
+        let labels = [("layers", &*layer_count.to_string())];
+        metrics.add_sample("audience_viewers", help, &labels, viewer_count.into())?;
+    }
+    let help = "Chunks that viewers skipped in the last 10 s.";
+    metrics.add_sample("audience_recent_skips", help, &[], audience.recent_skip_count.into())?;
+    for (peers, budget_kbps, granted_kbps) in [
+        ("viewers", audience.viewer_budget_kbps, audience.viewer_granted_kbps),
+        ("origins", audience.origin_budget_kbps, audience.origin_granted_kbps),
+    ] {
+        for (name, help, kbps) in [
+            ("audience_budget_bytes_per_second", "Uplink that all peers may grant.", budget_kbps),
+            ("audience_granted_bytes_per_second", "Uplink that all peers grant.", granted_kbps),
+        ] {
+            metrics.add_sample(name, help, &[("peers", peers)], convert_rate(kbps))?;
+        }
+    }
+    Ok(())
+}
+
+/// Converts kbit/s to bytes per second.
+fn convert_rate(kbps: u64) -> f64 {
+    kbps as f64 * 125.0
+}
+
+/// The samples of one scrape.
+struct Metrics(Registry);
+
+impl Metrics {
+    /// Adds a gauge or, if `name` ends in `_total`, a counter.
+    fn add_sample(
+        &self,
+        name: &str,
+        help: &str,
+        labels: &[(&str, &str)],
+        value: f64,
+    ) -> Result<()> {
+        let options = (labels.iter())
+            .fold(Opts::new(name, help), |options, &(key, text)| options.const_label(key, text));
+        if name.ends_with("_total") {
+            let counter = Counter::with_opts(options)?;
+            counter.inc_by(value);
+            self.0.register(Box::new(counter))
+        } else {
+            let gauge = Gauge::with_opts(options)?;
+            gauge.set(value);
+            self.0.register(Box::new(gauge))
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The viewer's output, as JSON Lines and as WebM.
+
+use std::convert::Infallible;
+
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use serde::Deserialize;
+use serde_json::json;
+use sha2::{Digest, Sha256};
+use tollbridge_proto::stream::join_layer;
+
+use crate::{ChunkReader, ChunkReport, NodeHandle};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ChunksQuery {
+    #[serde(default)]
+    payload: PayloadEncoding,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum PayloadEncoding {
+    #[default]
+    Base64,
+    Sha256,
+}
+
+pub(super) async fn get_chunks(
+    State(node): State<NodeHandle>,
+    Query(query): Query<ChunksQuery>,
+) -> Response {
+    let encode_report = move |report| format_line(&report, query.payload).into_bytes();
+    stream_reports(node.read_chunks(), "application/x-ndjson", encode_report)
+}
+
+/// Returns a response that encodes a report only when the connection can take more bytes.
+fn stream_reports(
+    reader: ChunkReader,
+    content_type: &'static str,
+    encode_report: impl FnMut(ChunkReport) -> Vec<u8> + Send + 'static,
+) -> Response {
+    let frames =
+        futures_util::stream::unfold((reader, encode_report), |(mut reader, mut encode)| async {
+            let bytes = encode(reader.read_chunk().await?);
+            Some((Ok::<_, Infallible>(bytes), (reader, encode)))
+        });
+    ([(header::CONTENT_TYPE, content_type)], Body::from_stream(frames)).into_response()
+}
+
+fn format_line(report: &ChunkReport, encoding: PayloadEncoding) -> String {
+    let skip = match report {
+        ChunkReport::Played(played) => {
+            // Neither encoding needs escaping, so the payload is not scanned and copied again.
+            let mut line = format!(r#"{{"chunk":{},"layers":["#, played.chunk);
+            for layer in 0..played.layer_count {
+                line += if layer == 0 { "\"" } else { ",\"" };
+                encoding.append_payload(&join_layer(&played.segments, layer), &mut line);
+                line += "\"";
+            }
+            let received_ms = played.base_received_stream_time.as_millis();
+            return line + &format!("],\"base_received_ms\":{received_ms}}}\n");
+        }
+        ChunkReport::Skipped { reason, .. } => json!(reason),
+        ChunkReport::Overrun { .. } => json!("slow_reader"),
+    };
+    format!("{}\n", json!({ "chunk": report.get_chunk(), "skip": skip }))
+}
+
+impl PayloadEncoding {
+    fn append_payload(self, payload: &[u8], line: &mut String) {
+        match self {
+            Self::Base64 => base64::prelude::BASE64_STANDARD.encode_string(payload, line),
+            Self::Sha256 => *line += &hex::encode(Sha256::digest(payload)),
+        }
+    }
+}

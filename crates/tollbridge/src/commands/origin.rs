@@ -1,0 +1,51 @@
+//! `tollbridge origin`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use tollbridge_node::files::read_key_file;
+use tollbridge_proto::session::SecretKey;
+use tollbridge_proto::{Bitrate, Mechanisms, PeerConfig, Role, ViewerLimits};
+
+use crate::node_options::{NodeOptions, parse_rate};
+use crate::stream_files::derive_session_key;
+
+const EXAMPLES: &str = "\
+Examples:
+  tollbridge origin match/stream.toml --key match/origin-0.key
+  tollbridge origin --config /etc/tollbridge/tollbridge.toml --log-format json";
+
+/// Seed the stream to viewers, and serve the dashboard
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: NodeOptions,
+    /// This origin's secret key
+    #[arg(long, env = "TOLLBRIDGE_KEY", value_name = "FILE")]
+    key: PathBuf,
+    /// The highest rate to send at, such as 900Mbit [default: the measured uplink]
+    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE", value_parser = parse_rate)]
+    max_upload: Option<Bitrate>,
+}
+
+/// Runs the origin until it is drained.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let descriptor = arguments.node.load_descriptor()?;
+    let secret = read_key_file(&arguments.key)?;
+    let key = derive_session_key(secret);
+    let origin = descriptor.origins.iter().find(|origin| origin.key == key).with_context(|| {
+        format!("{}: does not match any origin's key in the descriptor", arguments.key.display())
+    })?;
+    let config = PeerConfig {
+        role: Role::Origin,
+        descriptor: descriptor.resolve_origins()?,
+        secret_key: SecretKey(secret),
+        token: None,
+        limits: ViewerLimits { max_upload: arguments.max_upload, ..ViewerLimits::default() },
+        mechanisms: Mechanisms::default(),
+    };
+    arguments.node.run_node(config, origin.address.get_port())?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,163 @@
+//! `tollbridge publish`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, anyhow};
+use clap::builder::BoolishValueParser;
+use tollbridge_node::files::PublisherState;
+use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
+use tollbridge_node::read_clock;
+use tollbridge_proto::session::SecretKey;
+use tollbridge_proto::stream::{Layout, SigningKey, SyntheticSource, get_chunk_at, get_chunk_time};
+use tollbridge_proto::{LAYER_COUNT, Mechanisms, PeerConfig, Role, ViewerLimits};
+
+use crate::node_options::NodeOptions;
+use crate::stream_files::{
+    FEED_KEY_FILE, SIGNING_KEY_FILE, STATE_FILE, derive_session_key, derive_verifying_key,
+    locate_file, read_matching_key,
+};
+
+const SYNTHETIC_SOURCE: &str = "synthetic";
+/// The values of `--source` that are not paths or URLs.
+pub const SOURCE_KEYWORDS: [&str; 2] = ["test", SYNTHETIC_SOURCE];
+
+const EXAMPLES: &str = "\
+Examples:
+  tollbridge publish match/stream.toml --source test
+  tollbridge publish match/stream.toml --source final.mp4
+  tollbridge publish match/stream.toml --source rtmp://127.0.0.1:1935
+  tollbridge publish match/stream.toml --source srt://0.0.0.0:9000 --ingest-secret-file srt.txt
+  curl -X POST http://127.0.0.1:7482/end      ends the broadcast; SIGTERM only interrupts it";
+
+/// Encode and sign a feed, and send it to the origins
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: NodeOptions,
+    /// A video file; srt://, rtmp:// or udp://IP:PORT to listen on; `test` for a test picture; or
+    /// `synthetic` for pseudo-random bytes
+    #[arg(long, env = "TOLLBRIDGE_SOURCE", value_hint = clap::ValueHint::FilePath)]
+    source: String,
+    /// The secret signing key [default: signing.key beside the descriptor]
+    #[arg(long, env = "TOLLBRIDGE_SIGNING_KEY", value_name = "FILE")]
+    signing_key: Option<PathBuf>,
+    /// The secret feed key [default: feed.key beside the descriptor]
+    #[arg(long, env = "TOLLBRIDGE_FEED_KEY", value_name = "FILE")]
+    feed_key: Option<PathBuf>,
+    /// The record of used chunk numbers [default: publisher.state beside the descriptor]
+    #[arg(long, env = "TOLLBRIDGE_STATE", value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// The cumulative payload rates of the five layers
+    #[arg(long, env = "TOLLBRIDGE_LAYER_KBPS", default_value = "300,700,1400,2600,4500")]
+    #[arg(value_name = "A,B,C,D,E", value_parser = parse_layout)]
+    layer_kbps: Layout,
+    /// Whether the three middle rates follow the audience [default: true, but false for `synthetic`]
+    #[arg(long, env = "TOLLBRIDGE_ADAPT_RATES", value_name = "BOOL")]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    adapt_rates: Option<bool>,
+    /// The time between keyframes, a multiple of 200
+    #[arg(env = "TOLLBRIDGE_KEYFRAME_INTERVAL_MS", default_value = "1000")]
+    #[arg(id = "keyframe_interval_ms", long = "keyframe-interval-ms", value_name = "MS")]
+    #[arg(value_parser = parse_keyframe_interval)]
+    keyframe_interval_chunks: u32,
+    /// End the broadcast after this time, such as 2h
+    #[arg(long, env = "TOLLBRIDGE_DURATION")]
+    duration: Option<humantime::Duration>,
+    /// The seed of the synthetic source
+    #[arg(long, env = "TOLLBRIDGE_SEED", default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    video: VideoOptions,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Video")]
+struct VideoOptions {
+    /// A file that holds the SRT passphrase or the RTMP stream key
+    #[arg(long, env = "TOLLBRIDGE_INGEST_SECRET_FILE", value_name = "FILE")]
+    ingest_secret_file: Option<PathBuf>,
+    /// Repeat a video file, instead of ending the broadcast with it
+    #[arg(long, env = "TOLLBRIDGE_LOOP_FILE", value_parser = BoolishValueParser::new())]
+    loop_file: bool,
+    /// The picture height of the top layer at most [default: what the CPU can encode]
+    #[arg(long, env = "TOLLBRIDGE_MAX_HEIGHT", value_name = "PIXELS")]
+    max_height: Option<u32>,
+    /// The number of cores to encode on at most
+    #[arg(long, env = "TOLLBRIDGE_MAX_CORES", value_name = "COUNT")]
+    max_cores: Option<std::num::NonZeroUsize>,
+}
+
+/// Publishes until the broadcast ends or the publisher is drained.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let files = arguments.node.load_descriptor()?;
+    let locate =
+        |path: &Option<PathBuf>, name| locate_file(path.as_deref(), &arguments.node.stream, name);
+    let path = locate(&arguments.signing_key, SIGNING_KEY_FILE)?;
+    let signing_key =
+        read_matching_key(&path, derive_verifying_key, files.verifying_key, "verifying_key")?;
+    let path = locate(&arguments.feed_key, FEED_KEY_FILE)?;
+    let feed_key = read_matching_key(&path, derive_session_key, files.feed_key, "feed_key")?;
+    let descriptor = files.resolve_origins()?;
+    let state =
+        PublisherState::open(&locate(&arguments.state, STATE_FILE)?, descriptor.verifying_key)?;
+
+    let (now, first_chunk) = (read_clock(), state.get_next_chunk());
+    let first_chunk_at = now + get_chunk_time(first_chunk) - state.get_stream_time(now);
+    let schedule = Schedule { first_chunk, first_chunk_at };
+    let mut source = start_source(&arguments, schedule)?;
+
+    let config = PeerConfig {
+        role: Role::Publisher { stream_time: state.get_stream_time(read_clock()) },
+        descriptor,
+        secret_key: SecretKey(feed_key),
+        token: None,
+        limits: ViewerLimits::default(),
+        mechanisms: Mechanisms::default(),
+    };
+    let (node, service) = arguments.node.start_node(config, 0)?;
+    tracing::info!(first_chunk, "publishing");
+    let chunk_count = arguments.duration.map(|duration| get_chunk_at((*duration).into()));
+    let publisher = Publisher {
+        signing_key: SigningKey(signing_key),
+        state: Some(state),
+        schedule,
+        layout: arguments.layer_kbps,
+        adapts_layer_rates: arguments.adapt_rates.unwrap_or(arguments.source != SYNTHETIC_SOURCE),
+        last_chunk: chunk_count.map(|count| first_chunk.saturating_add(count.saturating_sub(1))),
+    };
+    let result = publisher.run(node, source.as_mut());
+    drop(source);
+    service.wait_until_finished();
+    result?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn start_source(arguments: &Arguments, schedule: Schedule) -> anyhow::Result<Box<dyn ChunkSource>> {
+    if arguments.source != SYNTHETIC_SOURCE {
+        return start_video_source(arguments, schedule);
+    }
+    let keyframe_interval = get_chunk_time(arguments.keyframe_interval_chunks);
+    let source = SyntheticSource::new(arguments.seed, keyframe_interval, 1.0);
+    Ok(Box::new(PacedSyntheticSource::new(source, arguments.layer_kbps, schedule)))
+}
+
+fn start_video_source(_: &Arguments, _: Schedule) -> anyhow::Result<Box<dyn ChunkSource>> {
+    anyhow::bail!("--source: this build lacks the `encoder` feature, so it has only `synthetic`")
+}
+
+fn parse_layout(text: &str) -> anyhow::Result<Layout> {
+    let rates = text.split(',').map(|rate| rate.trim().parse()).collect::<Result<Vec<u32>, _>>();
+    let rates = (rates.context("expected whole numbers of kbit/s")?.try_into())
+        .map_err(|rates: Vec<_>| anyhow!("expected {LAYER_COUNT} rates, found {}", rates.len()))?;
+    Ok(Layout::new(rates)?)
+}
+
+/// Returns the interval as a number of chunks.
+fn parse_keyframe_interval(text: &str) -> Result<u32, &'static str> {
+    (text.parse::<u32>().ok())
+        .filter(|ms| (200..=2000).contains(ms) && ms.is_multiple_of(200))
+        .map(|ms| ms / 200)
+        .ok_or("expected a multiple of 200, from 200 to 2000")
+}

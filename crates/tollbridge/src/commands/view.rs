@@ -1,0 +1,76 @@
+//! `tollbridge view`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use tollbridge_node::files::read_text_file;
+use tollbridge_proto::session::ViewerToken;
+use tollbridge_proto::{Bitrate, LAYER_COUNT, PeerConfig, ViewerLimits};
+
+use crate::node_options::{NodeOptions, parse_rate};
+
+const TOP_LAYER: u8 = LAYER_COUNT as u8 - 1;
+
+const EXAMPLES: &str = "\
+Examples:
+  tollbridge view tollbridge://AQx3...        then open http://127.0.0.1:7480/
+  tollbridge view stream.toml --max-upload 2Mbit --upload-quota 5GB
+  tollbridge view stream.toml --no-relay --max-layer 1 --token-file viewer.token";
+
+/// Watch a stream, and relay it to other viewers
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: NodeOptions,
+    /// The highest rate to send at, such as 800kbit or 2Mbit [default: the measured uplink]
+    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE", value_parser = parse_rate)]
+    max_upload: Option<Bitrate>,
+    /// The highest layer to receive; 0 is the base layer
+    #[arg(long, env = "TOLLBRIDGE_MAX_LAYER", value_name = "LAYER", default_value_t = TOP_LAYER)]
+    #[arg(value_parser = clap::value_parser!(u8).range(0..=i64::from(TOP_LAYER)))]
+    max_layer: u8,
+    /// Send no media to other viewers
+    #[arg(long, env = "TOLLBRIDGE_NO_RELAY", value_parser = clap::builder::BoolishValueParser::new())]
+    no_relay: bool,
+    /// Stop relaying after this much has been sent, such as 500MB or 5GB
+    #[arg(long, env = "TOLLBRIDGE_UPLOAD_QUOTA", value_name = "SIZE")]
+    upload_quota: Option<ByteSize>,
+    /// A file that holds the viewer token
+    #[arg(long, env = "TOLLBRIDGE_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The viewer token itself; it overrides --token-file. Other users can see a flag's value
+    #[arg(long, env = "TOLLBRIDGE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+/// Runs the viewer until the broadcast ends or the viewer is drained.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let descriptor = arguments.node.load_descriptor()?;
+    let token = load_token(&arguments)?;
+    ensure!(
+        token.is_some() || descriptor.token_key.is_none(),
+        "this stream requires a viewer token; set --token-file or TOLLBRIDGE_TOKEN"
+    );
+    let limits = ViewerLimits {
+        relay: !arguments.no_relay,
+        max_upload: arguments.max_upload,
+        max_layer_count: usize::from(arguments.max_layer) + 1,
+        upload_quota_bytes: arguments.upload_quota.map(|size| size.as_u64()),
+    };
+    let defaults = tollbridge_node::create_viewer_config(descriptor.resolve_origins()?)?;
+    arguments.node.run_node(PeerConfig { token, limits, ..defaults }, 0)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The token is parsed here because the argument parser would print a mistyped secret.
+fn load_token(arguments: &Arguments) -> anyhow::Result<Option<ViewerToken>> {
+    let token = match (&arguments.token, &arguments.token_file) {
+        (Some(text), _) => text.parse().context("--token")?,
+        (_, Some(path)) => read_text_file(path)?.parse().context(path.display().to_string())?,
+        (None, None) => return Ok(None),
+    };
+    Ok(Some(token))
+}

@@ -1,0 +1,214 @@
+// Polls /status and shows the audience summary, which the overlay sums up its base tree.
+
+/**
+ * @typedef {object} Audience
+ * @property {number[]} layer_counts Viewers by the number of layers that they play.
+ * @property {number} recent_skip_count
+ * @property {number} viewer_budget_kbps
+ * @property {number} viewer_granted_kbps
+ * @property {number} origin_budget_kbps
+ * @property {number} origin_granted_kbps
+ *
+ * @typedef {object} Status
+ * @property {string} role
+ * @property {string} phase
+ * @property {number | null} base_age_ms
+ * @property {number[]} layer_kbps
+ * @property {number} granted_kbps
+ * @property {number} budget_kbps
+ * @property {number} uplink_queue_ms
+ * @property {number} neighbour_count
+ * @property {number} child_count
+ * @property {Audience} audience
+ * @property {{dropped_datagram_count: number}} counters
+ */
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
+const HISTORY_LENGTH = 600;
+/** Chunks in the 10 s that `recent_skip_count` covers. */
+const SKIP_WINDOW_CHUNK_COUNT = 50;
+
+/** @type {Record<string, [label: string, severity: string]>} */
+const PHASES = {
+  joining: ["Waiting for the feed", "neutral"],
+  live: ["Live", "good"],
+  stalled: ["The feed has stalled", "bad"],
+  draining: ["Draining", "neutral"],
+  ended: ["The broadcast has ended", "neutral"],
+};
+
+/** @type {Map<string, number[]>} */
+const histories = new Map();
+
+/** @param {string} id */
+function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no element #${id}`);
+  return element;
+}
+
+/**
+ * @param {string} tag
+ * @param {...(string | Node)} children
+ */
+function createElement(tag, ...children) {
+  const element = document.createElement(tag);
+  element.append(...children);
+  return element;
+}
+
+/** @param {number} count */
+function formatCount(count) {
+  return count.toLocaleString("en");
+}
+
+/** @param {number} kbps */
+function formatRate(kbps) {
+  /** @type {[number, string]} */
+  const [scale, prefix] = kbps >= 1e6 ? [1e6, "G"] : kbps >= 1e3 ? [1e3, "M"] : [1, "k"];
+  return `${(kbps / scale).toLocaleString("en", { maximumSignificantDigits: 3 })} ${prefix}bit/s`;
+}
+
+/**
+ * @param {number} ratio
+ * @param {number} digitCount
+ */
+function formatPercent(ratio, digitCount = 1) {
+  return `${(100 * ratio).toFixed(digitCount)} %`;
+}
+
+/**
+ * Returns `part / total`, or 0 if `total` is 0.
+ * @param {number} part
+ * @param {number} total
+ */
+function computeRatio(part, total) {
+  return total > 0 ? part / total : 0;
+}
+
+/**
+ * Shows `value` in the tile `name`, and appends it to the tile's chart.
+ * @param {string} name
+ * @param {number} value
+ * @param {(value: number) => string} formatValue
+ * @param {string} detail
+ */
+function renderTile(name, value, formatValue, detail) {
+  getElement(`${name}-value`).textContent = formatValue(value);
+  getElement(`${name}-detail`).textContent = detail;
+
+  const history = [...(histories.get(name) ?? []), value].slice(-HISTORY_LENGTH);
+  histories.set(name, history);
+  const peak = Math.max(...history);
+  const line = history
+    .map((sample, index) => `${computeRatio(index, history.length - 1)},${1 - computeRatio(sample, peak)}`)
+    .join(" ");
+  const shapes = Object.entries({ polygon: `0,1 ${line} 1,1`, polyline: line }).map(([tag, points]) => {
+    const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+    shape.setAttribute("points", points);
+    return shape;
+  });
+  const chart = getElement(`${name}-chart`);
+  chart.setAttribute("viewBox", "0 0 1 1");
+  chart.setAttribute("preserveAspectRatio", "none");
+  chart.replaceChildren(...shapes);
+  getElement(`${name}-value`).parentElement?.setAttribute("title", `Peak: ${formatValue(peak)}`);
+}
+
+/**
+ * @param {Status} status
+ * @param {number} viewerCount
+ */
+function renderTiles({ audience, layer_kbps }, viewerCount) {
+  const playedKbps = layer_kbps.reduce(
+    (sum, kbps, layer) => sum + kbps * (audience.layer_counts[layer + 1] ?? 0),
+    0,
+  );
+  const meanRate = formatRate(computeRatio(playedKbps, viewerCount));
+  renderTile("audience", viewerCount, formatCount, `playing ${meanRate} on average`);
+
+  const skipCount = audience.recent_skip_count;
+  const skipRatio = Math.min(1, computeRatio(skipCount, viewerCount * SKIP_WINDOW_CHUNK_COUNT));
+  const skipDetail = `${formatCount(skipCount)} in the last 10 s`;
+  renderTile("skips", skipRatio, (ratio) => formatPercent(ratio, 2), skipDetail);
+
+  const { origin_granted_kbps: originKbps, viewer_granted_kbps: viewerKbps } = audience;
+  renderTile("traffic", originKbps, formatRate, `of ${formatRate(audience.origin_budget_kbps)} at all origins`);
+  const offload = computeRatio(viewerKbps, viewerKbps + originKbps);
+  renderTile("offload", offload, formatPercent, `viewers relay ${formatRate(viewerKbps)}`);
+
+  const viewerSpare = Math.max(0, audience.viewer_budget_kbps - viewerKbps);
+  const originSpare = Math.max(0, audience.origin_budget_kbps - originKbps);
+  renderTile("spare", viewerSpare + originSpare, formatRate, `${formatRate(viewerSpare)} of it at viewers`);
+}
+
+/**
+ * @param {Status} status
+ * @param {number} viewerCount
+ */
+function renderLayers({ audience, layer_kbps }, viewerCount) {
+  const rows = audience.layer_counts.map((count, layerCount) => {
+    const kbps = layer_kbps[layerCount - 1];
+    const share = computeRatio(count, viewerCount);
+    const bar = createElement("div");
+    bar.className = "bar";
+    bar.style.width = `${100 * share}%`;
+    const name = ["No picture", "0 (base)"][layerCount] ?? String(layerCount - 1);
+    const cells = [kbps ? formatRate(kbps) : "–", formatCount(count), formatPercent(share), bar];
+    return createElement("tr", createElement("th", name), ...cells.map((cell) => createElement("td", cell)));
+  });
+  getElement("layer-rows").replaceChildren(...rows.reverse());
+}
+
+/** @param {Status} status */
+function renderNode(status) {
+  const fields = Object.entries({
+    "Newest chunk": status.base_age_ms === null ? "none" : `${(status.base_age_ms / 1000).toFixed(1)} s ago`,
+    "Uplink granted": formatRate(status.granted_kbps),
+    "Uplink budget": formatRate(status.budget_kbps),
+    "Uplink queue": `${status.uplink_queue_ms} ms`,
+    Sessions: formatCount(status.neighbour_count),
+    "Stripes served": formatCount(status.child_count),
+    "Dropped datagrams": formatCount(status.counters.dropped_datagram_count),
+  }).flatMap(([name, value]) => [createElement("dt", name), createElement("dd", value)]);
+  getElement("node-fields").replaceChildren(...fields);
+  getElement("role").textContent = status.role;
+}
+
+/**
+ * @param {string} label
+ * @param {string} severity
+ */
+function renderState(label, severity) {
+  const state = getElement("state");
+  if (state.textContent !== label) state.textContent = label;
+  state.dataset.severity = severity;
+}
+
+/** @returns {Promise<Status | null>} The status, or null if the node does not answer. */
+async function fetchStatus() {
+  try {
+    const response = await fetch("./status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    return response.ok ? await response.json() : null;
+  } catch {
+    return null;
+  }
+}
+
+async function refreshPage() {
+  const status = await fetchStatus();
+  setTimeout(refreshPage, POLL_INTERVAL_MS);
+  document.querySelector("main")?.classList.toggle("stale", !status);
+  if (!status) {
+    renderState("The node does not answer", "bad");
+    return;
+  }
+  const viewerCount = status.audience.layer_counts.reduce((sum, count) => sum + count, 0);
+  renderState(...(PHASES[status.phase] ?? [status.phase, "bad"]));
+  renderTiles(status, viewerCount);
+  renderLayers(status, viewerCount);
+  renderNode(status);
+}
+
+await refreshPage();
