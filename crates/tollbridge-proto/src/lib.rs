@@ -4,16 +4,21 @@
 //! no clock: the caller passes in datagrams and the time, and sends what the peer returns. The
 //! same code therefore runs on a real socket and in the simulator. Media is opaque bytes.
 
+mod allocation;
 pub mod audience;
+mod clock;
 mod config;
 mod event;
 pub mod link;
+mod membership;
 mod peer;
+mod relay;
 pub mod session;
 mod status;
 pub mod stream;
 mod suite;
 mod units;
+mod wire;
 
 pub use config::{Fault, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
 pub use event::{Event, PlayedChunk, SkipReason, Transmit};

@@ -42,6 +42,8 @@ pub enum HashDomain {
     Leaf = 0,
     /// Two nodes of a Merkle tree.
     Node = 1,
+    /// A secret seed, from which an unrelated one is derived.
+    Seed = 2,
 }
 
 /// The cryptography of the stream.

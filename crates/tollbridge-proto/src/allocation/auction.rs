@@ -1,0 +1,165 @@
+//! The transportation step: one relay grants its uplink to the highest-valued bids.
+
+use smallvec::SmallVec;
+
+use super::Demand;
+use crate::Bitrate;
+use crate::session::SessionId;
+use crate::stream::Layout;
+use crate::wire::{Claim, StripeSet};
+
+/// Stripes differ in rate, so one bid may need the uplink of several children.
+const MAX_PREEMPTED_COUNT: usize = 3;
+/// Retention per doubling of a child's weight: a subtree of 8 equals a leaf one layer lower.
+const WEIGHT_RETENTION: u32 = 35;
+/// Keeps every base subscription above every enhancement subscription.
+const BASE_RETENTION: u32 = 10_000;
+
+/// One granted subscription.
+#[derive(Debug, Clone, Copy)]
+pub struct Child {
+    pub id: SessionId,
+    pub demand: Demand,
+}
+
+impl Child {
+    /// Returns how much it costs to revoke this child. A leaf finds another parent unnoticed,
+    /// whereas a relay delays its whole subtree.
+    fn get_retention(&self) -> u32 {
+        let base = if self.demand.layer == 0 { BASE_RETENTION } else { 0 };
+        base + u32::from(self.demand.get_value())
+            + WEIGHT_RETENTION * self.demand.get_weight().ilog2()
+    }
+}
+
+/// The outcome of a bid.
+#[derive(Debug)]
+pub enum Decision {
+    /// The bidder is now a child, in place of the `preempted` ones.
+    Granted {
+        preempted: SmallVec<[Child; MAX_PREEMPTED_COUNT]>,
+    },
+    Refused,
+}
+
+/// The subscriptions that a relay has granted.
+#[derive(Debug, Default)]
+pub struct Auction {
+    /// By stripe, in decreasing retention. Among equals the newest is last.
+    children: Vec<Vec<Child>>,
+    granted: Bitrate,
+}
+
+impl Auction {
+    pub fn get_granted(&self) -> Bitrate {
+        self.granted
+    }
+
+    /// Returns the children of `stripe`, large subtrees first.
+    pub fn get_children(&self, stripe: usize) -> &[Child] {
+        self.children.get(stripe).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn iter_children(&self) -> impl Iterator<Item = &Child> {
+        self.children.iter().flatten()
+    }
+
+    /// Returns the stripes that have children.
+    pub fn get_relayed_stripes(&self) -> StripeSet {
+        (0..self.children.len()).filter(|&stripe| !self.children[stripe].is_empty()).collect()
+    }
+
+    /// Returns the highest layer that a child holds, or 0 without children.
+    pub fn get_top_layer(&self) -> usize {
+        self.children.iter().rev().find_map(|list| list.last()).map_or(0, |c| c.demand.layer)
+    }
+
+    /// Returns the number of peers that receive `stripe` through this one, itself included.
+    pub fn get_subtree_size(&self, stripe: usize) -> u16 {
+        let sizes = self.get_children(stripe).iter().map(|c| c.demand.bid.claim.subtree_size);
+        sizes.fold(1, u16::saturating_add)
+    }
+
+    /// Grants `bidder` its demand if that keeps the total within `budget`, after any preemption.
+    pub fn handle_bid(&mut self, bidder: Child, budget: Bitrate) -> Decision {
+        // An exchange that does not raise the total is acceptable even above the budget.
+        let limit = budget.max(self.granted);
+        let mut preempted = SmallVec::new();
+        while self.granted + bidder.demand.rate > limit {
+            let is_eligible = |child: &Child| {
+                bidder.demand.can_preempt(&child.demand) || bidder.demand.can_adopt(&child.demand)
+            };
+            let next = (preempted.len() < MAX_PREEMPTED_COUNT)
+                .then(|| self.remove_lowest(is_eligible))
+                .flatten();
+            let Some(child) = next else {
+                preempted.into_iter().rev().for_each(|child| self.insert_child(child));
+                return Decision::Refused;
+            };
+            preempted.push(child);
+        }
+        self.insert_child(bidder);
+        Decision::Granted { preempted }
+    }
+
+    /// Removes the child that is cheapest to revoke, if the total exceeds `limit`.
+    pub fn shed_child(&mut self, limit: Bitrate) -> Option<Child> {
+        (self.granted > limit).then(|| self.remove_lowest(|_| true)).flatten()
+    }
+
+    pub fn remove_child(&mut self, id: SessionId, stripe: usize) -> Option<Child> {
+        let list = self.children.get_mut(stripe)?;
+        let child = list.remove(list.iter().rposition(|child| child.id == id)?);
+        self.granted -= child.demand.rate;
+        Some(child)
+    }
+
+    /// Applies the renewed `claim` of a child.
+    pub fn update_claim(&mut self, id: SessionId, claim: Claim) {
+        let stripe = usize::from(claim.stripe);
+        let current = self.get_children(stripe).iter().find(|child| child.id == id);
+        if current.is_some_and(|child| child.demand.bid.claim != claim)
+            && let Some(mut child) = self.remove_child(id, stripe)
+        {
+            child.demand.bid.claim = claim;
+            self.insert_child(child);
+        }
+    }
+
+    /// Stops pushing the chunks before `first_chunk` to a child.
+    pub fn advance_child(&mut self, id: SessionId, stripe: usize, first_chunk: u32) {
+        let mut children = self.children.get_mut(stripe).into_iter().flatten();
+        if let Some(child) = children.find(|child| child.id == id) {
+            child.demand.bid.first_chunk = first_chunk;
+        }
+    }
+
+    /// Recomputes layers and rates. Returns the children whose stripe `layout` lacks.
+    pub fn apply_layout(&mut self, layout: &Layout) -> Vec<Child> {
+        let mut removed = Vec::new();
+        for child in std::mem::take(self).children.into_iter().flatten() {
+            match Demand::new(child.demand.bid, layout) {
+                Some(demand) => self.insert_child(Child { id: child.id, demand }),
+                None => removed.push(child),
+            }
+        }
+        removed
+    }
+
+    fn insert_child(&mut self, child: Child) {
+        let stripe = child.demand.get_stripe();
+        if self.children.len() <= stripe {
+            self.children.resize_with(stripe + 1, Vec::new);
+        }
+        let list = &mut self.children[stripe];
+        let retention = child.get_retention();
+        list.insert(list.partition_point(|other| other.get_retention() >= retention), child);
+        self.granted += child.demand.rate;
+    }
+
+    fn remove_lowest(&mut self, is_eligible: impl Fn(&Child) -> bool) -> Option<Child> {
+        let lowest = self.children.iter().rev().filter_map(|list| list.last());
+        let child = *lowest.filter(|c| is_eligible(c)).min_by_key(|c| c.get_retention())?;
+        self.remove_child(child.id, child.demand.get_stripe())
+    }
+}

@@ -1,0 +1,98 @@
+//! The value and the cost of one subscription.
+
+use crate::stream::Layout;
+use crate::wire::{Bid, Reachability};
+use crate::{Bitrate, LAYER_COUNT};
+
+/// Value between one layer and the next.
+pub const LAYER_VALUE: u16 = 100;
+/// Value of playing a layer over upgrading to it.
+pub const PLAYING_VALUE: u16 = 50;
+/// A bidder that reaches only open peers counts as this many peers.
+const RESTRICTED_WEIGHT_FACTOR: u32 = 3;
+
+/// Block headers and repairs, per payload byte.
+const WIRE_FACTOR: f64 = 1.055;
+/// The manifest and the partly filled last block of each segment.
+const SEGMENT_OVERHEAD: Bitrate = Bitrate::from_kbps(8);
+
+/// Returns the rate that one subscription to `stripe` takes on a link.
+pub fn get_stripe_wire_rate(layout: &Layout, stripe: usize) -> Bitrate {
+    layout.get_stripe_rate(stripe).scale_by(WIRE_FACTOR) + SEGMENT_OVERHEAD
+}
+
+/// Returns the rate that the lowest `layer_count` layers take on a link.
+pub fn get_layers_wire_rate(layout: &Layout, layer_count: usize) -> Bitrate {
+    let stripe_count = layout.get_cumulative_stripe_count(layer_count);
+    layout.get_cumulative_rate(layer_count).scale_by(WIRE_FACTOR)
+        + SEGMENT_OVERHEAD * stripe_count as u64
+}
+
+/// A bid, with the facts that the layout adds.
+#[derive(Debug, Clone, Copy)]
+pub struct Demand {
+    pub bid: Bid,
+    pub layer: usize,
+    pub rate: Bitrate,
+}
+
+impl Demand {
+    /// Returns `None` if `layout` lacks the stripe of `bid`.
+    pub fn new(bid: Bid, layout: &Layout) -> Option<Self> {
+        let stripe = usize::from(bid.claim.stripe);
+        (stripe < layout.get_stripe_count()).then(|| Self {
+            bid,
+            layer: layout.get_layer(stripe),
+            rate: get_stripe_wire_rate(layout, stripe),
+        })
+    }
+
+    /// Returns the demand of a joining viewer, which has seen no layout yet.
+    pub fn for_unknown_base(bid: Bid) -> Self {
+        Self { bid, layer: 0, rate: Bitrate::from_kbps(330) }
+    }
+
+    pub fn get_stripe(&self) -> usize {
+        self.bid.claim.stripe.into()
+    }
+
+    /// Returns the value in the units of a price. A lower layer is always worth more.
+    pub fn get_value(&self) -> u16 {
+        Self::get_layer_value(self.layer, self.bid.claim.is_playing)
+    }
+
+    /// Returns the value of a subscription to `layer`. Every base subscription counts as playing.
+    pub fn get_layer_value(layer: usize, is_playing: bool) -> u16 {
+        LAYER_VALUE * (LAYER_COUNT - layer) as u16
+            + PLAYING_VALUE * u16::from(is_playing || layer == 0)
+    }
+
+    /// Returns the number of peers that depend on the subscription, which ranks equal values.
+    pub fn get_weight(&self) -> u32 {
+        let is_restricted = self.bid.reachability == Reachability::Symmetric;
+        u32::from(self.bid.claim.subtree_size.max(1))
+            * if is_restricted { RESTRICTED_WEIGHT_FACTOR } else { 1 }
+    }
+
+    /// Returns the number of peers that may soon depend on the subscription.
+    pub fn get_expected_subtree_size(&self) -> u32 {
+        u32::from(self.bid.claim.subtree_size.max(1)) + u32::from(self.bid.spare_slot_count)
+    }
+
+    /// Returns whether this demand may take the uplink of `other`, which then looks elsewhere.
+    pub fn can_preempt(&self, other: &Self) -> bool {
+        let is_worth_more = self.get_value() > other.get_value() && !self.bid.is_voluntary;
+        let is_heavier = self.bid.claim.is_playing
+            && self.layer <= other.layer
+            && self.get_weight() > 2 * other.get_weight();
+        is_worth_more || is_heavier
+    }
+
+    /// Returns whether this bidder may take the slot of the leaf `other` and become its parent.
+    pub fn can_adopt(&self, other: &Self) -> bool {
+        self.bid.claim.stripe == other.bid.claim.stripe
+            && other.bid.claim.subtree_size <= 1
+            && self.bid.spare_slot_count > u8::from(self.bid.is_voluntary)
+            && self.bid.reachability.can_reach(other.bid.reachability)
+    }
+}

@@ -1,0 +1,106 @@
+//! Learns the type of a peer's NAT from its ordinary sessions.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
+
+use crate::wire::Reachability;
+
+/// Number of recent observations that vote on the mapping.
+const OBSERVATION_COUNT: usize = 4;
+/// Number of recently contacted hosts that are remembered.
+const CONTACTED_COUNT: usize = 64;
+/// Unsolicited sessions that show an open peer. One could follow a forgotten contact.
+const OPEN_EVIDENCE_COUNT: u8 = 2;
+
+/// Classifies a NAT by its mapping and filtering behaviour (RFC 4787).
+#[derive(Debug, Default)]
+pub struct NatDetector {
+    /// The newest addresses at which neighbours saw this peer.
+    observations: VecDeque<SocketAddr>,
+    contacted: VecDeque<IpAddr>,
+    unsolicited_count: u8,
+}
+
+impl NatDetector {
+    pub fn get_reachability(&self) -> Reachability {
+        let Some(newest) = self.observations.back() else {
+            return Reachability::Cone;
+        };
+        // A symmetric NAT shows each neighbour another port, so a lie or a rebinding, which leaves
+        // two equal observations, is not mistaken for one.
+        let ports = || self.observations.iter().filter(|a| a.ip() == newest.ip()).map(|a| a.port());
+        let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
+        if ports().count() >= 2 && ports().all(is_unique) {
+            Reachability::Symmetric
+        } else if self.unsolicited_count >= OPEN_EVIDENCE_COUNT {
+            Reachability::Open
+        } else {
+            Reachability::Cone
+        }
+    }
+
+    /// Records the address at which a new neighbour sees this peer.
+    pub fn record_observation(&mut self, address: SocketAddr) {
+        push_bounded(&mut self.observations, address, OBSERVATION_COUNT);
+    }
+
+    /// Records that this peer sent to `address` first, which opens a filter for it.
+    pub fn record_contact(&mut self, address: SocketAddr) {
+        push_bounded(&mut self.contacted, address.ip(), CONTACTED_COUNT);
+    }
+
+    /// Records a session that `address` initiated.
+    pub fn record_inbound_session(&mut self, address: SocketAddr) {
+        if !self.contacted.contains(&address.ip()) {
+            self.unsolicited_count = self.unsolicited_count.saturating_add(1);
+        }
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, capacity: usize) {
+    if queue.len() == capacity {
+        queue.pop_front();
+    }
+    queue.push_back(value);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn classify_observations(addresses: &[&str]) -> Reachability {
+        let mut detector = NatDetector::default();
+        for address in addresses {
+            detector.record_observation(address.parse().unwrap());
+        }
+        detector.get_reachability()
+    }
+
+    #[test]
+    fn a_port_per_neighbour_is_symmetric() {
+        let addresses = ["192.0.2.1:2000", "192.0.2.1:2001"];
+        assert_eq!(classify_observations(&addresses), Reachability::Symmetric);
+    }
+
+    #[test]
+    fn one_false_observation_is_outvoted() {
+        let addresses = ["192.0.2.1:2000", "192.0.2.1:2000", "192.0.2.1:2001"];
+        assert_eq!(classify_observations(&addresses), Reachability::Cone);
+    }
+
+    #[test]
+    fn only_unsolicited_sessions_show_an_open_peer() {
+        let mut detector = NatDetector::default();
+        detector.record_observation("192.0.2.1:2000".parse().unwrap());
+        let punched = "198.51.100.1:2000".parse().unwrap();
+        detector.record_contact(punched);
+        for _ in 0..3 {
+            detector.record_inbound_session(punched);
+        }
+        assert_eq!(detector.get_reachability(), Reachability::Cone);
+        for address in ["198.51.100.2:2000", "198.51.100.3:2000"] {
+            detector.record_inbound_session(address.parse().unwrap());
+        }
+        assert_eq!(detector.get_reachability(), Reachability::Open);
+    }
+}

@@ -1,0 +1,324 @@
+//! Decides how many layers a viewer subscribes to. Layers are taken and released whole.
+
+use super::Peer;
+use crate::allocation::{Price, Subscription, get_layers_wire_rate, get_stripe_wire_rate};
+use crate::stream::{get_chunk_at, get_chunk_time};
+use crate::wire::{Pong, StripeSet};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
+
+/// An upgrade that has not found all its stripes in this time is given up.
+const UPGRADE_TIMEOUT: Duration = Duration::from_millis(1_500);
+const MIN_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
+/// Interval between queries for a layer that nobody offers.
+const UPGRADE_QUERY_INTERVAL: Duration = Duration::from_millis(1_000);
+/// Queries for a new layer that follow each other quickly.
+const FAST_QUERY_COUNT: u32 = 5;
+/// The first keyframe must be due no sooner than this, for the time to fetch it.
+const JOIN_LEAD: Duration = Duration::from_millis(450);
+/// A new viewer expects to reach every layer for this long.
+const RAMP_DURATION: Duration = Duration::from_secs(7);
+/// A relay keeps a stripe of a layer that it cannot complete, if this many peers depend on it.
+const RETAINED_SUBTREE_SIZE: u16 = 3;
+
+#[derive(Debug)]
+pub(super) struct LayerTarget {
+    /// Layers that have had a parent for every stripe; the base layer counts from the start.
+    pub playing_count: usize,
+    /// The stripes of those layers, of an upgrade, and those that are kept for their children.
+    pub wanted: StripeSet,
+    /// The rate of the wanted stripes.
+    wanted_rate: Bitrate,
+    /// When the bids for the next layer began.
+    upgrade_started_at: Option<Instant>,
+    upgrade_at: Instant,
+    backoff: Duration,
+    query_at: Instant,
+    query_count: u32,
+    /// The layer that the downlink holds and the neighbourhood has no uplink for.
+    pub unmet_layer: Option<usize>,
+    /// Whether an origin has refused the base layer for lack of uplink.
+    pub is_base_refused: bool,
+    joined_at: Instant,
+}
+
+impl LayerTarget {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            playing_count: 0,
+            wanted: StripeSet::EMPTY,
+            wanted_rate: Bitrate::ZERO,
+            upgrade_started_at: None,
+            upgrade_at: now,
+            backoff: MIN_BACKOFF,
+            query_at: now,
+            query_count: 0,
+            unmet_layer: None,
+            is_base_refused: false,
+            joined_at: now,
+        }
+    }
+
+    /// Returns the number of layers that are subscribed or bid for.
+    pub fn get_layer_count(&self) -> usize {
+        self.playing_count + usize::from(self.upgrade_started_at.is_some())
+    }
+}
+
+impl<S: Suite> Peer<S> {
+    fn get_layer_stripes(&self, layer_count: usize) -> StripeSet {
+        let count = self.layout.map_or(layer_count, |l| l.get_cumulative_stripe_count(layer_count));
+        StripeSet::from_count(count)
+    }
+
+    pub(super) fn get_playing_stripes(&self) -> StripeSet {
+        self.get_layer_stripes(self.target.playing_count)
+    }
+
+    /// Returns the stripes that this viewer expects to keep, and can therefore relay well.
+    pub(super) fn get_dependable_stripes(&self, now: Instant) -> StripeSet {
+        let Some(layout) = self.layout else { return StripeSet::EMPTY };
+        let is_ramping =
+            now - self.target.joined_at < RAMP_DURATION && self.target.unmet_layer.is_none();
+        let mut layer_count = if is_ramping { LAYER_COUNT } else { self.target.playing_count };
+        let capacity = self.link.get_downlink_capacity();
+        // A downlink that barely holds a layer will lose it again.
+        while !is_ramping
+            && layer_count > 2
+            && get_layers_wire_rate(&layout, layer_count) * 3 / 2 > capacity
+        {
+            layer_count -= 1;
+        }
+        self.get_layer_stripes(layer_count)
+    }
+
+    /// Returns the rate of the stripes that have a parent, and the rate with the next layer.
+    pub(super) fn get_downlink_load(&self) -> (Bitrate, Option<Bitrate>) {
+        let Some(layout) = self.layout.filter(|_| self.is_viewer()) else {
+            return (Bitrate::ZERO, None);
+        };
+        let attached =
+            self.target.wanted.iter().filter(|&s| self.subscriptions[s].parent.is_some());
+        let next_count = self.target.playing_count + 1;
+        let has_next = next_count <= self.config.limits.max_layer_count.min(LAYER_COUNT);
+        (
+            attached.map(|stripe| get_stripe_wire_rate(&layout, stripe)).sum(),
+            has_next.then(|| get_layers_wire_rate(&layout, next_count)),
+        )
+    }
+
+    /// Starts to look for the base layer, from the first keyframe that there is time to fetch.
+    pub(super) fn start_base_layer(&mut self, now: Instant, pong: &Pong) {
+        if self.target.playing_count == 0 && !self.playout.is_ended() {
+            let stream_time = self.clock.get_time(now).unwrap_or_default();
+            let oldest = stream_time + JOIN_LEAD - self.config.descriptor.playout_delay;
+            let keyframes = (0..u32::BITS).rev().filter(|age| pong.keyframe_mask >> age & 1 == 1);
+            let first_chunk = keyframes
+                .map(|age| pong.newest_chunk.saturating_sub(age))
+                .find(|&chunk| get_chunk_time(chunk) >= oldest)
+                .unwrap_or(get_chunk_at(stream_time));
+            self.target.playing_count = 1;
+            self.set_wanted_stripes(now, self.get_playing_stripes());
+            for subscription in &mut self.subscriptions[..2] {
+                subscription.first_missing_chunk = first_chunk;
+                subscription.verified_at = now;
+            }
+        }
+        self.search_parent(now, 0);
+    }
+
+    /// Releases every stripe.
+    pub(super) fn reset_layer_target(&mut self, now: Instant) {
+        self.set_wanted_stripes(now, StripeSet::EMPTY);
+        self.target = LayerTarget::new(now);
+    }
+
+    /// Maps the target to a new layout. The trees stay; only their layers may differ.
+    pub(super) fn adapt_layer_target(&mut self, now: Instant) {
+        let held = self.target.wanted;
+        self.target.upgrade_started_at = None;
+        self.target.playing_count = (2..=LAYER_COUNT)
+            .take_while(|&count| self.get_layer_stripes(count - 1).len() < held.len())
+            .last()
+            .unwrap_or(self.target.playing_count.min(1));
+        self.set_wanted_stripes(now, self.get_playing_stripes());
+    }
+
+    fn set_wanted_stripes(&mut self, now: Instant, wanted: StripeSet) {
+        let previous = std::mem::replace(&mut self.target.wanted, wanted);
+        for stripe in (previous - wanted).iter() {
+            self.withdraw_bids(now, stripe);
+            self.leave_parent(now, stripe);
+            self.revoke_stripe(now, stripe);
+            self.subscriptions[stripe] = Subscription::default();
+        }
+        let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
+        for stripe in (wanted - previous)
+            .iter()
+            .filter(|&stripe| stripe > 1 || self.get_layer(stripe) > 0)
+            .collect::<StripeSet>()
+            .iter()
+        {
+            self.subscriptions[stripe].first_missing_chunk = live_chunk;
+        }
+        let get_rate = |stripe| Some(get_stripe_wire_rate(&self.layout?, stripe));
+        self.target.wanted_rate = wanted.iter().filter_map(get_rate).sum();
+    }
+
+    /// Releases layers at once when the downlink no longer holds them.
+    pub(super) fn enforce_downlink_limit(&mut self, now: Instant) {
+        let limit = self.link.get_downlink_limit();
+        let Some(layout) = self.layout.filter(|_| self.target.wanted_rate > limit) else { return };
+        let fitting_count = (2..=self.target.playing_count)
+            .take_while(|&count| get_layers_wire_rate(&layout, count) <= limit)
+            .last();
+        self.release_layers(now, fitting_count.unwrap_or(1), false);
+    }
+
+    /// Keeps `layer_count` layers, and with `keeps_relayed`, the stripes that others depend on.
+    fn release_layers(&mut self, now: Instant, layer_count: usize, keeps_relayed: bool) {
+        self.target.playing_count = self.target.playing_count.min(layer_count);
+        self.target.upgrade_started_at = None;
+        let is_retained = |&stripe: &usize| {
+            keeps_relayed
+                && self.subscriptions[stripe].get_working_parent().is_some()
+                && self.supply.auction.get_subtree_size(stripe) >= RETAINED_SUBTREE_SIZE
+        };
+        let retained: StripeSet = self.target.wanted.iter().filter(is_retained).collect();
+        self.set_wanted_stripes(now, self.get_playing_stripes() | retained);
+    }
+
+    pub(super) fn update_layer_target(&mut self, now: Instant) {
+        if self.target.playing_count == 0 {
+            return;
+        }
+        let max_count = self.config.limits.max_layer_count.clamp(1, LAYER_COUNT);
+        if self.target.get_layer_count() > max_count {
+            self.release_layers(now, max_count, false);
+        }
+        if let Some(layer) = self.find_starved_layer(now) {
+            self.release_layers(now, layer, true);
+            self.postpone_upgrade(now, layer);
+        } else if self.target.upgrade_started_at.is_some_and(|at| now - at > UPGRADE_TIMEOUT) {
+            self.release_layers(now, LAYER_COUNT, true);
+            self.postpone_upgrade(now, self.target.playing_count);
+        } else if self.target.upgrade_started_at.is_none() {
+            if self.target.wanted != self.get_playing_stripes() {
+                self.release_layers(now, LAYER_COUNT, true);
+            }
+            self.consider_upgrade(now);
+        }
+    }
+
+    /// Returns the lowest enhancement layer with a stripe that has found no parent in time for
+    /// playout to go on.
+    fn find_starved_layer(&self, now: Instant) -> Option<usize> {
+        let timeout = self.config.descriptor.playout_delay * 2 / 3;
+        let is_starved = |&stripe: &usize| {
+            let subscription = &self.subscriptions[stripe];
+            subscription.searching_since.is_some_and(|since| now - since > timeout)
+                && self.get_layer(stripe) > 0
+        };
+        self.get_playing_stripes().iter().find(is_starved).map(|stripe| self.get_layer(stripe))
+    }
+
+    fn postpone_upgrade(&mut self, now: Instant, layer: usize) {
+        self.target.unmet_layer = Some(layer);
+        if self.config.mechanisms.damping {
+            self.target.upgrade_at = now + self.randomize_delay(self.target.backoff);
+            self.target.backoff = (self.target.backoff * 2).min(MAX_BACKOFF);
+        }
+    }
+
+    /// Starts to bid for the next layer if the downlink holds it and the offers could complete it.
+    pub(super) fn consider_upgrade(&mut self, now: Instant) {
+        let layer = self.target.playing_count;
+        let (_, next_rate) = self.get_downlink_load();
+        if next_rate.is_none_or(|rate| rate > self.link.get_downlink_limit()) || layer == 0 {
+            self.target.unmet_layer = None;
+            self.target.query_count = 0;
+            return;
+        }
+        let is_attached = |stripe: usize| self.subscriptions[stripe].get_working_parent().is_some();
+        if now < self.target.upgrade_at
+            || self.target.upgrade_started_at.is_some()
+            || self.drain_deadline.is_some()
+            || !self.get_playing_stripes().iter().all(is_attached)
+        {
+            return;
+        }
+        let missing = self.get_layer_stripes(layer + 1) - self.target.wanted;
+        if self.can_complete_layer(now, missing) {
+            self.target.upgrade_started_at = Some(now);
+            self.set_wanted_stripes(now, self.target.wanted | missing);
+            missing.iter().for_each(|stripe| self.search_parent(now, stripe));
+            self.complete_upgrade(now);
+        } else if now >= self.target.query_at {
+            self.target.query_count = self.target.query_count.saturating_add(1);
+            let is_fast = self.target.query_count <= FAST_QUERY_COUNT;
+            self.target.unmet_layer = self.target.unmet_layer.or((!is_fast).then_some(layer));
+            let interval = UPGRADE_QUERY_INTERVAL / if is_fast { 10 } else { 1 };
+            self.target.query_at = now + self.randomize_delay(interval);
+            let stripe = missing.pick_random(&mut self.random);
+            self.query_neighbour(now, stripe);
+        }
+    }
+
+    /// Returns whether the known offers have a slot for each stripe in `missing`.
+    fn can_complete_layer(&self, now: Instant, missing: StripeSet) -> bool {
+        let Some(stripe) = missing.iter().next() else { return true };
+        let mechanisms = &self.config.mechanisms;
+        let demand = self.get_demand(now, stripe, false);
+        let own_slot_count = self.supply.get_spare().as_bps() / demand.rate.as_bps().max(1);
+        let is_priced_out = mechanisms.prices
+            && !Price::is_affordable(self.supply.price.get_value(), demand.get_value());
+        if is_priced_out {
+            return false;
+        }
+        let count_slots = |supplier: crate::allocation::path_cost::Supplier<'_>| {
+            let advertisement = supplier.advertisement;
+            if advertisement.get_distance(stripe).is_none() {
+                0
+            } else if supplier.has_slot_for(&demand, mechanisms) {
+                u64::from(advertisement.spare_kbps) / demand.rate.as_kbps().max(1)
+            } else {
+                let is_outbid = usize::from(advertisement.top_granted_layer) > demand.layer;
+                u64::from(is_outbid || !mechanisms.admission)
+            }
+        };
+        let slot_count: u64 = self.iter_suppliers(now, stripe).map(|(_, s)| count_slots(s)).sum();
+        let adoption_count =
+            if mechanisms.insertion && own_slot_count >= 8 { own_slot_count } else { 0 };
+        !mechanisms.damping || slot_count + adoption_count > missing.len() as u64
+    }
+
+    /// Counts the layer of an upgrade as playing once each of its stripes has a parent.
+    pub(super) fn complete_upgrade(&mut self, now: Instant) {
+        let layer = self.target.playing_count;
+        let Some(started_at) = self.target.upgrade_started_at else { return };
+        let added = self.get_layer_stripes(layer + 1) - self.get_playing_stripes();
+        if added.iter().any(|stripe| self.subscriptions[stripe].parent.is_none()) {
+            return;
+        }
+        self.target.playing_count += 1;
+        self.target.upgrade_started_at = None;
+        self.target.backoff = MIN_BACKOFF;
+        self.target.unmet_layer = None;
+        self.target.query_count = 0;
+        // The layer can start at the last switch point, if the few segments since are fetched.
+        let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
+        let oldest_chunk = get_chunk_at(
+            get_chunk_time(live_chunk) - (now - started_at) - Duration::from_millis(800),
+        );
+        let is_switch_point =
+            |&chunk: &u32| self.store.get_header(chunk).is_some_and(|h| h.is_switch_point(layer));
+        let first_chunk =
+            (oldest_chunk..=live_chunk).rev().find(is_switch_point).unwrap_or(live_chunk);
+        for stripe in added.iter() {
+            self.subscriptions[stripe].first_missing_chunk = first_chunk;
+            if let Some(parent) = self.subscriptions[stripe].get_parent_id() {
+                self.neighbours[parent].renew_at = now;
+            }
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Sessions with origins: the publisher's feed, a viewer's home origin, and the stream clock.
+
+use super::Peer;
+use crate::allocation::Parent;
+use crate::membership::NeighbourKind;
+use crate::session::SessionId;
+use crate::stream::{MAX_STRIPE_COUNT, get_chunk_time};
+use crate::wire::{Message, Pong, TreePath};
+use crate::{Duration, Instant, Suite};
+
+const VIEWER_PING_INTERVAL: Duration = Duration::from_secs(4);
+const FEED_PING_INTERVAL: Duration = Duration::from_millis(500);
+/// Interval between pings while one is unanswered or the clock is imprecise.
+const PING_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+/// A viewer leaves a home origin that has not answered for this long.
+const HOME_TIMEOUT: Duration = Duration::from_millis(2_200);
+/// The publisher redials an origin that has been silent for this long.
+const FEED_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// An origin keeps the session of a viewer this long after its last ping.
+const PING_LEASE: Duration = Duration::from_secs(10);
+/// Interval between attempts on different origins, for a viewer without a home.
+const DIAL_INTERVAL: Duration = Duration::from_millis(300);
+/// A viewer changes its home about this often, so that a restarted origin fills again.
+const HOME_DURATION: Duration = Duration::from_secs(120);
+/// An origin whose newest chunk is older than this has no feed.
+const FEED_STALL_LIMIT: Duration = Duration::from_millis(1_500);
+
+#[derive(Debug)]
+pub(super) struct OriginState {
+    /// The source of the clock: a viewer's home origin, or an origin's publisher.
+    pub home: Option<SessionId>,
+    /// When the viewer next lets another origin become its home.
+    pub home_expires_at: Instant,
+    /// When the oldest unanswered ping left.
+    unanswered_since: Option<Instant>,
+    ping_at: Instant,
+    dial_at: Instant,
+    /// The next entry of the descriptor to dial, modulo their number.
+    dial_index: usize,
+    /// A wall clock reading, and when it was taken.
+    pub unix_time: Option<(Instant, Duration)>,
+    pub is_unauthorized: bool,
+    /// Whether the origin that answered last receives nothing from the publisher.
+    pub is_feed_stalled: bool,
+}
+
+impl OriginState {
+    pub fn new(random: &mut fastrand::Rng) -> Self {
+        Self {
+            home: None,
+            home_expires_at: Instant::NEVER,
+            unanswered_since: None,
+            ping_at: Instant::ZERO,
+            dial_at: Instant::ZERO,
+            dial_index: random.u16(..).into(),
+            unix_time: None,
+            is_unauthorized: false,
+            is_feed_stalled: false,
+        }
+    }
+
+    pub fn remove_neighbour(&mut self, id: SessionId) {
+        self.home.take_if(|home| *home == id);
+    }
+}
+
+impl<S: Suite> Peer<S> {
+    pub(super) fn maintain_origins(&mut self, now: Instant) {
+        if self.is_publisher() {
+            return self.maintain_feeds(now);
+        }
+        let is_silent = self.origins.unanswered_since.is_some_and(|at| now - at > HOME_TIMEOUT);
+        if self.is_viewer() && is_silent {
+            self.origins.home = None;
+            self.origins.unanswered_since = None;
+        }
+        let needs_home = self.origins.home.is_none() || now >= self.origins.home_expires_at;
+        if self.is_viewer() && needs_home && now >= self.origins.dial_at && !self.playout.is_ended()
+        {
+            let factor = if self.origins.is_unauthorized { 20 } else { 1 };
+            self.origins.dial_at = now + DIAL_INTERVAL * factor;
+            self.dial_next_origin(now);
+        }
+        if let Some(home) = self.origins.home
+            && now >= self.origins.ping_at
+        {
+            self.origins.ping_at = now + PING_RETRY_INTERVAL;
+            self.origins.unanswered_since.get_or_insert(now);
+            self.send_ping(now, home);
+        }
+    }
+
+    /// Contacts the next origin in the descriptor, which becomes the home if one is needed.
+    pub(super) fn dial_next_origin(&mut self, now: Instant) {
+        let origins = &self.config.descriptor.origins;
+        self.origins.dial_index += 1;
+        let Some(&origin) = origins.get(self.origins.dial_index % origins.len().max(1)) else {
+            return;
+        };
+        if let Some(id) = self.connect_neighbour(now, origin)
+            && self.neighbours[id].is_connected
+        {
+            self.greet_origin(now, id);
+        }
+    }
+
+    /// Keeps a session from the publisher to every origin.
+    fn maintain_feeds(&mut self, now: Instant) {
+        for index in 0..self.config.descriptor.origins.len() {
+            // An origin with several addresses is tried at each in turn.
+            let count = self.config.descriptor.origins.len();
+            let origin = self.config.descriptor.origins[(index + self.origins.dial_index) % count];
+            if let Some(id) = self.connect_neighbour(now, origin)
+                && now - self.neighbours[id].received_at > FEED_TIMEOUT
+            {
+                self.remove_neighbour(now, id);
+            }
+        }
+        self.origins.dial_index = self.random.u16(..).into();
+    }
+
+    /// Makes the publisher the parent of every stripe at an origin.
+    pub(super) fn attach_feed(&mut self, now: Instant, id: SessionId) {
+        self.origins.home = Some(id);
+        self.origins.ping_at = now + PING_RETRY_INTERVAL;
+        self.send_ping(now, id);
+        for stripe in 0..MAX_STRIPE_COUNT {
+            self.neighbours[id].subscribed.insert(stripe);
+            self.subscriptions[stripe].parent = Some(Parent::new(now, id, TreePath::default()));
+        }
+    }
+
+    /// Asks an origin for the clock, and a viewer that lacks the base layer also for relays.
+    pub(super) fn greet_origin(&mut self, now: Instant, id: SessionId) {
+        if self.subscriptions[0].get_working_parent().is_none() {
+            self.send_query(now, id, 0);
+        }
+        self.send_ping(now, id);
+    }
+
+    fn send_ping(&mut self, now: Instant, id: SessionId) {
+        self.neighbours.send_message(now, id, &Message::Ping { sent_at: now - Instant::ZERO });
+        if self.is_viewer() {
+            self.send_advertisement(now, id);
+        }
+    }
+
+    pub(super) fn handle_ping(&mut self, now: Instant, id: SessionId, ping_sent_at: Duration) {
+        if self.is_viewer() || self.drain_deadline.is_some() {
+            return;
+        }
+        self.neighbours[id].keep_until(now + PING_LEASE);
+        let newest_chunk = self.store.get_newest_header().map_or(0, |header| header.chunk);
+        let is_keyframe = |age: &u32| {
+            let header = newest_chunk.checked_sub(*age).and_then(|c| self.store.get_header(c));
+            header.is_some_and(|header| header.is_keyframe())
+        };
+        let pong = Pong {
+            ping_sent_at,
+            stream_time: self.clock.get_time(now),
+            unix_time: (self.origins.unix_time)
+                .filter(|_| self.config.descriptor.token_key.is_some())
+                .map(|(read_at, unix_time)| unix_time + (now - read_at)),
+            newest_chunk,
+            keyframe_mask: (0..u32::BITS).filter(is_keyframe).fold(0, |mask, age| mask | 1 << age),
+        };
+        if self.is_origin() {
+            self.send_advertisement(now, id);
+        }
+        self.neighbours.send_message(now, id, &Message::Pong(pong));
+    }
+
+    pub(super) fn handle_pong(&mut self, now: Instant, id: SessionId, pong: &Pong) {
+        let trusted_kind =
+            if self.is_viewer() { NeighbourKind::Origin } else { NeighbourKind::Publisher };
+        let sent_at = Instant::ZERO + pong.ping_sent_at;
+        if self.neighbours[id].kind != trusted_kind || sent_at > now {
+            return;
+        }
+        if let Some(unix_time) = pong.unix_time.filter(|_| self.is_viewer()) {
+            self.sessions.set_unix_time(now, unix_time);
+        }
+        self.origins.is_unauthorized = false;
+        self.origins.is_feed_stalled = pong
+            .stream_time
+            .is_none_or(|time| time - get_chunk_time(pong.newest_chunk) > FEED_STALL_LIMIT);
+        if self.origins.home.is_none() || now >= self.origins.home_expires_at {
+            self.origins.home = Some(id);
+            self.origins.home_expires_at = now + self.randomize_delay(HOME_DURATION / 2);
+        }
+        if let Some(stream_time) = pong.stream_time {
+            self.clock.record_sample(now, sent_at, stream_time);
+            self.advance_window(now);
+            self.play_due_chunks(now);
+        }
+        if self.origins.home == Some(id) {
+            self.origins.unanswered_since = None;
+            let is_precise = self.clock.get_uncertainty() < Duration::from_millis(250);
+            self.origins.ping_at = now
+                + match (self.is_viewer(), is_precise && !self.origins.is_feed_stalled) {
+                    (true, true) => VIEWER_PING_INTERVAL,
+                    (true, false) => VIEWER_PING_INTERVAL / 4,
+                    (false, _) => FEED_PING_INTERVAL,
+                };
+        }
+        if self.is_viewer() && pong.stream_time.is_some() {
+            self.start_base_layer(now, pong);
+        }
+    }
+}

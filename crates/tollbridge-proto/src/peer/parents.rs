@@ -1,0 +1,243 @@
+//! The child's side of a subscription: attaching, renewing, and noticing that a parent fails.
+
+use super::Peer;
+use super::dispatch::IDLE_TIMEOUT;
+use crate::allocation::Parent;
+use crate::membership::NeighbourKind;
+use crate::session::SessionId;
+use crate::wire::{Claim, Message, TreePath};
+use crate::{Duration, Fault, Instant, Suite};
+
+/// A base parent sends a block or a heartbeat at least twice in this time.
+const BASE_SILENCE_LIMIT: Duration = Duration::from_millis(650);
+/// The same for the parent of an enhancement stripe.
+const SILENCE_LIMIT: Duration = Duration::from_millis(850);
+/// A parent that is silent for this long is gone, whatever the state of the downlink.
+const PARENT_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// A parent that is alive and claims a working upstream must deliver within this time.
+const DELIVERY_LIMIT: Duration = Duration::from_millis(1_100);
+/// A child waits this long for a stalled parent to reattach.
+const STALL_HOLD: Duration = Duration::from_millis(1_400);
+/// Added to the wait per hop, so that the peers nearest to the fault move first.
+const STALL_HOLD_PER_HOP: Duration = Duration::from_millis(100);
+/// The wait while neighbours supply the missing segments.
+const REPAIRED_STALL_HOLD: Duration = Duration::from_millis(2_500);
+/// A parent that was left for missing what it granted is avoided for this long.
+const FAILURE_EXCLUSION: Duration = Duration::from_secs(20);
+/// Time for which a neighbour that refused or revoked a stripe gets no bid for it.
+pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(1_000);
+
+impl<S: Suite> Peer<S> {
+    /// Returns whether this peer's own downlink, not a parent, explains what is missing.
+    pub(super) fn is_downlink_busy(&self, now: Instant) -> bool {
+        self.link.is_downlink_congested(now)
+    }
+
+    /// Returns the delay that this peer's own link adds to a round trip.
+    pub(super) fn get_own_queue_delay(&self, now: Instant) -> Duration {
+        let _ = now;
+        self.link.get_uplink_queue_delay()
+    }
+
+    /// Returns whether `stripe` arrives so late that a repair or another hop might miss playout.
+    pub(super) fn is_lag_excessive(&self, stripe: usize) -> bool {
+        self.subscriptions[stripe].lag > self.config.descriptor.playout_delay.scale_by(0.6)
+    }
+
+    pub(super) fn check_parents(&mut self, now: Instant) {
+        for stripe in self.target.wanted.iter() {
+            let Some(parent) = &self.subscriptions[stripe].parent else { continue };
+            let id = parent.id;
+            if now - self.neighbours[id].received_at > PARENT_TIMEOUT {
+                self.close_neighbour(now, id);
+                self.detach_parent(stripe);
+                continue;
+            }
+            let is_failing = self.is_parent_failing(now, stripe, parent);
+            if let Some(parent) = &mut self.subscriptions[stripe].parent {
+                parent.is_failing = is_failing;
+            }
+        }
+    }
+
+    fn is_parent_failing(&self, now: Instant, stripe: usize, parent: &Parent) -> bool {
+        let neighbour = &self.neighbours[parent.id];
+        let undelivered = now - parent.delivered_at;
+        if parent.is_draining {
+            return true;
+        }
+        if self.is_downlink_busy(now) {
+            return undelivered > PARENT_TIMEOUT;
+        }
+        let is_base = self.get_layer(stripe) == 0;
+        if now - neighbour.received_at > if is_base { BASE_SILENCE_LIMIT } else { SILENCE_LIMIT } {
+            return true;
+        }
+        let is_repaired = now - self.subscriptions[stripe].verified_at < BASE_SILENCE_LIMIT;
+        let limit = match neighbour.stalled.contains(stripe) {
+            // Without a feed every parent stalls, and another would be no better.
+            true if self.origins.is_feed_stalled => Duration::MAX,
+            true if is_repaired => REPAIRED_STALL_HOLD,
+            true => STALL_HOLD + STALL_HOLD_PER_HOP * parent.path.get_depth() as u64,
+            false => DELIVERY_LIMIT,
+        };
+        undelivered > limit
+    }
+
+    /// Applies the path in a block from the parent, and leaves the parent if it closes a loop.
+    pub(super) fn update_path(&mut self, now: Instant, stripe: usize, path: &TreePath) {
+        let Some(parent) = &mut self.subscriptions[stripe].parent else { return };
+        let id = parent.id;
+        self.neighbours[id].stalled.remove(stripe);
+        if path.contains(self.tag) {
+            self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
+            self.leave_parent(now, stripe);
+        } else if parent.path != *path {
+            parent.path.clone_from(path);
+        }
+    }
+
+    pub(super) fn handle_grant(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+        path: TreePath,
+        newest_chunk: u32,
+    ) {
+        if !self.neighbours[id].bidding.contains(stripe) {
+            return self.send_renewal(now, id);
+        }
+        self.remove_bid(id, stripe);
+        if path.contains(self.tag) {
+            self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
+            return self.send_renewal(now, id);
+        }
+        self.withdraw_bids(now, stripe);
+        if let Some(old) = self.subscriptions[stripe].parent.as_ref() {
+            let (old_id, is_at_fault) = (old.id, old.is_failing && !old.is_draining);
+            let neighbour = &self.neighbours[old_id];
+            if is_at_fault && !neighbour.stalled.contains(stripe) {
+                self.exclude_neighbour(now, old_id, FAILURE_EXCLUSION);
+            }
+            self.leave_parent(now, stripe);
+        }
+        let is_base = self.get_layer(stripe) == 0;
+        let neighbour = &mut self.neighbours[id];
+        neighbour.subscribed.insert(stripe);
+        neighbour.stalled.remove(stripe);
+        neighbour.renew_at = neighbour.renew_at.min(now + Duration::from_millis(500));
+        let subscription = &mut self.subscriptions[stripe];
+        self.counters.parent_change_count += u64::from(subscription.had_parent);
+        self.counters.base_parent_change_count += u64::from(subscription.had_parent && is_base);
+        let distance = neighbour.advertisement.get_distance(stripe).unwrap_or_default();
+        subscription.attach_parent(Parent::new(now, id, path), distance, newest_chunk);
+        self.target.is_base_refused &= !is_base;
+        self.complete_upgrade(now);
+        self.find_missing_segments(now);
+    }
+
+    pub(super) fn handle_refusal(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+        is_full: bool,
+    ) {
+        if !self.neighbours[id].bidding.contains(stripe) {
+            return;
+        }
+        self.counters.refused_bid_count += 1;
+        self.remove_bid(id, stripe);
+        self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
+        if self.neighbours[id].kind == NeighbourKind::Origin && is_full {
+            self.target.is_base_refused |=
+                self.get_layer(stripe) == 0 && self.subscriptions[stripe].parent.is_none();
+            // Another origin may have room, so the home changes sooner.
+            let expires_at = now + self.randomize_delay(Duration::from_secs(5));
+            self.origins.home_expires_at = self.origins.home_expires_at.min(expires_at);
+        }
+        self.search_parent(now, stripe);
+    }
+
+    pub(super) fn handle_revocation(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+        is_draining: bool,
+    ) {
+        if !self.neighbours[id].subscribed.contains(stripe) || !self.is_viewer() {
+            return;
+        }
+        let neighbour = &mut self.neighbours[id];
+        neighbour.record_refusal(now, stripe, REFUSAL_BACKOFF);
+        neighbour.advertisement.spare_kbps = 0;
+        neighbour.keep_until(now + IDLE_TIMEOUT);
+        match &mut self.subscriptions[stripe].parent {
+            Some(parent) if is_draining => (parent.is_draining, parent.is_failing) = (true, true),
+            _ => self.detach_parent(stripe),
+        }
+        self.search_parent(now, stripe);
+    }
+
+    /// Forgets the parent of `stripe` without telling it.
+    pub(super) fn detach_parent(&mut self, stripe: usize) {
+        if let Some(parent) = self.subscriptions[stripe].parent.take() {
+            self.neighbours[parent.id].subscribed.remove(stripe);
+        }
+    }
+
+    /// Ends the subscription to the parent of `stripe`.
+    pub(super) fn leave_parent(&mut self, now: Instant, stripe: usize) {
+        if let Some(id) = self.subscriptions[stripe].get_parent_id() {
+            self.detach_parent(stripe);
+            self.send_renewal(now, id);
+        }
+    }
+
+    pub(super) fn remove_bid(&mut self, id: SessionId, stripe: usize) {
+        self.subscriptions[stripe].bids.retain(|bid| bid.id != id);
+        self.neighbours[id].bidding.remove(stripe);
+    }
+
+    /// Withdraws the unanswered bids for `stripe`.
+    pub(super) fn withdraw_bids(&mut self, now: Instant, stripe: usize) {
+        while let Some(id) = self.subscriptions[stripe].bids.last().map(|bid| bid.id) {
+            self.remove_bid(id, stripe);
+            self.send_renewal(now, id);
+        }
+    }
+
+    /// Keeps `id` from becoming a parent for `duration`, even in a later session.
+    pub(super) fn exclude_neighbour(&mut self, now: Instant, id: SessionId, duration: Duration) {
+        let neighbour = &mut self.neighbours[id];
+        // An origin is the last resort of the base layer, so it is never ruled out.
+        if neighbour.kind == NeighbourKind::Viewer {
+            neighbour.excluded_until = neighbour.excluded_until.max(now + duration);
+            self.discovery.view.exclude_peer(neighbour.key, now + duration);
+        }
+    }
+
+    pub(super) fn get_claim(&self, stripe: usize) -> Claim {
+        let is_playing = if self.get_layer(stripe) == 0 {
+            self.subscriptions[stripe].had_parent
+        } else {
+            self.get_playing_stripes().contains(stripe)
+        };
+        let subtree_size = if self.has_fault(Fault::FalseSubtree) {
+            u16::MAX
+        } else {
+            self.supply.auction.get_subtree_size(stripe)
+        };
+        Claim { stripe: stripe as u8, is_playing, subtree_size }
+    }
+
+    /// Tells `id` by `deadline` all that this peer holds or bids for there.
+    pub(super) fn send_renewal(&mut self, deadline: Instant, id: SessionId) {
+        let neighbour = &self.neighbours[id];
+        let stripes = neighbour.subscribed | neighbour.bidding;
+        let claims = stripes.iter().map(|stripe| self.get_claim(stripe)).collect();
+        self.neighbours.send_message(deadline, id, &Message::Renew(claims));
+    }
+}

@@ -1,0 +1,271 @@
+//! Gets missing blocks and segments: from the parent, then from any neighbour that holds them.
+//!
+//! The receiver drives all catching up, a few segments at a time, so that a join or a parent
+//! change cannot flood its downlink.
+
+use super::Peer;
+use super::dispatch::IDLE_TIMEOUT;
+use crate::membership::{Neighbour, NeighbourKind};
+use crate::relay::{Repair, Transfer};
+use crate::session::SessionId;
+use crate::stream::{get_chunk_at, get_chunk_time};
+use crate::wire::{Message, StripeSet};
+use crate::{Duration, Fault, Instant, Suite};
+
+/// Silence inside a segment after which its tail counts as lost.
+const BLOCK_TIMEOUT: Duration = Duration::from_millis(160);
+/// Time for the answer to a request, beyond the queueing delay of this peer's own link.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+/// Without a base segment for this long, a viewer turns to its other neighbours.
+const BASE_STALL_LIMIT: Duration = Duration::from_millis(550);
+/// Whole segments of one stripe that may be requested at once.
+const STRIPE_FETCH_LIMIT: usize = 2;
+/// Whole segments of all stripes that may be requested at once, on a downlink with room.
+const FETCH_LIMIT: usize = 6;
+/// A request from a neighbour that is not a child counts as this many actions.
+const FOREIGN_REQUEST_COST: u64 = 3;
+/// A relay with a longer backlog serves enhancement requests of its children only.
+const FOREIGN_BACKLOG_LIMIT: Duration = Duration::from_millis(200);
+
+impl<S: Suite> Peer<S> {
+    /// Arms the timer that requests the rest of a segment of which `id` has just sent a block.
+    pub(super) fn track_partial_segment(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+        chunk: u32,
+        is_last_block: bool,
+    ) {
+        if let Some(repair) = self.repairs.track_segment(now, stripe, chunk) {
+            repair.source = Some(id);
+            repair.has_progress = true;
+            repair.deadline = if is_last_block { now } else { now + BLOCK_TIMEOUT };
+        }
+    }
+
+    /// Returns the stripes whose every segment this peer needs.
+    fn get_needed_stripes(&self) -> StripeSet {
+        match self.layout {
+            Some(layout) if self.is_origin() => StripeSet::from_count(layout.get_stripe_count()),
+            _ => self.get_playing_stripes() | self.supply.auction.get_relayed_stripes(),
+        }
+    }
+
+    /// Returns the newest chunk whose playout is so close that any source will do.
+    fn get_last_urgent_chunk(&self, stream_time: Duration) -> u32 {
+        get_chunk_at(stream_time - self.config.descriptor.playout_delay * 2 / 3)
+    }
+
+    fn is_base_stalled(&self, now: Instant, stripe: usize) -> bool {
+        self.get_layer(stripe) == 0
+            && now - self.subscriptions[stripe].verified_at > BASE_STALL_LIMIT
+            && !self.is_downlink_busy(now)
+    }
+
+    /// Starts requests for segments that should have arrived.
+    pub(super) fn find_missing_segments(&mut self, now: Instant) {
+        let Some(stream_time) = self.clock.get_time(now).filter(|_| !self.is_publisher()) else {
+            return;
+        };
+        let is_congested = self.link.is_downlink_congested(now);
+        let last_urgent_chunk = self.get_last_urgent_chunk(stream_time);
+        let mut fetch_count = self.repairs.iter_repairs().filter(|r| r.is_fetching).count();
+        let fetch_limit = if is_congested { 1 } else { FETCH_LIMIT };
+        let expects_chunks = !self.origins.is_feed_stalled && self.is_viewer();
+        for stripe in self.get_needed_stripes().iter() {
+            let is_stalled = expects_chunks && self.is_base_stalled(now, stripe);
+            let subscription = &mut self.subscriptions[stripe];
+            let first = &mut subscription.first_missing_chunk;
+            *first = (*first).max(self.first_useful_chunk);
+            while self.store.has_segment(*first, stripe) {
+                *first += 1;
+            }
+            let mut last = subscription.available_chunk.min(get_chunk_at(stream_time));
+            // Behind a full downlink queue, a segment that is late is not yet lost.
+            if expects_chunks && !is_congested {
+                last = last.max(last_urgent_chunk);
+            }
+            if is_stalled {
+                let expected_lag = subscription.lag.min(Duration::from_millis(600));
+                last = last.max(get_chunk_at(stream_time - expected_lag - BASE_STALL_LIMIT / 2));
+            }
+            let mut stripe_fetch_count = 0;
+            for chunk in subscription.first_missing_chunk..=last {
+                if let Some(repair) = self.repairs.get_repair(stripe, chunk) {
+                    stripe_fetch_count += usize::from(repair.is_fetching);
+                } else if !self.store.has_segment(chunk, stripe) {
+                    let has_room =
+                        fetch_count < fetch_limit || (stripe == 0 && stripe_fetch_count == 0);
+                    if !has_room || stripe_fetch_count >= STRIPE_FETCH_LIMIT {
+                        break;
+                    }
+                    if let Some(repair) = self.repairs.track_segment(now, stripe, chunk) {
+                        repair.is_fetching = true;
+                    }
+                    stripe_fetch_count += 1;
+                    fetch_count += 1;
+                }
+            }
+        }
+    }
+
+    pub(super) fn send_due_requests(&mut self, now: Instant) {
+        while let Some(mut repair) = self.repairs.pop_due_repair(now) {
+            if repair.chunk < self.first_useful_chunk
+                || !self.get_needed_stripes().contains(repair.stripe)
+            {
+                continue;
+            }
+            if let Some(source) = repair.source.filter(|_| !repair.has_progress) {
+                repair.record_failure(source);
+            }
+            repair.source = self.select_source(now, &repair);
+            repair.has_progress = false;
+            repair.is_fetching = false;
+            repair.deadline = now + REQUEST_TIMEOUT / 2;
+            match repair.source {
+                Some(id) => self.send_request(now, id, &mut repair),
+                None => repair.failed_sources.clear(),
+            }
+            self.repairs.restore_repair(repair);
+        }
+    }
+
+    fn send_request(&mut self, now: Instant, id: SessionId, repair: &mut Repair) {
+        let Repair { stripe, chunk, .. } = *repair;
+        let missing = self.store.get_missing_blocks(chunk, stripe, id.get_index() as u32);
+        let blocks = missing.map_or(0, |missing| missing.mask);
+        repair.is_fetching = blocks == 0;
+        repair.was_fetched |= repair.is_fetching;
+        repair.deadline = now + REQUEST_TIMEOUT + self.get_own_queue_delay(now);
+        self.neighbours[id].keep_until(now + IDLE_TIMEOUT);
+        self.neighbours.send_message(
+            now,
+            id,
+            &Message::Request { stripe: stripe as u8, chunk, blocks },
+        );
+    }
+
+    /// Returns whom to ask next for a segment.
+    fn select_source(&mut self, now: Instant, repair: &Repair) -> Option<SessionId> {
+        let stripe = repair.stripe;
+        let is_untried = |id: &SessionId| !repair.failed_sources.contains(id);
+        let subscription = &self.subscriptions[stripe];
+        let parent = subscription.get_working_parent().map(|parent| parent.id);
+        let holder = parent.filter(|_| repair.chunk <= subscription.available_chunk);
+        let sender = repair.source.filter(|_| repair.has_progress);
+        if let Some(id) = sender.or(holder.filter(is_untried)) {
+            return Some(id);
+        }
+        let stream_time = self.clock.get_time(now)?;
+        let is_urgent = repair.chunk <= self.get_last_urgent_chunk(stream_time)
+            || self.is_base_stalled(now, stripe);
+        if !is_urgent || !self.is_viewer() || !self.config.mechanisms.neighbour_repair {
+            return None;
+        }
+        let age = stream_time - get_chunk_time(repair.chunk);
+        let is_base = self.get_layer(stripe) == 0;
+        let failure_count = repair.failed_sources.len();
+        let get_rank = |neighbour: &Neighbour| {
+            let is_live = now - neighbour.received_at < Duration::from_millis(400);
+            let distance = neighbour.advertisement.get_distance(stripe);
+            let rank = match neighbour.kind {
+                // An origin's uplink is the last resort, and is kept for the base layer.
+                NeighbourKind::Origin if is_base => {
+                    if failure_count >= 2 {
+                        6
+                    } else {
+                        1
+                    }
+                }
+                NeighbourKind::Origin | NeighbourKind::Publisher => return None,
+                NeighbourKind::Viewer if distance.is_none() && !is_base => return None,
+                NeighbourKind::Viewer => {
+                    u32::from(distance.is_some_and(|distance| distance < age))
+                        + u32::from(neighbour.advertisement.budget_kbps > 2_000)
+                        + u32::from(is_live)
+                        + 2 * u32::from(self.is_base_independent(neighbour) || !is_base)
+                }
+            };
+            Some(rank)
+        };
+        let mut random = self.random.clone();
+        let candidates = self.neighbours.iter().filter(|neighbour| {
+            neighbour.is_connected
+                && is_untried(&neighbour.id)
+                && now >= neighbour.excluded_until
+                && !(neighbour.granted | neighbour.subscribed).contains(stripe)
+        });
+        let best =
+            candidates.filter_map(|n| Some((get_rank(n)?, random.u16(..), n.id.get_index()))).max();
+        self.random = random;
+        self.neighbours.get_slot(best?.2).map(|neighbour| neighbour.id)
+    }
+
+    pub(super) fn handle_unavailable(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+        chunk: u32,
+    ) {
+        if let Some(repair) =
+            self.repairs.get_repair(stripe, chunk).filter(|r| r.source == Some(id))
+        {
+            repair.has_progress = false;
+            repair.deadline = now;
+        }
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: u8,
+        chunk: u32,
+        blocks: u64,
+    ) {
+        if self.has_fault(Fault::Withhold) || self.has_fault(Fault::Replay) {
+            return;
+        }
+        let is_served = self.is_request_served(now, id, stripe.into(), blocks);
+        let segment = self.store.get_segment(chunk, stripe.into());
+        match segment.filter(|_| is_served && chunk >= self.first_useful_chunk) {
+            Some(_) if self.send_queue.contains_transfer(id, stripe, chunk) => {}
+            Some(segment) => {
+                let blocks = if blocks == 0 { u64::MAX } else { blocks };
+                self.send_queue.push_transfer(Transfer::new(id, segment, blocks, true));
+            }
+            None => self.neighbours.send_message(now, id, &Message::Unavailable { stripe, chunk }),
+        }
+    }
+
+    /// Children are always served. Others are served as far as that does not delay the children.
+    fn is_request_served(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+        blocks: u64,
+    ) -> bool {
+        let neighbour = &mut self.neighbours[id];
+        neighbour.keep_until(now + IDLE_TIMEOUT);
+        if neighbour.granted.contains(stripe) || neighbour.kind == NeighbourKind::Origin {
+            return true;
+        }
+        let is_within_rate = blocks != 0 || neighbour.charge_actions(now, FOREIGN_REQUEST_COST);
+        let backlog = self.get_backlog_duration();
+        let limit = FOREIGN_BACKLOG_LIMIT * if self.get_layer(stripe) == 0 { 3 } else { 1 };
+        is_within_rate && self.may_relay() && backlog < limit
+    }
+
+    pub(super) fn handle_advance(&mut self, id: SessionId, stripe: u8, first_chunk: u32) {
+        if self.neighbours[id].granted.contains(stripe.into()) {
+            self.supply.auction.advance_child(id, stripe.into(), first_chunk);
+            self.send_queue.cancel_transfers(|t| {
+                t.id == id && t.stripe == stripe && t.chunk < first_chunk && !t.is_repair
+            });
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The strict-priority queue of segments that wait for the pacer.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+
+use crate::session::SessionId;
+use crate::stream::Segment;
+
+/// Transfers that may wait: about a second of an origin's traffic at 4 Gbit/s.
+const CAPACITY: usize = 1 << 16;
+/// The backlog is counted in whole blocks of this size.
+const BLOCK_WIRE_BYTES: u64 = 1200;
+
+/// Blocks of one segment, to go to one neighbour as a burst.
+#[derive(Debug, Clone)]
+pub struct Transfer {
+    pub id: SessionId,
+    pub segment: Arc<Segment>,
+    /// Bit `i` is set while block `i` is still to be sent.
+    pub blocks: u64,
+    pub chunk: u32,
+    pub stripe: u8,
+    pub layer: u8,
+    pub is_repair: bool,
+    /// Whether a block has been sent already.
+    pub is_started: bool,
+}
+
+impl Transfer {
+    /// Returns a transfer of the requested `blocks` of `segment`.
+    pub fn new(id: SessionId, segment: &Arc<Segment>, blocks: u64, is_repair: bool) -> Self {
+        Self {
+            id,
+            segment: Arc::clone(segment),
+            blocks: segment.select_blocks(blocks),
+            chunk: segment.get_chunk(),
+            stripe: segment.get_stripe() as u8,
+            layer: segment.get_layer() as u8,
+            is_repair,
+            is_started: false,
+        }
+    }
+}
+
+/// A transfer with its position: lowest layer, then earliest deadline, then arrival.
+#[derive(Debug)]
+struct Entry {
+    order: Reverse<(u8, u32, u64)>,
+    transfer: Transfer,
+}
+
+impl PartialEq for Entry {
+    fn eq(&self, other: &Self) -> bool {
+        self.order == other.order
+    }
+}
+
+impl Eq for Entry {}
+
+impl PartialOrd for Entry {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Entry {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.order.cmp(&other.order)
+    }
+}
+
+/// Transfers in priority order. Only the base layer interrupts a burst that has started.
+#[derive(Debug, Default)]
+pub struct SendQueue {
+    current: Option<Entry>,
+    waiting: BinaryHeap<Entry>,
+    next_sequence: u64,
+    block_count: u64,
+}
+
+impl SendQueue {
+    /// Returns the approximate size of the waiting blocks on the wire.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.block_count * BLOCK_WIRE_BYTES
+    }
+
+    /// Adds `transfer`, unless it is empty or the queue is full.
+    pub fn push_transfer(&mut self, transfer: Transfer) {
+        if transfer.blocks == 0 || self.waiting.len() >= CAPACITY {
+            return;
+        }
+        self.block_count += u64::from(transfer.blocks.count_ones());
+        self.next_sequence += 1;
+        let order = Reverse((transfer.layer, transfer.chunk, self.next_sequence));
+        if transfer.layer == 0 {
+            self.waiting.extend(self.current.take_if(|entry| entry.transfer.layer > 0));
+        }
+        self.waiting.push(Entry { order, transfer });
+    }
+
+    /// Returns the transfer whose block is next.
+    pub fn peek_transfer(&self) -> Option<&Transfer> {
+        self.current.as_ref().or(self.waiting.peek()).map(|entry| &entry.transfer)
+    }
+
+    /// Returns whether the next block continues the burst of the previous one.
+    pub fn is_mid_burst(&self) -> bool {
+        self.current.is_some()
+    }
+
+    /// Removes the next block and passes it to `send`, with its index. The `blocks` of the
+    /// transfer no longer include it.
+    pub fn pop_block<R>(&mut self, send: impl FnOnce(&Transfer, usize) -> R) -> Option<R> {
+        if self.current.is_none() {
+            self.current = self.waiting.pop();
+        }
+        let transfer = &mut self.current.as_mut()?.transfer;
+        debug_assert!(
+            transfer.layer == 0 || self.waiting.peek().is_none_or(|e| e.transfer.layer > 0),
+            "an enhancement block is ahead of a waiting base block"
+        );
+        let index = transfer.blocks.trailing_zeros() as usize;
+        transfer.blocks &= transfer.blocks - 1;
+        self.block_count -= 1;
+        let result = send(transfer, index);
+        transfer.is_started = true;
+        if transfer.blocks == 0 {
+            self.current = None;
+        }
+        Some(result)
+    }
+
+    /// Returns whether blocks of this segment already wait for `id`.
+    pub fn contains_transfer(&self, id: SessionId, stripe: u8, chunk: u32) -> bool {
+        let mut transfers = self.current.iter().chain(&self.waiting).map(|entry| &entry.transfer);
+        transfers.any(|t| t.id == id && t.stripe == stripe && t.chunk == chunk)
+    }
+
+    /// Removes the transfers for which `is_cancelled` holds.
+    pub fn cancel_transfers(&mut self, is_cancelled: impl Fn(&Transfer) -> bool) {
+        let mut is_removed = |entry: &Entry| {
+            let is_removed = is_cancelled(&entry.transfer);
+            self.block_count -=
+                u64::from(is_removed) * u64::from(entry.transfer.blocks.count_ones());
+            is_removed
+        };
+        self.current.take_if(|entry| is_removed(entry));
+        self.waiting.retain(|entry| !is_removed(entry));
+    }
+}
