@@ -1,1 +1,15 @@
 //! Ingest, layered encoding and WebM muxing for Tollbridge.
+//!
+//! A viewer needs only [`WebmMuxer`], which turns played chunks into a live WebM stream and uses no
+//! native library. The `encoder` feature adds the `encoder` module, which turns a feed into chunks.
+//! [`payload`] defines the bytes that pass between the two; the overlay does not read them.
+
+#[cfg(feature = "encoder")]
+pub mod encoder;
+mod muxer;
+pub mod payload;
+mod vp9;
+mod webm;
+
+pub use muxer::{CONTENT_TYPE, MuxError, WebmMuxer};
+pub use payload::is_video_payload;

@@ -1,0 +1,81 @@
+//! The settings of an encoder.
+
+use std::num::NonZero;
+use std::thread;
+
+use tollbridge_proto::LAYER_COUNT;
+
+use super::{EncoderError, Secret, Source, ladder};
+
+/// The default cumulative payload rates.
+pub const DEFAULT_LAYER_KBPS: [u32; LAYER_COUNT] = [300, 700, 1400, 2600, 4500];
+const MIN_BASE_KBPS: u32 = 150;
+const MIN_STEP_KBPS: u32 = 50;
+const MAX_TOTAL_KBPS: u32 = 50_000;
+
+/// The settings of an [`Encoder`](super::Encoder).
+#[derive(Debug, Clone)]
+pub struct EncoderConfig {
+    /// Where the feed comes from.
+    pub source: Source,
+    /// The SRT passphrase or RTMP stream key. A listener that is not on loopback requires one.
+    pub secret: Option<Secret>,
+    /// Whether a source file restarts at its end.
+    pub loop_file: bool,
+    /// The largest picture height of the top layer. By default it follows from the core count.
+    pub max_height: Option<u32>,
+    /// The number of cores to plan for. By default, all that the process may use.
+    pub max_cores: Option<usize>,
+    /// The initial cumulative payload rates.
+    pub layer_kbps: [u32; LAYER_COUNT],
+    /// Chunks whose number is a multiple of this value start with a keyframe.
+    pub keyframe_interval_chunks: u32,
+}
+
+impl EncoderConfig {
+    /// Returns the default settings for `source`.
+    pub fn new(source: Source) -> Self {
+        Self {
+            source,
+            secret: None,
+            loop_file: false,
+            max_height: None,
+            max_cores: None,
+            layer_kbps: DEFAULT_LAYER_KBPS,
+            keyframe_interval_chunks: 5,
+        }
+    }
+
+    pub(super) fn validate(&self) -> Result<(), EncoderError> {
+        let settings = [
+            ("max_height", self.get_max_height().into(), ladder::MIN_HEIGHT.into()),
+            ("max_cores", self.get_core_count() as u64, 1),
+            ("keyframe_interval_chunks", self.keyframe_interval_chunks.into(), 1),
+        ];
+        if let Some(&(name, value, minimum)) = settings.iter().find(|entry| entry.1 < entry.2) {
+            return Err(EncoderError::InvalidSetting { name, value, minimum });
+        }
+        validate_layer_kbps(self.layer_kbps)?;
+        self.source.validate_access(self.secret.as_ref())
+    }
+
+    pub(super) fn get_core_count(&self) -> usize {
+        self.max_cores.unwrap_or_else(|| thread::available_parallelism().map_or(1, NonZero::get))
+    }
+
+    pub(super) fn get_max_height(&self) -> u32 {
+        self.max_height.unwrap_or_else(|| ladder::get_height_for_cores(self.get_core_count()))
+    }
+}
+
+pub(super) fn validate_layer_kbps(layer_kbps: [u32; LAYER_COUNT]) -> Result<(), EncoderError> {
+    let is_valid = layer_kbps[0] >= MIN_BASE_KBPS
+        && layer_kbps.windows(2).all(|pair| pair[1].saturating_sub(pair[0]) >= MIN_STEP_KBPS)
+        && layer_kbps[LAYER_COUNT - 1] <= MAX_TOTAL_KBPS;
+    is_valid.then_some(()).ok_or(EncoderError::InvalidLayerRates {
+        layer_kbps,
+        minimum_base: MIN_BASE_KBPS,
+        minimum_step: MIN_STEP_KBPS,
+        maximum: MAX_TOTAL_KBPS,
+    })
+}

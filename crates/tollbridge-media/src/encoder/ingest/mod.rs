@@ -1,0 +1,136 @@
+//! Receives a feed and decodes it into a buffer of pictures and sound.
+//!
+//! The listeners run in this process and pipe the feed to ffmpeg. ffmpeg's own listeners are not
+//! used: its RTMP server accepts any stream key, and an SRT passphrase would be on its command line.
+
+mod buffer;
+mod command;
+mod decoder;
+mod file;
+mod flv;
+mod rtmp;
+mod sink;
+mod srt;
+mod udp;
+
+use std::fs::File;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use super::{EncoderConfig, EncoderError, RawChunk, ScopedThread, Source, ladder, lock_mutex};
+use buffer::FeedBuffer;
+
+/// How long a blocked ingest thread takes at most to notice a stop request.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A sender that is silent for this long has disconnected.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least time between two starts of ffmpeg after a failure.
+const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The result of reading one chunk interval from the feed.
+pub(super) enum FeedRead {
+    Chunk(RawChunk),
+    Underrun,
+    End,
+}
+
+/// The state that the ingest threads share with the reader.
+struct Feed {
+    source: Source,
+    max_height: u32,
+    buffer: Mutex<FeedBuffer>,
+    fatal_error: Mutex<Option<EncoderError>>,
+    is_stopping: AtomicBool,
+}
+
+impl Feed {
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+}
+
+type IngestTask = Box<dyn FnOnce(&Arc<Feed>) -> Result<(), EncoderError> + Send>;
+
+/// A running source.
+pub(super) struct Ingest {
+    feed: Arc<Feed>,
+    _thread: ScopedThread,
+}
+
+impl Ingest {
+    pub(super) fn start(config: &EncoderConfig) -> Result<Self, EncoderError> {
+        // A listener would otherwise report a missing program only when the feed arrives.
+        command::check_ffmpeg().map_err(EncoderError::StartFfmpeg)?;
+        let (source, task) = open_source(config).map_err(|source| match &config.source {
+            Source::File(path) => EncoderError::OpenFile { path: path.clone(), source },
+            listener => EncoderError::Listen { url: listener.to_string(), source },
+        })?;
+        let is_live = !matches!(source, Source::File(_) | Source::TestPattern);
+        if is_live {
+            tracing::info!("waiting for a feed on {source}");
+        }
+        let feed = Arc::new(Feed {
+            source,
+            max_height: ladder::round_height_down(config.get_max_height()),
+            buffer: Mutex::new(FeedBuffer::new(is_live)),
+            fatal_error: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+        });
+        let thread_feed = Arc::clone(&feed);
+        let _thread = ScopedThread::spawn(move || match task(&thread_feed) {
+            Ok(()) => lock_mutex(&thread_feed.buffer).end_feed(),
+            Err(error) => *lock_mutex(&thread_feed.fatal_error) = Some(error),
+        });
+        Ok(Self { feed, _thread })
+    }
+
+    pub(super) fn get_source(&self) -> &Source {
+        &self.feed.source
+    }
+
+    /// Takes the next 200 ms of the feed, without blocking.
+    pub(super) fn read_chunk(&self) -> Result<FeedRead, EncoderError> {
+        match lock_mutex(&self.feed.fatal_error).take() {
+            Some(error) => Err(error),
+            None => Ok(lock_mutex(&self.feed.buffer).read_chunk()),
+        }
+    }
+}
+
+impl Drop for Ingest {
+    fn drop(&mut self) {
+        self.feed.is_stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Returns the source with its bound address, and the task that reads it.
+fn open_source(config: &EncoderConfig) -> io::Result<(Source, IngestTask)> {
+    let secret = config.secret.clone();
+    let is_looping = config.loop_file;
+    Ok(match config.source.clone() {
+        Source::TestPattern => {
+            (Source::TestPattern, Box::new(|feed| file::play_file(feed, None, false)))
+        }
+        Source::File(path) => {
+            File::open(&path)?;
+            let source = Source::File(path.clone());
+            (source, Box::new(move |feed| file::play_file(feed, Some(&path), is_looping)))
+        }
+        Source::Srt(address) => {
+            let (listener, address) = srt::bind_listener(address, secret.as_ref())?;
+            (Source::Srt(address), Box::new(move |feed| srt::serve_callers(feed, &listener)))
+        }
+        Source::Rtmp(address) => {
+            let listener = rtmp::bind_listener(address)?;
+            let source = Source::Rtmp(listener.local_addr()?);
+            (source, Box::new(move |feed| rtmp::serve_clients(feed, &listener, secret.as_ref())))
+        }
+        Source::Udp { address, sender } => {
+            let socket = udp::bind_socket(address)?;
+            let source = Source::Udp { address: socket.local_addr()?, sender };
+            (source, Box::new(move |feed| udp::receive_datagrams(feed, &socket, sender)))
+        }
+    })
+}

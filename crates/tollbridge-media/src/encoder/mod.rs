@@ -1,0 +1,160 @@
+//! Turns a feed into one layered chunk per 200 ms of the caller's monotonic clock.
+//!
+//! An ffmpeg child process decodes the feed into a buffer. A worker thread takes 200 ms from that
+//! buffer for each chunk number, so the feed's own clock never decides when a chunk is published.
+//! [`Encoder`] is that whole pipeline; [`ChunkEncoder`] is its codec stage, which reads no feed.
+
+mod chunk;
+mod config;
+mod error;
+mod ingest;
+mod ladder;
+mod limiter;
+mod load;
+mod raw;
+mod source;
+mod vpx;
+mod worker;
+
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use serde::Serialize;
+use tollbridge_proto::LAYER_COUNT;
+
+pub use chunk::{ChunkEncoder, ChunkPlan, EncodedChunk};
+pub use config::{DEFAULT_LAYER_KBPS, EncoderConfig};
+pub use error::EncoderError;
+pub use raw::{Picture, RawChunk};
+pub use source::{Secret, Source};
+
+use ingest::Ingest;
+use worker::{ChunkClock, Worker};
+
+/// What the publisher does in one chunk interval.
+#[derive(Debug)]
+pub enum Output {
+    /// Publish this chunk now.
+    Chunk(EncodedChunk),
+    /// Publish nothing, because the feed has not started or has stalled.
+    NoFeed,
+    /// The source file has ended.
+    End,
+}
+
+/// A snapshot of the encoder.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct EncoderStatus {
+    /// Whether the last chunk interval had media.
+    pub has_feed: bool,
+    /// Picture height of the top layer, or 0 before the first chunk.
+    pub height: u32,
+    /// Pictures per second in the last chunk.
+    pub frame_rate: u32,
+    /// Smoothed encoding time over media time. Above 1, the encoder cannot keep up.
+    pub load: f64,
+    /// Pictures repeated because the encoder was behind the clock.
+    pub late_picture_count: u64,
+    /// Pictures repeated, or left out of an enhancement layer, to hold a layer's rate.
+    pub rate_limited_picture_count: u64,
+}
+
+/// The state that the caller and the worker thread share.
+struct Controls {
+    layer_kbps: [u32; LAYER_COUNT],
+    is_keyframe_requested: bool,
+    status: EncoderStatus,
+}
+
+/// A running feed and its encoder. Dropping it closes the listener and ends the ffmpeg process.
+///
+/// ffmpeg is connected only through pipes, so it also exits when this process is killed.
+pub struct Encoder {
+    // Field order matters: the worker stops once `outputs` is dropped, and is joined after that.
+    outputs: Receiver<Result<(Instant, Output), EncoderError>>,
+    _worker: ScopedThread,
+    controls: Arc<Mutex<Controls>>,
+    source: Source,
+}
+
+impl Encoder {
+    /// Opens the source. Chunk `first_chunk` is due at `first_chunk_time`, and each later chunk
+    /// 200 ms after its predecessor.
+    pub fn start(
+        config: EncoderConfig,
+        first_chunk: u32,
+        first_chunk_time: Instant,
+    ) -> Result<Self, EncoderError> {
+        config.validate()?;
+        let ingest = Ingest::start(&config)?;
+        let source = ingest.get_source().clone();
+        let controls = Arc::new(Mutex::new(Controls {
+            layer_kbps: config.layer_kbps,
+            is_keyframe_requested: false,
+            status: EncoderStatus::default(),
+        }));
+        let clock = ChunkClock { first_chunk, first_chunk_time };
+        let worker = Worker::new(&config, clock, ingest, Arc::clone(&controls))?;
+        let (sender, outputs) = mpsc::sync_channel(worker::LEAD_CHUNK_COUNT as usize);
+        let _worker = ScopedThread::spawn(move || worker.run(&sender));
+        Ok(Self { outputs, _worker, controls, source })
+    }
+
+    /// Blocks until the next chunk is due, and returns what to publish.
+    ///
+    /// Chunk numbers rise, and jump over intervals without a feed or in which the process did not
+    /// run. The first chunk after a jump starts with a keyframe. An error is final.
+    pub fn wait_for_output(&mut self) -> Result<Output, EncoderError> {
+        let (due_time, output) = self.outputs.recv().map_err(|_| EncoderError::Stopped)??;
+        sleep_until(due_time);
+        Ok(output)
+    }
+
+    /// Sets the cumulative layer rates, from the next keyframe on.
+    pub fn set_layer_kbps(&self, layer_kbps: [u32; LAYER_COUNT]) -> Result<(), EncoderError> {
+        config::validate_layer_kbps(layer_kbps)?;
+        lock_mutex(&self.controls).layer_kbps = layer_kbps;
+        Ok(())
+    }
+
+    /// Starts the next chunk that is encoded with a keyframe.
+    pub fn request_keyframe(&self) {
+        lock_mutex(&self.controls).is_keyframe_requested = true;
+    }
+
+    /// Returns a snapshot of the encoder.
+    pub fn get_status(&self) -> EncoderStatus {
+        lock_mutex(&self.controls).status.clone()
+    }
+
+    /// Returns the source. For a listener on port 0, it holds the port that was assigned.
+    pub fn get_source(&self) -> &Source {
+        &self.source
+    }
+}
+
+/// A thread that is joined when its handle is dropped.
+struct ScopedThread(Option<JoinHandle<()>>);
+
+impl ScopedThread {
+    fn spawn(body: impl FnOnce() + Send + 'static) -> Self {
+        Self(Some(thread::spawn(body)))
+    }
+}
+
+impl Drop for ScopedThread {
+    fn drop(&mut self) {
+        // The panic hook has already reported a panic of the thread.
+        let _ = self.0.take().map(JoinHandle::join);
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn sleep_until(deadline: Instant) {
+    thread::sleep(deadline.saturating_duration_since(Instant::now()));
+}

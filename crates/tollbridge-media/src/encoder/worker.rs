@@ -1,0 +1,130 @@
+//! The thread that encodes one chunk per interval of the publisher's clock.
+
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tollbridge_proto::CHUNK_DURATION;
+
+use super::ingest::{FeedRead, Ingest};
+use super::load::LoadGovernor;
+use super::{
+    ChunkEncoder, ChunkPlan, Controls, EncodedChunk, EncoderConfig, EncoderError, Output, RawChunk,
+    lock_mutex, sleep_until,
+};
+
+/// Encoding starts this many intervals before a chunk is due, which absorbs slow pictures.
+pub(super) const LEAD_CHUNK_COUNT: u32 = 3;
+const CHUNK_INTERVAL: Duration = Duration::from_micros(CHUNK_DURATION.as_micros());
+
+/// Maps chunk numbers to publication times by multiplication, so no error accumulates.
+pub(super) struct ChunkClock {
+    pub(super) first_chunk: u32,
+    pub(super) first_chunk_time: Instant,
+}
+
+impl ChunkClock {
+    fn get_due_time(&self, chunk: u32) -> Instant {
+        self.first_chunk_time + CHUNK_INTERVAL * (chunk - self.first_chunk)
+    }
+
+    /// Returns the last chunk that is due at `now`, or the first chunk.
+    fn get_due_chunk(&self, now: Instant) -> u32 {
+        let elapsed = now.saturating_duration_since(self.first_chunk_time);
+        self.first_chunk + elapsed.div_duration_f64(CHUNK_INTERVAL) as u32
+    }
+}
+
+pub(super) struct Worker {
+    clock: ChunkClock,
+    ingest: Ingest,
+    encoder: ChunkEncoder,
+    governor: LoadGovernor,
+    controls: Arc<Mutex<Controls>>,
+    keyframe_interval_chunks: u32,
+}
+
+impl Worker {
+    pub(super) fn new(
+        config: &EncoderConfig,
+        clock: ChunkClock,
+        ingest: Ingest,
+        controls: Arc<Mutex<Controls>>,
+    ) -> Result<Self, EncoderError> {
+        Ok(Self {
+            clock,
+            ingest,
+            encoder: ChunkEncoder::new(config.get_core_count())?,
+            governor: LoadGovernor::new(config.get_max_height()),
+            controls,
+            keyframe_interval_chunks: config.keyframe_interval_chunks,
+        })
+    }
+
+    /// Sends each output with its due time, until the end, an error or the receiver's drop.
+    pub(super) fn run(mut self, outputs: &SyncSender<Result<(Instant, Output), EncoderError>>) {
+        let mut chunk = self.clock.first_chunk;
+        loop {
+            chunk = chunk.max(self.clock.get_due_chunk(Instant::now()));
+            let due_time = self.clock.get_due_time(chunk);
+            sleep_until(due_time - CHUNK_INTERVAL * LEAD_CHUNK_COUNT);
+            let output = self.produce_output(chunk, due_time);
+            let is_last = matches!(output, Ok(Output::End) | Err(_));
+            if outputs.send(output.map(|output| (due_time, output))).is_err() || is_last {
+                return;
+            }
+            chunk += 1;
+        }
+    }
+
+    fn produce_output(&mut self, chunk: u32, due_time: Instant) -> Result<Output, EncoderError> {
+        let output = match self.ingest.read_chunk()? {
+            FeedRead::Chunk(raw) => Output::Chunk(self.encode_chunk(&raw, chunk, due_time)?),
+            FeedRead::Underrun => Output::NoFeed,
+            FeedRead::End => return Ok(Output::End),
+        };
+        let has_feed = matches!(output, Output::Chunk(_));
+        let had_feed = std::mem::replace(&mut lock_mutex(&self.controls).status.has_feed, has_feed);
+        match (had_feed, has_feed) {
+            (false, true) => tracing::info!(chunk, "the feed is live"),
+            (true, false) => tracing::warn!(chunk, "the feed has stalled"),
+            _ => {}
+        }
+        Ok(output)
+    }
+
+    fn encode_chunk(
+        &mut self,
+        raw: &RawChunk,
+        chunk: u32,
+        due_time: Instant,
+    ) -> Result<EncodedChunk, EncoderError> {
+        let plan = {
+            let mut controls = lock_mutex(&self.controls);
+            ChunkPlan {
+                chunk,
+                is_keyframe: std::mem::take(&mut controls.is_keyframe_requested)
+                    || chunk.is_multiple_of(self.keyframe_interval_chunks),
+                layer_kbps: controls.layer_kbps,
+                max_height: self.governor.get_height(),
+                deadline: Some(due_time),
+            }
+        };
+        let start_time = Instant::now();
+        let encoded = self.encoder.encode_chunk(raw, &plan)?;
+        let report = self.encoder.get_report();
+
+        let picture_count = raw.pictures.len() as u32;
+        let timely_count = picture_count - report.late_picture_count;
+        let encoding_time = (start_time.elapsed() * picture_count).checked_div(timely_count);
+        self.governor.record_chunk(report.height, encoding_time.unwrap_or(Duration::MAX));
+
+        let status = &mut lock_mutex(&self.controls).status;
+        status.height = report.height;
+        status.frame_rate = picture_count * 1000 / CHUNK_DURATION.as_millis() as u32;
+        status.load = self.governor.get_load();
+        status.late_picture_count += u64::from(report.late_picture_count);
+        status.rate_limited_picture_count += u64::from(report.rate_limited_picture_count);
+        Ok(encoded)
+    }
+}

@@ -1,0 +1,201 @@
+//! Rewrites VP9 frame headers so that the layers of a picture decode to one output picture.
+//!
+//! libvpx marks the frame of every spatial layer as shown, and ffmpeg's decoder outputs them all.
+//! Section numbers refer to the VP9 Bitstream and Decoding Process Specification, version 0.6.
+//! Only error-resilient frames of profile 0 are accepted, since other frames cannot be hidden
+//! without changing how the next frame decodes.
+
+const SLOT_COUNT: usize = 8;
+const SHOW_FRAME_MASK: u8 = 0b10;
+/// The first header byte of a shown, error-resilient keyframe of profile 0.
+const KEYFRAME_BYTE: u8 = 0b1000_0011;
+/// The same for an inter frame.
+const INTER_FRAME_BYTE: u8 = 0b1000_0111;
+/// A complete frame that shows the reference slot in its low three bits again.
+const SHOW_EXISTING_BYTE: u8 = 0b1000_1000;
+
+/// Picture dimensions in pixels.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct FrameSize {
+    pub(crate) width: u32,
+    pub(crate) height: u32,
+}
+
+/// Joins frames into superframes, and tracks the decoder state that header parsing depends on.
+#[derive(Debug, Default)]
+pub(crate) struct SuperframeBuilder {
+    slot_sizes: [FrameSize; SLOT_COUNT],
+    shown_slot: u8,
+}
+
+impl SuperframeBuilder {
+    /// Returns a superframe (annex B) that decodes all `frames` and shows the last. Without
+    /// `frames`, it shows the previous picture again. Returns `None` for an invalid header.
+    pub(crate) fn build_superframe(&mut self, frames: &[&[u8]]) -> Option<Vec<u8>> {
+        let Some((shown_frame, hidden_frames)) = frames.split_last() else {
+            return Some(vec![SHOW_EXISTING_BYTE | self.shown_slot]);
+        };
+        let mut output = Vec::with_capacity(frames.iter().map(|frame| frame.len() + 8).sum());
+        let marker = 0b1101_1000 | hidden_frames.len() as u8; // Sizes have four bytes.
+        let mut index = vec![marker];
+        for frame in hidden_frames {
+            let start = output.len();
+            append_hidden_frame(frame, self.parse_header(frame)?, &mut output);
+            index.extend(u32::try_from(output.len() - start).ok()?.to_le_bytes());
+        }
+        self.parse_header(shown_frame)?;
+        output.extend_from_slice(shown_frame);
+        if !hidden_frames.is_empty() {
+            index.extend(u32::try_from(shown_frame.len()).ok()?.to_le_bytes());
+            index.push(marker);
+            output.append(&mut index);
+        }
+        Some(output)
+    }
+
+    /// Returns the size of the last shown picture.
+    pub(crate) fn get_shown_size(&self) -> FrameSize {
+        self.slot_sizes[usize::from(self.shown_slot)]
+    }
+
+    /// Parses the uncompressed header (6.2), updates the slots and returns its length in bits.
+    fn parse_header(&mut self, frame: &[u8]) -> Option<usize> {
+        let mut reader = BitReader { bytes: frame, position: 0 };
+        let (refresh_mask, size) = match reader.read_bits(8)? as u8 {
+            KEYFRAME_BYTE => {
+                reader.read_bits(28)?; // Sync code, colour space and range.
+                let size = reader.read_size()?;
+                reader.skip_optional(32)?; // Render size.
+                (0xff, size)
+            }
+            INTER_FRAME_BYTE => (reader.read_bits(8)?, self.parse_references(&mut reader)?),
+            _ => return None,
+        };
+        reader.read_bits(2)?; // Frame context index.
+        skip_loop_filter(&mut reader)?;
+        reader.read_bits(8)?; // Base quantizer index.
+        reader.skip_optional_list(3, 5)?; // Quantizer deltas.
+        skip_segmentation(&mut reader)?;
+        skip_tile_info(&mut reader, size.width)?;
+        reader.read_bits(16)?; // Size of the compressed header.
+
+        for slot in (0..SLOT_COUNT).filter(|slot| refresh_mask >> slot & 1 == 1) {
+            self.slot_sizes[slot] = size;
+            self.shown_slot = slot as u8;
+        }
+        Some(reader.position)
+    }
+
+    /// Parses the fields that only an inter frame has, and returns the frame size.
+    fn parse_references(&self, reader: &mut BitReader) -> Option<FrameSize> {
+        let references = [reader.read_bits(4)?, reader.read_bits(4)?, reader.read_bits(4)?];
+        let mut inherited_size = None;
+        for reference in references {
+            if reader.read_flag()? {
+                inherited_size = Some(self.slot_sizes[reference as usize >> 1]);
+                break;
+            }
+        }
+        let size = inherited_size.or_else(|| reader.read_size())?;
+        reader.skip_optional(32)?; // Render size.
+        reader.read_bits(1)?; // High-precision motion vectors.
+        if !reader.read_flag()? {
+            reader.read_bits(2)?; // Fixed interpolation filter.
+        }
+        Some(size)
+    }
+}
+
+/// Appends `frame` with `show_frame` cleared. A hidden inter frame has one more header bit,
+/// `intra_only`, directly after the first byte.
+fn append_hidden_frame(frame: &[u8], header_bits: usize, output: &mut Vec<u8>) {
+    output.push(frame[0] & !SHOW_FRAME_MASK);
+    if frame[0] == KEYFRAME_BYTE {
+        output.extend_from_slice(&frame[1..]);
+        return;
+    }
+    let (header, body) = frame.split_at(header_bits.div_ceil(8));
+    let mut carry = 0;
+    for byte in &header[1..] {
+        output.push(carry | byte >> 1);
+        carry = byte << 7;
+    }
+    if header_bits.is_multiple_of(8) {
+        output.push(carry);
+    }
+    output.extend_from_slice(body);
+}
+
+/// Skips `loop_filter_params` (6.2.8).
+fn skip_loop_filter(reader: &mut BitReader) -> Option<()> {
+    reader.read_bits(9)?; // Level and sharpness.
+    let are_deltas_enabled = reader.read_flag()?;
+    if are_deltas_enabled && reader.read_flag()? {
+        reader.skip_optional_list(6, 7)?;
+    }
+    Some(())
+}
+
+/// Skips `segmentation_params` (6.2.11).
+fn skip_segmentation(reader: &mut BitReader) -> Option<()> {
+    if !reader.read_flag()? {
+        return Some(());
+    }
+    if reader.read_flag()? {
+        reader.skip_optional_list(7, 8)?; // Tree probabilities.
+        if reader.read_flag()? {
+            reader.skip_optional_list(3, 8)?; // Temporal prediction probabilities.
+        }
+    }
+    if reader.read_flag()? {
+        reader.read_bits(1)?; // Absolute or delta values.
+        for feature_bits in [[9, 7, 2, 0]; 8].into_iter().flatten() {
+            reader.skip_optional(feature_bits)?;
+        }
+    }
+    Some(())
+}
+
+/// Skips `tile_info` (6.2.13). A tile is 4 to 64 superblocks wide.
+fn skip_tile_info(reader: &mut BitReader, width: u32) -> Option<()> {
+    let superblock_count = width.div_ceil(64);
+    let mut columns_log2 = superblock_count.div_ceil(64).next_power_of_two().ilog2();
+    while superblock_count >> (columns_log2 + 1) >= 4 && reader.read_flag()? {
+        columns_log2 += 1;
+    }
+    reader.skip_optional(1) // Tile rows.
+}
+
+/// Reads bits, most significant first. Every method returns `None` at the end of the data.
+struct BitReader<'a> {
+    bytes: &'a [u8],
+    position: usize,
+}
+
+impl BitReader<'_> {
+    fn read_flag(&mut self) -> Option<bool> {
+        let bit = self.bytes.get(self.position / 8)? << (self.position % 8) & 0x80;
+        self.position += 1;
+        Some(bit != 0)
+    }
+
+    fn read_bits(&mut self, bit_count: usize) -> Option<u32> {
+        (0..bit_count).try_fold(0, |value, _| Some(value << 1 | u32::from(self.read_flag()?)))
+    }
+
+    fn read_size(&mut self) -> Option<FrameSize> {
+        Some(FrameSize { width: self.read_bits(16)? + 1, height: self.read_bits(16)? + 1 })
+    }
+
+    /// Skips a presence flag and, if it is set, `bit_count` more bits.
+    fn skip_optional(&mut self, bit_count: usize) -> Option<()> {
+        if self.read_flag()? {
+            self.read_bits(bit_count)?;
+        }
+        Some(())
+    }
+
+    fn skip_optional_list(&mut self, item_count: usize, bit_count: usize) -> Option<()> {
+        (0..item_count).try_for_each(|_| self.skip_optional(bit_count))
+    }
+}
