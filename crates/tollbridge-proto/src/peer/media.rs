@@ -119,6 +119,9 @@ impl<S: Suite> Peer<S> {
         let is_newest = chunk > subscription.newest_chunk;
         subscription.newest_chunk = subscription.newest_chunk.max(chunk);
         let parent = subscription.get_parent_id();
+        if is_newest && stripe == 0 {
+            self.origins.is_feed_stalled = segment.get_header().is_last;
+        }
         if parent == Some(id) {
             self.record_delivery(now, stripe, chunk);
         } else if let Some(parent) = parent.filter(|_| is_newest) {

@@ -4,7 +4,7 @@ use super::Peer;
 use crate::allocation::Parent;
 use crate::membership::NeighbourKind;
 use crate::session::SessionId;
-use crate::stream::{MAX_STRIPE_COUNT, get_chunk_time};
+use crate::stream::MAX_STRIPE_COUNT;
 use crate::wire::{Message, Pong, TreePath};
 use crate::{Duration, Instant, Suite};
 
@@ -22,8 +22,10 @@ const PING_LEASE: Duration = Duration::from_secs(10);
 const DIAL_INTERVAL: Duration = Duration::from_millis(300);
 /// A viewer changes its home about this often, so that a restarted origin fills again.
 const HOME_DURATION: Duration = Duration::from_secs(120);
-/// An origin whose newest chunk is older than this has no feed.
-const FEED_STALL_LIMIT: Duration = Duration::from_millis(1_500);
+/// An origin without a base segment for this long has no feed, and a viewer asks whether it has.
+const FEED_STALL_LIMIT: Duration = Duration::from_millis(600);
+/// While no origin has a feed, a viewer tries another about this often.
+const STALLED_HOME_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct OriginState {
@@ -33,6 +35,7 @@ pub(super) struct OriginState {
     pub home_expires_at: Instant,
     /// When the oldest unanswered ping left.
     unanswered_since: Option<Instant>,
+    pinged_at: Instant,
     ping_at: Instant,
     dial_at: Instant,
     /// The next entry of the descriptor to dial, modulo their number.
@@ -40,7 +43,7 @@ pub(super) struct OriginState {
     /// A wall clock reading, and when it was taken.
     pub unix_time: Option<(Instant, Duration)>,
     pub is_unauthorized: bool,
-    /// Whether the origin that answered last receives nothing from the publisher.
+    /// Whether the home origin receives nothing from the publisher.
     pub is_feed_stalled: bool,
 }
 
@@ -50,6 +53,7 @@ impl OriginState {
             home: None,
             home_expires_at: Instant::NEVER,
             unanswered_since: None,
+            pinged_at: Instant::ZERO,
             ping_at: Instant::ZERO,
             dial_at: Instant::ZERO,
             dial_index: random.u16(..).into(),
@@ -81,9 +85,16 @@ impl<S: Suite> Peer<S> {
             self.origins.dial_at = now + DIAL_INTERVAL * factor;
             self.dial_next_origin(now);
         }
+        // A stall at the publisher must not send the whole audience looking for other parents.
+        let is_stall_unexplained = self.is_viewer()
+            && self.layout.is_some()
+            && self.is_base_silent(now)
+            && !self.origins.is_feed_stalled
+            && now - self.origins.pinged_at > PING_RETRY_INTERVAL;
         if let Some(home) = self.origins.home
-            && now >= self.origins.ping_at
+            && (now >= self.origins.ping_at || is_stall_unexplained)
         {
+            self.origins.pinged_at = now;
             self.origins.ping_at = now + PING_RETRY_INTERVAL;
             self.origins.unanswered_since.get_or_insert(now);
             self.send_ping(now, home);
@@ -161,6 +172,7 @@ impl<S: Suite> Peer<S> {
             unix_time: (self.origins.unix_time)
                 .filter(|_| self.config.descriptor.token_key.is_some())
                 .map(|(read_at, unix_time)| unix_time + (now - read_at)),
+            is_feed_stalled: self.is_base_silent(now),
             newest_chunk,
             keyframe_mask: (0..u32::BITS).filter(is_keyframe).fold(0, |mask, age| mask | 1 << age),
         };
@@ -168,6 +180,28 @@ impl<S: Suite> Peer<S> {
             self.send_advertisement(now, id);
         }
         self.neighbours.send_message(now, id, &Message::Pong(pong));
+    }
+
+    fn is_base_silent(&self, now: Instant) -> bool {
+        self.layout.is_none() || now - self.subscriptions[0].verified_at > FEED_STALL_LIMIT
+    }
+
+    /// Makes the origin `id`, which has just answered, the home if it is better than the present one.
+    fn select_home(&mut self, now: Instant, id: SessionId, is_feed_stalled: bool) {
+        let was_stalled = self.origins.is_feed_stalled;
+        let is_expired = self.origins.home.is_none() || now >= self.origins.home_expires_at;
+        if is_expired || was_stalled && !is_feed_stalled {
+            let duration = if is_feed_stalled { STALLED_HOME_DURATION } else { HOME_DURATION };
+            self.origins.home = Some(id);
+            self.origins.home_expires_at = now + self.randomize_delay(duration * 2 / 3);
+        }
+        if self.origins.home == Some(id) {
+            self.origins.is_feed_stalled = is_feed_stalled;
+            // One origin may have lost its feed alone, so a second one is asked at once.
+            if is_feed_stalled && !was_stalled {
+                self.origins.home_expires_at = now;
+            }
+        }
     }
 
     pub(super) fn handle_pong(&mut self, now: Instant, id: SessionId, pong: &Pong) {
@@ -181,12 +215,8 @@ impl<S: Suite> Peer<S> {
             self.sessions.set_unix_time(now, unix_time);
         }
         self.origins.is_unauthorized = false;
-        self.origins.is_feed_stalled = pong
-            .stream_time
-            .is_none_or(|time| time - get_chunk_time(pong.newest_chunk) > FEED_STALL_LIMIT);
-        if self.origins.home.is_none() || now >= self.origins.home_expires_at {
-            self.origins.home = Some(id);
-            self.origins.home_expires_at = now + self.randomize_delay(HOME_DURATION / 2);
+        if self.is_viewer() {
+            self.select_home(now, id, pong.is_feed_stalled);
         }
         if let Some(stream_time) = pong.stream_time {
             self.clock.record_sample(now, sent_at, stream_time);

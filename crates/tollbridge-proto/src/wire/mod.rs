@@ -123,6 +123,8 @@ pub struct Pong {
     pub stream_time: Option<Duration>,
     /// For the expiry of tokens.
     pub unix_time: Option<Duration>,
+    /// Whether the sender has stopped receiving chunks from the publisher.
+    pub is_feed_stalled: bool,
     /// The newest chunk whose base layer the sender holds.
     pub newest_chunk: u32,
     /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.
