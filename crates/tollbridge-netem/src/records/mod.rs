@@ -15,6 +15,8 @@ mod table;
 
 use std::path::{Path, PathBuf};
 
+use tollbridge_proto::LAYER_COUNT;
+
 pub use delivery::{DeliveryRow, DeliveryRun, LayerChecksum, LayerDigest, Outcome, PublishedRow};
 pub use histogram::Histogram;
 pub use recorder::{PlayerRecorder, PlayerRecords};
@@ -81,6 +83,13 @@ impl RunRecords {
         self.playback.extend(player.playback);
         self.base_gaps.extend(player.base_gaps);
         self.deliveries.push(player.delivery);
+    }
+
+    /// Returns the cumulative payload rates of `chunk`.
+    pub fn get_layer_kbps(&self, chunk: usize) -> [f64; LAYER_COUNT] {
+        let layouts = self.layouts.iter().filter(|layout| layout.first_chunk as usize <= chunk);
+        let layout = layouts.max_by_key(|layout| layout.first_chunk);
+        layout.map_or(self.run.layer_kbps, LayoutRow::get_layer_kbps)
     }
 
     /// Adds the rows of `other`, which covers other peers of the same run.

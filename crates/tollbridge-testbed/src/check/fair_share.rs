@@ -21,9 +21,7 @@ type CapCounts = [f64; LAYER_COUNT + 1];
 
 /// Returns the cumulative rates of `chunk`.
 pub(super) fn get_rates(records: &RunRecords, chunk: usize) -> Rates {
-    let layouts = records.layouts.iter().filter(|layout| layout.first_chunk as usize <= chunk);
-    let layout = layouts.max_by_key(|layout| layout.first_chunk);
-    let layer_kbps = layout.map_or(records.run.layer_kbps, |layout| layout.get_layer_kbps());
+    let layer_kbps = records.get_layer_kbps(chunk);
     std::array::from_fn(|count| count.checked_sub(1).map_or(0.0, |layer| layer_kbps[layer]))
 }
 

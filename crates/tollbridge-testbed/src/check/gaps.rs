@@ -9,6 +9,8 @@ use super::verdict::Finding;
 use super::{CheckError, Violation};
 
 const RECOVERY_LIMIT_S: f64 = 3.0;
+/// The lower bounds of the buckets of `QualitySums::gap_counts`.
+const GAP_BUCKETS_S: [f64; 3] = [0.5, 1.0, RECOVERY_LIMIT_S];
 
 /// A gap, measured over the time in which its viewer was eligible and observed.
 #[derive(Debug, Clone, Copy, Default)]
@@ -17,11 +19,11 @@ pub(super) struct Gap {
     pub length_s: f64,
 }
 
-/// Returns each peer's longest gap.
+/// Returns each peer's longest gap, and counts all gaps in the series of `replay`.
 pub(super) fn find_longest_gaps(
     records: &RunRecords,
     roster: &Roster,
-    replay: &Replay,
+    replay: &mut Replay,
 ) -> Result<Vec<Gap>, CheckError> {
     let chunk_s = records.run.get_chunk_s();
     let mut gaps = vec![Gap::default(); roster.peers.len()];
@@ -31,6 +33,12 @@ pub(super) fn find_longest_gaps(
             ((row.start_s / chunk_s) as usize, (row.end_s / chunk_s) as usize);
         let observed_steps = count_observed_steps(replay, index, first_step, last_step);
         let length_s = (observed_steps as f64 * chunk_s).min(row.end_s - row.start_s);
+        let bucket = GAP_BUCKETS_S.iter().rposition(|&limit_s| length_s > limit_s);
+        if let Some((bucket, sums)) =
+            bucket.zip(replay.series.seconds.get_mut(row.start_s as usize))
+        {
+            sums[roster.peers[index].class_index].gap_counts[bucket] += 1;
+        }
         if length_s > gaps[index].length_s {
             gaps[index] = Gap { start_s: row.start_s, length_s };
         }

@@ -29,6 +29,9 @@ pub use peer_metrics::{ClassMetrics, PeerMetrics};
 pub use series::{QualitySeries, QualitySums};
 pub use verdict::{Offender, Verdict, Violation};
 
+pub(crate) use series::sum_all;
+pub(crate) use text::{PROMISE_TITLES, Table};
+
 use roster::Roster;
 
 /// The records contradict each other or are too large.
@@ -96,8 +99,8 @@ impl CheckResult {
 /// Scores `records` and checks the promises.
 pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
     let roster = Roster::new(records)?;
-    let replay = replay::replay_run(records, &roster)?;
-    let gaps = gaps::find_longest_gaps(records, &roster, &replay)?;
+    let mut replay = replay::replay_run(records, &roster)?;
+    let gaps = gaps::find_longest_gaps(records, &roster, &mut replay)?;
     let base_violations = gaps::find_violations(&records.run, &roster, &replay, &gaps);
     let metrics = Metrics::compute(records, &roster, &replay, &gaps, base_violations.len())?;
     let integrity_violations = integrity::find_violations(records, &roster)?;

@@ -25,6 +25,8 @@ pub struct QualitySums {
     pub max_fair_layer_count: usize,
     /// Chunks without a picture, of the viewers whose skips count.
     pub skip_count: u64,
+    /// Observed gaps in base-layer arrivals that start here: up to 1 s, up to 3 s, and longer.
+    pub gap_counts: [u64; 3],
     /// Running time of all peers of the class, whether or not they count.
     pub running_s: f64,
     /// Payload that all viewers of the class played, of the chunks published in this second.
@@ -49,7 +51,8 @@ impl QualitySums {
 
 impl AddAssign<&Self> for QualitySums {
     fn add_assign(&mut self, other: &Self) {
-        for (count, other_count) in self.layer_counts.iter_mut().zip(other.layer_counts) {
+        let counts = self.layer_counts.iter_mut().zip(other.layer_counts);
+        for (count, other_count) in counts.chain(self.gap_counts.iter_mut().zip(other.gap_counts)) {
             *count += other_count;
         }
         self.played_kbps += other.played_kbps;

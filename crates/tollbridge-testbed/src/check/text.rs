@@ -8,6 +8,7 @@ use serde_json::Value;
 
 use super::{CheckResult, LossBreakdown, Offender, Verdict};
 
+const MISSING: &str = "-";
 const NAME_WIDTH: usize = 34;
 const COLUMN_WIDTH: usize = 9;
 /// The efficiency over time is printed in at most this many intervals.
@@ -23,19 +24,9 @@ pub(crate) const PROMISE_TITLES: [&str; 4] = [
 
 impl Display for CheckResult {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
-        write_fields(output, "Metrics", &self.metrics)?;
-        write_fields(output, "From the peers' counters", &self.peer_metrics)?;
-        write_columns(output, "By link class", &self.peer_metrics.classes, |value| {
-            value.to_string()
-        })?;
-        if let Some(hosts) = &self.hosts {
-            write_fields(output, "Hosts", hosts)?;
-        }
+        self.list_metric_tables().iter().try_for_each(|table| table.fmt(output))?;
         self.write_efficiency_over_time(output)?;
-        write_loss(output, "Whole run", &self.loss)?;
-        if let Some(loss) = &self.steady_loss {
-            write_loss(output, "Steady periods", loss)?;
-        }
+        self.list_loss_tables().iter().try_for_each(|table| table.fmt(output))?;
         for ((number, verdict), title) in self.verdicts.iter().zip(PROMISE_TITLES) {
             let label = verdict.get_label();
             writeln!(
@@ -54,6 +45,22 @@ impl Display for CheckResult {
 }
 
 impl CheckResult {
+    pub(crate) fn list_metric_tables(&self) -> [Table; 4] {
+        let classes = &self.peer_metrics.classes;
+        [
+            Table::from_record("Metrics", &self.metrics),
+            Table::from_record("From the peers' counters", &self.peer_metrics),
+            Table::from_columns("By link class".into(), classes, |number| number.to_string()),
+            Table::from_record("Hosts", &self.hosts),
+        ]
+    }
+
+    pub(crate) fn list_loss_tables(&self) -> Vec<Table> {
+        let steady_tables =
+            self.steady_loss.iter().flat_map(|loss| loss.to_tables("Steady periods"));
+        self.loss.to_tables("Whole run").into_iter().chain(steady_tables).collect()
+    }
+
     fn write_efficiency_over_time(&self, output: &mut Formatter<'_>) -> fmt::Result {
         let second_count = self.series.seconds.len();
         let width = second_count.div_ceil(MAX_INTERVAL_COUNT).next_multiple_of(5).max(5);
@@ -62,7 +69,7 @@ impl CheckResult {
         for start in (0..second_count).step_by(width) {
             let sums = self.series.sum_seconds(start..start + width);
             let efficiency =
-                sums.get_efficiency().map_or("-".into(), |value| format!("{value:.3}"));
+                sums.get_efficiency().map_or(MISSING.into(), |value| format!("{value:.3}"));
             let cells = [start.to_string(), efficiency, sums.skip_count.to_string()];
             rows.iter_mut().zip(cells).for_each(|(row, cell)| *row += &format!(" {cell:>6}"));
         }
@@ -89,63 +96,86 @@ impl Display for Offender {
     }
 }
 
-fn write_loss(output: &mut Formatter<'_>, period: &str, loss: &LossBreakdown) -> fmt::Result {
-    let format_percent = |share: f64| format!("{:.2}", share * 100.0);
-    let [played, capped, demand, payload] =
-        [loss.played_ratio, loss.capped_ratio, loss.fair_demand_share, loss.payload_share]
-            .map(|share| share.map_or("-".into(), format_percent));
-    let title = format!(
-        "{period}: lost % of the fair rate (played {played} %; capped at the fair layer, {capped} %)"
-    );
-    write_columns(output, &title, &loss.quality, format_percent)?;
-    let title = format!(
-        "{period}: % of the true uplink (fair rates need {demand} %; played payload is {payload} %)"
-    );
-    write_columns(output, &title, &loss.uplink, format_percent)
+impl LossBreakdown {
+    /// Returns the quality and the uplink table of `period`, in percent.
+    fn to_tables(&self, period: &str) -> [Table; 2] {
+        let [played, capped, demand, payload] =
+            [self.played_ratio, self.capped_ratio, self.fair_demand_share, self.payload_share]
+                .map(|share| share.map_or(MISSING.into(), format_percent));
+        let quality_title = format!(
+            "{period}: lost % of the fair rate (played {played} %; capped at the fair layer, {capped} %)"
+        );
+        let uplink_title = format!(
+            "{period}: % of the true uplink (fair rates need {demand} %; played payload is {payload} %)"
+        );
+        [
+            Table::from_columns(quality_title, &self.quality, format_percent),
+            Table::from_columns(uplink_title, &self.uplink, format_percent),
+        ]
+    }
+}
+
+/// Named rows of formatted numbers, for the terminal and the report. One without rows is not shown.
+pub(crate) struct Table {
+    pub title: String,
+    /// Empty if there is one column.
+    pub column_names: Vec<String>,
+    pub rows: Vec<(String, Vec<String>)>,
+}
+
+impl Table {
+    /// Returns one row per field of `record`.
+    fn from_record(title: &str, record: &impl Serialize) -> Self {
+        let rows = list_fields(record).into_iter().map(|(name, value)| {
+            let text = if value.is_null() { MISSING.into() } else { value.to_string() };
+            (name, vec![value.as_f64().map_or(text, |number| number.to_string())])
+        });
+        Self { title: title.into(), column_names: Vec::new(), rows: rows.collect() }
+    }
+
+    /// Returns one column per entry of `columns`, and one row per field that is not always null.
+    fn from_columns(
+        title: String,
+        columns: &BTreeMap<String, impl Serialize>,
+        format_number: fn(f64) -> String,
+    ) -> Self {
+        let fields: Vec<_> = columns.values().map(list_fields).collect();
+        let names = fields.first().into_iter().flatten().map(|(name, _)| name);
+        let rows = names.enumerate().filter_map(|(index, name)| {
+            let numbers = || fields.iter().map(|column| column[index].1.as_f64());
+            let cells = numbers().map(|number| number.map_or(MISSING.into(), format_number));
+            numbers().any(|number| number.is_some()).then(|| (name.clone(), cells.collect()))
+        });
+        Self { title, column_names: columns.keys().cloned().collect(), rows: rows.collect() }
+    }
+}
+
+impl Display for Table {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        if self.rows.is_empty() {
+            return Ok(());
+        }
+        write!(output, "{}", self.title)?;
+        let header =
+            (!self.column_names.is_empty()).then(|| (String::new(), self.column_names.clone()));
+        for (name, cells) in header.iter().chain(&self.rows) {
+            write!(output, "\n  {name:<NAME_WIDTH$}")?;
+            cells.iter().try_for_each(|cell| write!(output, " {cell:>COLUMN_WIDTH$}"))?;
+        }
+        writeln!(output, "\n")
+    }
+}
+
+fn format_percent(share: f64) -> String {
+    format!("{:.2}", share * 100.0)
 }
 
 /// Returns the names and values of the fields of `record` that are not themselves records.
-pub(crate) fn list_fields(record: &impl Serialize) -> Vec<(String, Value)> {
+fn list_fields(record: &impl Serialize) -> Vec<(String, Value)> {
     match serde_json::to_value(record) {
         Ok(Value::Object(fields)) => {
             fields.into_iter().filter(|(_, value)| !value.is_object()).collect()
         }
         _ => Vec::new(),
     }
-}
-
-fn write_fields(output: &mut Formatter<'_>, title: &str, record: &impl Serialize) -> fmt::Result {
-    writeln!(output, "{title}")?;
-    for (name, value) in list_fields(record) {
-        let text = value.as_f64().map_or_else(|| value.to_string(), |number| number.to_string());
-        writeln!(output, "  {name:<NAME_WIDTH$} {}", if value.is_null() { "-" } else { &text })?;
-    }
-    writeln!(output)
-}
-
-/// Writes one column per entry of `columns` and one row per field that is not always null.
-fn write_columns(
-    output: &mut Formatter<'_>,
-    title: &str,
-    columns: &BTreeMap<String, impl Serialize>,
-    format_number: impl Fn(f64) -> String,
-) -> fmt::Result {
-    let fields: Vec<_> = columns.values().map(list_fields).collect();
-    let mut rows = Vec::new();
-    for (index, (name, _)) in fields.first().into_iter().flatten().enumerate() {
-        let numbers = || fields.iter().map(|column| column[index].1.as_f64());
-        if numbers().any(|number| number.is_some()) {
-            let cells = numbers().map(|number| number.map_or("-".into(), &format_number));
-            rows.push((name.as_str(), cells.collect::<Vec<_>>()));
-        }
-    }
-    if rows.is_empty() {
-        return Ok(());
-    }
-    write!(output, "{title}")?;
-    for (name, cells) in [("", columns.keys().cloned().collect())].into_iter().chain(rows) {
-        write!(output, "\n  {name:<NAME_WIDTH$}")?;
-        cells.iter().try_for_each(|cell| write!(output, " {cell:>COLUMN_WIDTH$}"))?;
-    }
-    writeln!(output, "\n")
 }

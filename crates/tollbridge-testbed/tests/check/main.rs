@@ -5,3 +5,4 @@ mod files;
 mod fixtures;
 mod peer_metrics;
 mod promises;
+mod report;

@@ -7,6 +7,7 @@ mod completions;
 mod keygen;
 mod origin;
 mod publish;
+mod report;
 mod token;
 mod view;
 
@@ -21,6 +22,7 @@ pub enum Command {
     Origin(origin::Arguments),
     View(view::Arguments),
     Check(check::Arguments),
+    Report(report::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -33,6 +35,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Origin(arguments) => origin::run_command(arguments),
         Command::View(arguments) => view::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
+        Command::Report(arguments) => report::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
     }
 }

@@ -1,0 +1,91 @@
+//! Charts of what the viewers played.
+
+use maud::{Markup, html};
+use tollbridge_proto::LAYER_COUNT;
+
+use super::chart::Chart;
+use super::timeline::Timeline;
+use crate::check::QualitySums;
+
+pub(super) fn render_rates(timeline: &Timeline) -> Markup {
+    let plot_mean = |get_sum: fn(&QualitySums) -> f64| {
+        timeline.plot(|interval| {
+            let quality = &interval.viewers.quality;
+            Some(get_sum(quality) / quality.get_chunk_count() as f64)
+        })
+    };
+    let rates = timeline
+        .create_chart("Played against fair rate", "kbit/s per viewer")
+        .add_line("fair rate", "truth", plot_mean(|sums| sums.optimum_kbps))
+        .add_line("fair layer", "truth dashed", plot_mean(|sums| sums.fair_kbps))
+        .add_line("played", "color-0", plot_mean(|sums| sums.played_kbps));
+    let efficiency = timeline
+        .add_class_lines(timeline.create_chart("Quality efficiency by class", ""), |sums| {
+            sums.quality.get_efficiency()
+        });
+    let running = timeline
+        .plot(|interval| Some(interval.viewers.quality.running_s / interval.seconds.len() as f64));
+    let audience = timeline
+        .create_chart("Audience", "running viewers")
+        .add_area("viewers", "color-0", running);
+    html! {
+        p { "The fair rate is the max-min share of the true uplinks. A viewer counts from 10 s after it has a live path." }
+        .charts { (rates) (efficiency) (audience) (plot_layouts(timeline)) }
+    }
+}
+
+fn plot_layouts<'a>(timeline: &Timeline<'a>) -> Chart<'a> {
+    let records = timeline.records;
+    (0..LAYER_COUNT).fold(timeline.create_chart("Adapted layer rates", "kbit/s"), |chart, layer| {
+        let points = timeline.plot(|interval| {
+            let chunk = (interval.seconds.start as f64 / records.run.get_chunk_s()) as usize;
+            (!records.layouts.is_empty()).then(|| records.get_layer_kbps(chunk)[layer])
+        });
+        chart.add_line(&format!("layer {layer}"), &format!("layers-{}", layer + 1), points)
+    })
+}
+
+pub(super) fn render_layers(timeline: &Timeline) -> Markup {
+    let plot_class = |index: usize| {
+        let chart = timeline.create_chart(&timeline.classes[index], "% of viewers");
+        (0..=LAYER_COUNT).fold(chart, |chart, layer_count| {
+            let points = timeline.plot(|interval| {
+                let quality = &interval.classes[index].quality;
+                Some(
+                    100.0 * quality.layer_counts[layer_count] as f64
+                        / quality.get_chunk_count() as f64,
+                )
+            });
+            let name = match layer_count {
+                0 => "no picture".to_owned(),
+                1 => "base layer".to_owned(),
+                _ => format!("{layer_count} layers"),
+            };
+            chart.add_area(&name, &format!("layers-{layer_count}"), points)
+        })
+    };
+    html! { .charts { @for &index in &timeline.viewer_classes { (plot_class(index)) } } }
+}
+
+pub(super) fn render_base_gaps(timeline: &Timeline) -> Markup {
+    let lengths = [("0.5 to 1 s", "layers-2"), ("1 to 3 s", "color-1"), ("over 3 s", "layers-0")];
+    let chart = timeline.create_chart("Gaps in base-layer arrivals", "gaps that start, per second");
+    let gaps = lengths.into_iter().enumerate().fold(chart, |chart, (index, (name, style))| {
+        let points = timeline.plot(|interval| {
+            Some(interval.viewers.quality.gap_counts[index] as f64 / interval.seconds.len() as f64)
+        });
+        chart.add_area(name, style, points)
+    });
+    let skips = timeline.add_class_lines(
+        timeline.create_chart("Chunks without a picture", "% of chunks"),
+        |sums| {
+            let chunk_count = sums.quality.running_s / timeline.records.run.get_chunk_s();
+            (sums.quality.get_chunk_count() > 0)
+                .then(|| 100.0 * sums.quality.skip_count as f64 / chunk_count)
+        },
+    );
+    html! {
+        p { "A gap that is repaired within the playout delay is invisible to the viewer." }
+        .charts { (gaps) (skips) }
+    }
+}

@@ -1,0 +1,60 @@
+//! The report page.
+
+use tollbridge_netem::records::{EventMarker, HostRow, LayoutRow, RunInfo, RunRecords};
+use tollbridge_testbed::check::check_run;
+use tollbridge_testbed::report::render_report;
+
+use crate::fixtures::{create_origin_row, create_records};
+use crate::peer_metrics::build_sampled_run;
+
+fn render_page(records: &RunRecords) -> String {
+    let page = render_report(records, &check_run(records).expect("the records are consistent"));
+    for forbidden in ["NaN", "<script", "src=", "url(", "://"] {
+        assert!(!page.contains(forbidden), "the page contains {forbidden}");
+    }
+    page
+}
+
+#[test]
+fn page_has_each_chart_with_the_events_marked() {
+    let mut records = build_sampled_run();
+    records.run.events.push(EventMarker { at_s: 10.0, duration_s: 50.0, action: "steady".into() });
+    records.hosts.push(HostRow { time_s: 1.0, cpu_share: 1.0, ..HostRow::default() });
+    records.layouts.push(LayoutRow::new(100, records.run.layer_kbps));
+    let page = render_page(&records);
+    for title in [
+        "Played against fair rate",
+        "Adapted layer rates",
+        "cable",
+        "Gaps in base-layer arrivals",
+        "Uplinks in demand",
+        "Uplink of peer 4, cable",
+        "Uplink prices",
+        "Parent changes",
+        "Bytes by kind",
+        "CPU",
+    ] {
+        assert!(page.contains(&format!("aria-label=\"{title}\"")), "no chart {title}");
+    }
+    assert_eq!(page.matches("<title>steady at 10 s").count(), page.matches("<svg").count());
+    assert!(page.contains("Promise 4 BROKEN") && page.contains("The hosts, not the links"));
+}
+
+#[test]
+fn names_from_the_scenario_stay_text() {
+    let name = "\"><script>alert(1)</script>";
+    let mut records = build_sampled_run();
+    records.run.scenario = name.into();
+    records.run.events.push(EventMarker { at_s: 0.0, duration_s: 0.0, action: name.into() });
+    records.timeline[1].class = name.into();
+    assert!(render_page(&records).contains("<h1>&quot;&gt;&lt;script&gt;"));
+}
+
+#[test]
+fn run_without_viewers_or_time_has_a_page() {
+    for duration_s in [0.0, 60.0] {
+        let mut records = create_records(RunInfo { duration_s, ..RunInfo::default() });
+        records.timeline.push(create_origin_row(0));
+        assert!(render_page(&records).contains("0 viewers"));
+    }
+}
