@@ -1,10 +1,21 @@
 //! Measurement of the access link, and pacing.
-#![allow(dead_code, unused_variables)]
+//!
+//! A peer estimates two capacities, both its own, from the timing of the packets that it exchanges
+//! anyway. Every packet carries a [`Stamp`]. From the stamps a receiver computes each packet's
+//! queueing delay, which measures its downlink, and returns a few of those delays in a [`Report`],
+//! which measures the sender's uplink. `docs/link-measurement.md` describes the method.
 
+mod downlink;
+mod path;
+mod report;
 mod stamp;
+mod uplink;
 
-use serde::{Deserialize, Serialize};
+use downlink::Downlink;
+pub use path::LinkPath;
+pub use report::Report;
 pub use stamp::Stamp;
+use uplink::Uplink;
 
 use crate::{Bitrate, Duration, Instant};
 
@@ -63,36 +74,12 @@ pub struct UplinkBudget {
     pub shedding_limit: Bitrate,
 }
 
-/// A receiver's feedback to the neighbour that asked for it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
-    sequence: u8,
-}
-
-impl Report {
-    /// Replaces the reported delays by values drawn from `random`.
-    #[cfg(feature = "fault-injection")]
-    pub fn falsify(&mut self, random: &mut fastrand::Rng) {}
-}
-
-/// The measurement state of one neighbour.
-#[derive(Debug, Clone, Default)]
-pub struct LinkPath {
-    report_deadline: Option<Instant>,
-}
-
-impl LinkPath {
-    /// Returns when [`Link::take_report`] is due. Only [`Link::handle_packet`] sets a deadline.
-    pub fn get_report_deadline(&self) -> Option<Instant> {
-        self.report_deadline
-    }
-}
-
 /// One peer's estimates of its own uplink and downlink, and the gate of its pacer.
 #[derive(Debug, Clone)]
 pub struct Link {
-    rate: Bitrate,
-    drain_time: Instant,
+    uplink: Uplink,
+    downlink: Downlink,
+    last_path_id: u16,
 }
 
 impl Link {
@@ -101,7 +88,7 @@ impl Link {
 
     /// Returns a link that has measured nothing.
     pub fn new(now: Instant) -> Self {
-        Self { rate: Bitrate::from_kbps(1_000), drain_time: now }
+        Self { uplink: Uplink::new(now), downlink: Downlink::new(now), last_path_id: 0 }
     }
 
     /// Accounts for a packet that is sent now, and returns its stamp.
@@ -112,13 +99,13 @@ impl Link {
         wire_bytes: usize,
         kind: PacketKind,
     ) -> Stamp {
-        self.handle_unstamped_packet(now, wire_bytes);
-        Stamp::default()
+        self.assign_path_id(path);
+        self.uplink.stamp_packet(now, path, wire_bytes as u32, kind)
     }
 
     /// Accounts for a packet that is sent now outside a session.
     pub fn handle_unstamped_packet(&mut self, now: Instant, wire_bytes: usize) {
-        self.drain_time = self.drain_time.max(now) + self.rate.get_transfer_time(wire_bytes as u64);
+        self.uplink.handle_unstamped_packet(now, wire_bytes as u32);
     }
 
     /// Measures a received packet. Losses are found from the stamps' sequence numbers.
@@ -130,15 +117,23 @@ impl Link {
         wire_bytes: usize,
         is_media: bool,
     ) {
+        self.assign_path_id(path);
+        let arrival = path.measure_arrival(now, stamp, wire_bytes as u32, is_media);
+        self.downlink.handle_arrival(now, &arrival);
+        path.handle_request(now, stamp, arrival.delay, self.downlink.get_busy_time(now));
     }
 
-    /// Returns the pending report for `path`, if there is one, and clears its deadline.
+    /// Returns the report for `path` if one is due, and clears its deadline.
     pub fn take_report(&mut self, now: Instant, path: &mut LinkPath) -> Option<Report> {
-        None
+        let mut report = path.take_report(now)?;
+        report.set_receiver_state(self.downlink.get_jitter(), self.uplink.is_thin());
+        Some(report)
     }
 
     /// Applies a neighbour's report. This can move the result of [`Self::get_send_time`].
-    pub fn handle_report(&mut self, now: Instant, path: &mut LinkPath, report: &Report) {}
+    pub fn handle_report(&mut self, now: Instant, path: &mut LinkPath, report: &Report) {
+        self.uplink.handle_report(now, path, report);
+    }
 
     /// Returns the earliest time for the next packet; a time up to `now` means at once.
     ///
@@ -150,52 +145,61 @@ impl Link {
         priority: Priority,
         is_continuation: bool,
     ) -> Instant {
-        if priority == Priority::Control {
-            now
-        } else {
-            self.drain_time - Duration::from_millis(30)
-        }
+        self.uplink.get_send_time(now, priority, is_continuation)
     }
 
     /// Returns the size of a padding packet to send at once, past the pacer's gate.
     ///
     /// Call it after each update until it returns `None`, and spread the packets over the parents.
     pub fn poll_padding(&mut self, now: Instant) -> Option<usize> {
-        None
+        self.uplink.poll_padding(now)
     }
 
     /// Updates the estimates. Call it every [`Self::UPDATE_INTERVAL`].
     pub fn update(&mut self, now: Instant, load: &LinkLoad) {
-        self.rate = self.rate.max(load.granted * 2);
+        self.downlink.update(now, load);
+        self.uplink.update(now, load, self.downlink.is_congested(now));
     }
 
     /// Returns the estimated uplink capacity.
     pub fn get_uplink_capacity(&self) -> Bitrate {
-        self.rate
+        self.uplink.get_capacity()
     }
 
     /// Returns the uplink that children may hold.
     pub fn get_uplink_budget(&self) -> UplinkBudget {
-        UplinkBudget { admission_limit: self.rate.scale_by(0.9), shedding_limit: self.rate }
+        self.uplink.get_budget()
     }
 
     /// Returns the smoothed queueing delay on the uplink.
     pub fn get_uplink_queue_delay(&self) -> Duration {
-        Duration::ZERO
+        self.uplink.get_queue_delay()
     }
 
     /// Returns the estimated downlink capacity, which is a lower bound on a fast link.
     pub fn get_downlink_capacity(&self) -> Bitrate {
-        Bitrate::ZERO
+        self.downlink.get_capacity()
     }
 
     /// Returns the highest mean rate to subscribe to. The base layer is exempt from it.
     pub fn get_downlink_limit(&self) -> Bitrate {
-        Bitrate::MAX
+        self.downlink.get_limit()
     }
 
     /// Returns whether this peer's own downlink explains late or missing packets.
     pub fn is_downlink_congested(&self, now: Instant) -> bool {
-        false
+        self.downlink.is_congested(now)
     }
+
+    fn assign_path_id(&mut self, path: &mut LinkPath) {
+        if path.id == 0 {
+            self.last_path_id = self.last_path_id % u16::MAX + 1;
+            path.id = self.last_path_id;
+        }
+    }
+}
+
+/// Moves `median` one `step` toward `sample`, so that it tracks the median of a stream.
+fn track_median(median: &mut Duration, sample: Duration, step: Duration) {
+    *median = sample.clamp(*median - step, *median + step);
 }

@@ -1,0 +1,153 @@
+//! The downlink: its estimate, and the rate that the viewer may subscribe to.
+
+mod dispersion;
+mod limit;
+mod loss;
+mod overload;
+
+use dispersion::Dispersion;
+use limit::Limit;
+use loss::LossDetector;
+use overload::OverloadDetector;
+
+use super::path::Arrival;
+use super::{LinkLoad, track_median};
+use crate::{Bitrate, Duration, Instant};
+
+/// The capacity that is assumed before the first measurement.
+const INITIAL_CAPACITY: Bitrate = Bitrate::from_kbps(8_000);
+/// Arrivals at this share of the capacity count as keeping the link busy.
+const BUSY_SHARE: f64 = 0.8;
+const JITTER_STEP: Duration = Duration::from_micros(50);
+const MAX_JITTER: Duration = Duration::from_millis(20);
+/// The link counts as congested for this long after the last sign of it.
+const CONGESTION_DURATION: Duration = Duration::from_millis(500);
+
+/// The receiving side of a link.
+#[derive(Debug, Clone)]
+pub(super) struct Downlink {
+    last_arrival_time: Instant,
+    /// The current run of arrivals that came as fast as the link can deliver them.
+    busy_start: Instant,
+    busy_end: Instant,
+    busy_nanos_per_byte: u64,
+    /// The median unexplained delay of packets that found the link idle.
+    jitter: Duration,
+    capacity: Bitrate,
+    subscribed: Bitrate,
+    congestion_end: Instant,
+    dispersion: Dispersion,
+    overload: OverloadDetector,
+    loss: LossDetector,
+    limit: Limit,
+}
+
+/// The timing of one arrival.
+#[derive(Debug, Clone, Copy)]
+struct Timing {
+    /// The time since the previous arrival from any neighbour.
+    gap: Duration,
+    /// The delay that the sender's uplink does not explain.
+    excess: Duration,
+    jitter: Duration,
+}
+
+impl Downlink {
+    pub fn new(now: Instant) -> Self {
+        let mut downlink = Self {
+            last_arrival_time: now,
+            busy_start: now,
+            busy_end: now,
+            busy_nanos_per_byte: 0,
+            jitter: Duration::from_millis(2),
+            capacity: Bitrate::ZERO,
+            subscribed: Bitrate::ZERO,
+            congestion_end: now,
+            dispersion: Dispersion::default(),
+            overload: OverloadDetector::default(),
+            loss: LossDetector::new(now),
+            limit: Limit::new(now),
+        };
+        downlink.set_capacity(INITIAL_CAPACITY);
+        downlink
+    }
+
+    pub fn handle_arrival(&mut self, now: Instant, arrival: &Arrival) {
+        let gap = now - std::mem::replace(&mut self.last_arrival_time, now);
+        let excess = arrival.delay - arrival.sender_delay;
+        let service_time =
+            Duration::from_micros(u64::from(arrival.wire_bytes) * self.busy_nanos_per_byte / 1_000);
+        self.busy_end += service_time;
+        if self.busy_end < now {
+            (self.busy_start, self.busy_end) = (now - service_time, now);
+            if arrival.is_media {
+                track_median(
+                    &mut self.jitter,
+                    (excess - service_time).min(MAX_JITTER),
+                    JITTER_STEP,
+                );
+            }
+        }
+        self.busy_end = self.busy_end.min(now + MAX_JITTER);
+        let timing = Timing { gap, excess, jitter: self.jitter };
+        self.dispersion.handle_arrival(now, arrival, timing);
+        self.loss.handle_arrival(arrival);
+        if let Some(rate) = self.overload.handle_arrival(now, arrival, timing, self.subscribed) {
+            self.handle_overload(now, rate);
+        }
+        if self.overload.has_long_queue() {
+            self.congestion_end = now + CONGESTION_DURATION;
+        }
+    }
+
+    pub fn update(&mut self, now: Instant, load: &LinkLoad) {
+        self.subscribed = load.subscribed;
+        if let Some(rate) = self.loss.detect_overflow(now) {
+            self.handle_overload(now, rate.min(self.subscribed));
+        }
+        let estimate = self.dispersion.compute_estimate(now);
+        match estimate {
+            Some(rate) => self.set_capacity(rate),
+            // No packet waits, so the link is faster than the bursts that reach it.
+            None if load.subscribed > Bitrate::ZERO && self.capacity < INITIAL_CAPACITY * 4 => {
+                self.set_capacity(self.capacity.scale_by(1.03));
+            }
+            None => {}
+        }
+        self.limit.update(now, load, estimate, self.is_congested(now));
+    }
+
+    /// Returns the longest time that the last packet can have spent in the downlink.
+    pub fn get_busy_time(&self, now: Instant) -> Duration {
+        if self.is_congested(now) { Duration::MAX } else { now - self.busy_start }
+    }
+
+    pub fn get_jitter(&self) -> Duration {
+        self.jitter
+    }
+
+    pub fn get_capacity(&self) -> Bitrate {
+        self.capacity
+    }
+
+    pub fn get_limit(&self) -> Bitrate {
+        self.limit.get_rate()
+    }
+
+    pub fn is_congested(&self, now: Instant) -> bool {
+        now < self.congestion_end
+    }
+
+    fn handle_overload(&mut self, now: Instant, rate: Bitrate) {
+        self.set_capacity(rate);
+        self.dispersion = Dispersion::default();
+        self.limit.handle_overload(now, rate);
+        self.congestion_end = now + CONGESTION_DURATION;
+    }
+
+    fn set_capacity(&mut self, capacity: Bitrate) {
+        self.capacity = capacity;
+        self.busy_nanos_per_byte =
+            capacity.scale_by(BUSY_SHARE).get_transfer_time(1_000).as_micros();
+    }
+}

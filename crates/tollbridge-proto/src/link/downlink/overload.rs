@@ -1,0 +1,101 @@
+//! Detects a downlink that is continuously busy and delivers less than the subscribed rate.
+
+use std::collections::VecDeque;
+
+use super::super::path::Arrival;
+use super::Timing;
+use crate::{Bitrate, Duration, Instant};
+
+/// A packet that waited less than this, plus noise, ends a run.
+const MIN_WAIT: Duration = Duration::from_millis(10);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_CHECKPOINT_COUNT: usize = 32;
+/// The shortest span that measures the rate.
+const MIN_SPAN: Duration = Duration::from_millis(70);
+/// A queue this long is congestion, and is shed for any deficit. A keyframe builds a shorter one.
+const LONG_DELAY: Duration = Duration::from_millis(160);
+/// A queue this long is shed if the rate is below `COLLAPSE_SHARE` of the subscribed rate.
+const SHORT_DELAY: Duration = Duration::from_millis(70);
+const COLLAPSE_SHARE: f64 = 0.75;
+/// With one parent, whose own uplink may be the cause, only a queue this long counts.
+const SINGLE_PATH_DELAY: Duration = Duration::from_millis(350);
+
+/// The current run of arrivals that all waited in a queue.
+#[derive(Debug, Clone, Default)]
+pub struct OverloadDetector {
+    /// Times within the run, with the run's bytes until then.
+    checkpoints: VecDeque<(Instant, u64)>,
+    bytes: u64,
+    path_id: u16,
+    /// The delay of the last media packets of the newest path and of the path before it.
+    delay: Duration,
+    other_delay: Option<Duration>,
+}
+
+impl OverloadDetector {
+    /// Returns the capacity if this arrival shows that it is below `subscribed`.
+    pub fn handle_arrival(
+        &mut self,
+        now: Instant,
+        arrival: &Arrival,
+        timing: Timing,
+        subscribed: Bitrate,
+    ) -> Option<Bitrate> {
+        if timing.excess <= timing.gap + MIN_WAIT + timing.jitter {
+            // The baseline of a new neighbour contains the queue, so one packet cannot refute a long one.
+            if !self.has_long_queue()
+                || timing.gap > SHORT_DELAY
+                || (arrival.is_media && arrival.path_id == self.path_id)
+            {
+                self.checkpoints.clear();
+                (self.path_id, self.delay, self.other_delay) = (0, Duration::ZERO, None);
+                return None;
+            }
+        }
+        self.bytes += u64::from(arrival.wire_bytes);
+        if arrival.is_media {
+            if self.path_id != 0 && self.path_id != arrival.path_id {
+                self.other_delay = Some(self.delay);
+            }
+            (self.path_id, self.delay) = (arrival.path_id, timing.excess);
+        }
+        if self.checkpoints.back().is_some_and(|&(time, _)| now < time + CHECKPOINT_INTERVAL) {
+            return None;
+        }
+        if self.checkpoints.len() == MAX_CHECKPOINT_COUNT {
+            self.checkpoints.pop_front();
+        }
+        self.checkpoints.push_back((now, self.bytes));
+        let max_rate = if self.has_long_queue() {
+            subscribed
+        } else if self.other_delay.is_some() && self.delay >= SHORT_DELAY {
+            subscribed.scale_by(COLLAPSE_SHARE)
+        } else {
+            return None;
+        };
+        self.find_deficit(now, timing.jitter, max_rate)
+    }
+
+    pub fn has_long_queue(&self) -> bool {
+        match self.other_delay {
+            Some(other_delay) => self.delay.min(other_delay) >= LONG_DELAY,
+            None => self.delay >= SINGLE_PATH_DELAY,
+        }
+    }
+
+    /// Returns the rate of the latest span whose rate is most certainly below `max_rate`.
+    fn find_deficit(&self, now: Instant, jitter: Duration, max_rate: Bitrate) -> Option<Bitrate> {
+        let timing_error = Duration::from_millis(3) + jitter * 3;
+        (self.checkpoints.iter())
+            .map(|&(time, bytes)| (now - time, self.bytes - bytes))
+            .filter(|&(span, _)| span >= MIN_SPAN)
+            .map(|(span, bytes)| {
+                (
+                    Bitrate::from_transfer(bytes, span - timing_error),
+                    Bitrate::from_transfer(bytes, span),
+                )
+            })
+            .min()
+            .and_then(|(upper_bound, rate)| (upper_bound < max_rate).then_some(rate))
+    }
+}

@@ -1,0 +1,155 @@
+//! Per-neighbour state: the delay baseline, sequence numbers and the pending report.
+
+use super::report::{DelaySample, Report};
+use super::stamp::{Request, SEQUENCE_MODULUS, Stamp, TICK, convert_to_ticks};
+use crate::{Duration, Instant};
+
+/// The baseline may rise once per window.
+const BASELINE_WINDOW: Duration = Duration::from_secs(4);
+/// The rise per window that follows a clock drift of 250 ppm.
+const DRIFT_TICKS: u16 = 4;
+/// A window whose least delay is above this shows a clock jump, not a queue.
+const CLOCK_JUMP_TICKS: u16 = 8_000;
+/// A sequence gap from this size on is a reordered packet.
+const REORDERING_GAP: u8 = 96;
+/// The wait for the last packet of a burst before its first is reported alone.
+const BURST_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The measurement state of one neighbour.
+#[derive(Debug, Clone, Default)]
+pub struct LinkPath {
+    /// Identifies the path within its link; 0 until the first packet.
+    pub(super) id: u16,
+    pub(super) send_sequence: u8,
+    /// The burst in progress started with a report request.
+    pub(super) is_probing: bool,
+    /// The neighbour is not asked for another report before this time.
+    pub(super) next_request_time: Instant,
+    pub(super) is_thin: bool,
+    baseline: Option<Baseline>,
+    receive_sequence: u8,
+    report: Report,
+    report_deadline: Option<Instant>,
+}
+
+/// One received packet, as the downlink estimator sees it.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Arrival {
+    pub path_id: u16,
+    pub wire_bytes: u32,
+    pub is_media: bool,
+    /// Packets of the path that are missing before this one.
+    pub lost_count: u8,
+    /// The packet was counted as missing before.
+    pub is_reordered: bool,
+    /// The one-way delay less the path's baseline.
+    pub delay: Duration,
+    /// The part of `delay` that the sender predicted for its own uplink.
+    pub sender_delay: Duration,
+}
+
+/// The one-way delay of a path with empty queues, including the offset between the two clocks.
+#[derive(Debug, Clone, Copy)]
+struct Baseline {
+    /// The least one-way delay, modulo 2^16.
+    minimum_ticks: u16,
+    /// The least predicted sender delay, which `minimum_ticks` still contains.
+    sender_ticks: u16,
+    /// The least unexplained delay of the current window.
+    window_ticks: u16,
+    window_end: Instant,
+}
+
+impl LinkPath {
+    /// Returns when [`super::Link::take_report`] is due. Only a received packet sets a deadline.
+    pub fn get_report_deadline(&self) -> Option<Instant> {
+        self.report_deadline
+    }
+
+    pub(super) fn measure_arrival(
+        &mut self,
+        now: Instant,
+        stamp: Stamp,
+        wire_bytes: u32,
+        is_media: bool,
+    ) -> Arrival {
+        let one_way_ticks = convert_to_ticks(now).wrapping_sub(stamp.get_send_ticks());
+        let sender_delay = stamp.get_queue_delay();
+        let sender_ticks = (sender_delay.as_micros() / TICK.as_micros()) as u16;
+        let gap = stamp.get_sequence().wrapping_sub(self.receive_sequence) % SEQUENCE_MODULUS;
+        let is_in_order = gap < REORDERING_GAP;
+        let lost_count = if is_in_order && self.baseline.is_some() { gap } else { 0 };
+        if is_in_order || self.baseline.is_none() {
+            self.receive_sequence = stamp.get_sequence() + 1;
+        }
+        if self.report.first.is_some() && self.report.last.is_none() {
+            self.report.lost_count = self.report.lost_count.saturating_add(lost_count);
+        }
+        let baseline = self.baseline.get_or_insert(Baseline {
+            minimum_ticks: one_way_ticks,
+            sender_ticks,
+            window_ticks: 0,
+            window_end: now + BASELINE_WINDOW,
+        });
+        let delay = TICK * u64::from(baseline.measure_delay(now, one_way_ticks, sender_ticks));
+        Arrival {
+            path_id: self.id,
+            wire_bytes,
+            is_media,
+            lost_count,
+            is_reordered: !is_in_order,
+            delay,
+            sender_delay,
+        }
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        now: Instant,
+        stamp: Stamp,
+        delay: Duration,
+        downlink_delay: Duration,
+    ) {
+        let build_sample = || Some(DelaySample::new(stamp.get_sequence(), delay, downlink_delay));
+        match stamp.get_request() {
+            Request::None => {}
+            Request::Record if self.report_deadline.is_some() => {}
+            Request::Record => {
+                self.report.first = build_sample();
+                self.report_deadline = Some(now + BURST_TIMEOUT);
+            }
+            Request::Report => {
+                self.report.last = build_sample();
+                self.report_deadline = Some(now);
+            }
+        }
+    }
+
+    pub(super) fn take_report(&mut self, now: Instant) -> Option<Report> {
+        self.report_deadline.take_if(|deadline| *deadline <= now)?;
+        Some(std::mem::take(&mut self.report))
+    }
+}
+
+impl Baseline {
+    /// Returns the queueing delay of a packet in ticks, and updates the baseline.
+    fn measure_delay(&mut self, now: Instant, one_way_ticks: u16, sender_ticks: u16) -> u16 {
+        if now >= self.window_end {
+            // A slow rise follows drift and route changes without absorbing a standing queue.
+            let rise_ticks = match self.window_ticks {
+                CLOCK_JUMP_TICKS.. => self.window_ticks,
+                ticks => ticks.min(DRIFT_TICKS + ticks / 16),
+            };
+            self.minimum_ticks = self.minimum_ticks.wrapping_add(rise_ticks);
+            self.window_ticks = u16::MAX;
+            self.window_end = now + BASELINE_WINDOW;
+        }
+        if (one_way_ticks.wrapping_sub(self.minimum_ticks) as i16) < 0 {
+            self.minimum_ticks = one_way_ticks;
+        }
+        self.sender_ticks = self.sender_ticks.min(sender_ticks);
+        let delay_ticks = one_way_ticks.wrapping_sub(self.minimum_ticks) + self.sender_ticks;
+        self.window_ticks = self.window_ticks.min(delay_ticks.saturating_sub(sender_ticks));
+        delay_ticks
+    }
+}

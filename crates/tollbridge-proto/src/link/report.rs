@@ -1,0 +1,73 @@
+//! The feedback that a receiver returns on request.
+
+use serde::{Deserialize, Serialize};
+
+use super::stamp::TICK;
+use crate::Duration;
+
+/// The queueing delays of the first and last packet of one burst.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub(super) first: Option<DelaySample>,
+    pub(super) last: Option<DelaySample>,
+    /// Packets that were missing between the two.
+    pub(super) lost_count: u8,
+    /// The receiver's median delay outside any queue.
+    jitter_ticks: u8,
+    /// The receiver's uplink is so slow that it should be asked less often.
+    pub(super) is_thin: bool,
+}
+
+/// The queueing delay of one packet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DelaySample {
+    pub sequence: u8,
+    delay_ticks: u16,
+    downlink_ticks: u16,
+}
+
+impl Report {
+    pub(super) fn set_receiver_state(&mut self, jitter: Duration, is_thin: bool) {
+        self.jitter_ticks = count_ticks(jitter).try_into().unwrap_or(u8::MAX);
+        self.is_thin = is_thin;
+    }
+
+    pub(super) fn get_jitter(&self) -> Duration {
+        TICK * u64::from(self.jitter_ticks)
+    }
+
+    /// Replaces the reported delays by zero or by up to 1 s, as `random` decides.
+    #[cfg(feature = "fault-injection")]
+    pub fn falsify(&mut self, random: &mut fastrand::Rng) {
+        let max_delay_ms = if random.bool() { 1_000 } else { 0 };
+        for sample in [&mut self.first, &mut self.last].into_iter().flatten() {
+            let delay = Duration::from_millis(random.u64(..=max_delay_ms));
+            *sample = DelaySample::new(sample.sequence, delay, Duration::ZERO);
+        }
+        self.jitter_ticks = 0;
+    }
+}
+
+impl DelaySample {
+    pub fn new(sequence: u8, delay: Duration, downlink_delay: Duration) -> Self {
+        Self {
+            sequence,
+            delay_ticks: count_ticks(delay),
+            downlink_ticks: count_ticks(downlink_delay.min(delay)),
+        }
+    }
+
+    /// Returns the one-way delay less the path's baseline.
+    pub fn get_delay(self) -> Duration {
+        TICK * u64::from(self.delay_ticks)
+    }
+
+    /// Returns the largest part of the delay that the receiver's own downlink can have caused.
+    pub fn get_downlink_delay(self) -> Duration {
+        TICK * u64::from(self.downlink_ticks.min(self.delay_ticks))
+    }
+}
+
+fn count_ticks(duration: Duration) -> u16 {
+    (duration.as_micros() / TICK.as_micros()).try_into().unwrap_or(u16::MAX)
+}
