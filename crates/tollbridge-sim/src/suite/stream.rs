@@ -60,3 +60,61 @@ pub(super) fn compute_checksum<const SIZE: usize>(seed: u64, parts: &[&[u8]]) ->
     let bytes = checksum.to_le_bytes();
     std::array::from_fn(|index| bytes[index % bytes.len()])
 }
+
+#[cfg(test)]
+mod tests {
+    use tollbridge_proto::stream::{Block, InsertOutcome, Layout, SegmentStore, SyntheticSource};
+    use tollbridge_proto::{Duration, Instant};
+
+    use super::*;
+
+    const SIGNING_KEY: SigningKey = SigningKey([1; 32]);
+
+    #[test]
+    fn any_flipped_byte_fails_verification() {
+        let segment = generate_segment(1);
+        for flipped_index in 0..segment.get_block_count() {
+            for offset in 0..segment.get_block(flipped_index).len() {
+                let outcome = receive_segment(&segment, |index, bytes| {
+                    if index == flipped_index {
+                        bytes[offset] ^= 1;
+                    }
+                });
+                assert_eq!(outcome, InsertOutcome::Corrupt { sole_source: Some(0) });
+            }
+        }
+    }
+
+    #[test]
+    fn peers_share_a_segment_only_if_it_is_equal() {
+        let received = [1, 1, 2].map(|seed| {
+            let segment = generate_segment(seed);
+            match receive_segment(&segment, |_, _| {}) {
+                InsertOutcome::Complete(received) if received == segment => received,
+                outcome => panic!("expected {segment:?}, got {outcome:?}"),
+            }
+        });
+        assert!(Arc::ptr_eq(&received[0], &received[1]));
+    }
+
+    fn generate_segment(seed: u64) -> Arc<Segment> {
+        let source = SyntheticSource::<SimulatedSuite>::new(seed, Duration::from_secs(1), 1.0);
+        let header = source.build_header(0, Layout::default());
+        source.generate_segments(&SIGNING_KEY, &header).unwrap().swap_remove(5)
+    }
+
+    /// Passes each block through `modify_block` to a new store, and returns the last outcome.
+    fn receive_segment(
+        segment: &Segment,
+        modify_block: impl Fn(usize, &mut [u8]),
+    ) -> InsertOutcome {
+        let mut store =
+            SegmentStore::<SimulatedSuite>::new(SimulatedSuite::derive_verifying_key(&SIGNING_KEY));
+        store.set_window(0, 0);
+        segment.iterate_blocks().fold(InsertOutcome::Pending, |_, block| {
+            let mut bytes = block.bytes.to_vec();
+            modify_block(block.index, &mut bytes);
+            store.insert_block(Instant::ZERO, 0, Block { bytes: &bytes, ..block })
+        })
+    }
+}

@@ -1,0 +1,4 @@
+//! The exact optimum of the layered allocation problem on small static overlays.
+
+mod known_answers;
+mod solver;
