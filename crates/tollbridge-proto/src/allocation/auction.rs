@@ -163,3 +163,90 @@ impl Auction {
         self.remove_child(child.id, child.demand.get_stripe())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::wire::{Bid, Reachability};
+
+    const TOP_STRIPE: u8 = 15;
+    const ONE_SLOT: Bitrate = Bitrate::from_kbps(350);
+
+    fn build_child(index: u16, stripe: u8, is_playing: bool, subtree_size: u16) -> Child {
+        let bid = Bid {
+            claim: Claim { stripe, is_playing, subtree_size },
+            is_voluntary: false,
+            spare_slot_count: 0,
+            reachability: Reachability::Cone,
+            first_chunk: 0,
+        };
+        let layout = Layout::new([300, 700, 1400, 2600, 4500]).unwrap();
+        Child { id: SessionId::from_index(index), demand: Demand::new(bid, &layout).unwrap() }
+    }
+
+    /// Returns whether `bidder` wins the only slot of a relay from `holder`.
+    fn is_preempted(holder: Child, bidder: Child) -> bool {
+        let mut auction = Auction::default();
+        auction.handle_bid(holder, ONE_SLOT);
+        let is_granted = matches!(auction.handle_bid(bidder, ONE_SLOT), Decision::Granted { .. });
+        let ids: Vec<_> = auction.iter_children().map(|child| child.id).collect();
+        assert_eq!(ids, [if is_granted { bidder.id } else { holder.id }]);
+        is_granted
+    }
+
+    #[test]
+    fn lower_layer_outbids_any_subtree_of_a_higher_layer() {
+        assert!(is_preempted(build_child(0, TOP_STRIPE, true, 5_000), build_child(1, 0, false, 1)));
+        assert!(!is_preempted(
+            build_child(0, 0, false, 1),
+            build_child(1, TOP_STRIPE, true, 5_000)
+        ));
+    }
+
+    #[test]
+    fn upgrade_does_not_steal_within_its_layer() {
+        let playing = build_child(0, TOP_STRIPE, true, 1);
+        let upgrading = build_child(1, TOP_STRIPE - 1, false, 100);
+        assert!(!is_preempted(playing, upgrading));
+        assert!(is_preempted(upgrading, playing));
+    }
+
+    #[test]
+    fn larger_subtree_wins_only_by_a_margin() {
+        let holder = build_child(0, TOP_STRIPE, true, 4);
+        assert!(!is_preempted(holder, build_child(1, TOP_STRIPE, true, 8)));
+        assert!(is_preempted(holder, build_child(1, TOP_STRIPE, true, 9)));
+    }
+
+    #[test]
+    fn bidder_with_spare_uplink_adopts_a_leaf_of_its_stripe() {
+        let mut bidder = build_child(1, TOP_STRIPE, false, 1);
+        bidder.demand.bid.spare_slot_count = 1;
+        assert!(is_preempted(build_child(0, TOP_STRIPE, true, 1), bidder));
+        assert!(!is_preempted(build_child(0, TOP_STRIPE, true, 2), bidder));
+        assert!(!is_preempted(build_child(0, TOP_STRIPE - 1, true, 1), bidder));
+    }
+
+    proptest! {
+        #[test]
+        fn grants_stay_within_the_budget_and_base_is_shed_last(
+            bids in prop::collection::vec((0..16u8, any::<bool>(), 1..200u16), 1..80),
+            budget_kbps in 0..8_000u64,
+        ) {
+            let budget = Bitrate::from_kbps(budget_kbps);
+            let mut auction = Auction::default();
+            for (index, (stripe, is_playing, subtree_size)) in (0..).zip(bids) {
+                auction.handle_bid(build_child(index, stripe, is_playing, subtree_size), budget);
+                let total: Bitrate = auction.iter_children().map(|child| child.demand.rate).sum();
+                prop_assert_eq!(total, auction.get_granted());
+                prop_assert!(total <= budget);
+            }
+            let is_base: Vec<_> = std::iter::from_fn(|| auction.shed_child(Bitrate::ZERO))
+                .map(|child| child.demand.layer == 0)
+                .collect();
+            prop_assert!(is_base.is_sorted());
+        }
+    }
+}

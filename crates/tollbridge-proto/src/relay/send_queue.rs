@@ -149,3 +149,58 @@ impl SendQueue {
         self.waiting.retain(|entry| !is_removed(entry));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stream::{Layout, SigningKey, SyntheticSource};
+    use crate::{Duration, StandardSuite};
+
+    fn build_transfer(chunk: u32, stripe: usize) -> Transfer {
+        let layout = Layout::new([300, 700, 1400, 2600, 4500]).unwrap();
+        let source = SyntheticSource::<StandardSuite>::new(1, Duration::from_secs(1), 1.0);
+        let segments = source.generate_segments(&SigningKey([7; 32]), chunk, layout).unwrap();
+        Transfer::new(SessionId::from_index(0), &segments[stripe], u64::MAX, false)
+    }
+
+    fn pop_position(queue: &mut SendQueue) -> Option<(u8, u32)> {
+        queue.pop_block(|transfer, _| (transfer.layer, transfer.chunk))
+    }
+
+    fn drain_bursts(queue: &mut SendQueue) -> Vec<(u8, u32)> {
+        let mut positions: Vec<_> = std::iter::from_fn(|| pop_position(queue)).collect();
+        positions.dedup();
+        assert_eq!(queue.get_backlog_bytes(), 0);
+        positions
+    }
+
+    #[test]
+    fn lower_layers_then_older_chunks_leave_first() {
+        let mut queue = SendQueue::default();
+        for (chunk, stripe) in [(1, 15), (3, 1), (2, 1), (9, 0)] {
+            queue.push_transfer(build_transfer(chunk, stripe));
+        }
+        assert_eq!(drain_bursts(&mut queue), [(0, 9), (1, 2), (1, 3), (4, 1)]);
+    }
+
+    #[test]
+    fn only_the_base_layer_interrupts_a_burst() {
+        let mut queue = SendQueue::default();
+        queue.push_transfer(build_transfer(1, 15));
+        assert_eq!(pop_position(&mut queue), Some((4, 1)));
+        queue.push_transfer(build_transfer(1, 1));
+        assert_eq!(pop_position(&mut queue), Some((4, 1)));
+        queue.push_transfer(build_transfer(2, 0));
+        assert_eq!(drain_bursts(&mut queue), [(0, 2), (1, 1), (4, 1)]);
+    }
+
+    #[test]
+    fn cancelling_a_started_transfer_clears_its_backlog() {
+        let mut queue = SendQueue::default();
+        queue.push_transfer(build_transfer(1, 15));
+        queue.push_transfer(build_transfer(2, 15));
+        pop_position(&mut queue);
+        queue.cancel_transfers(|transfer| transfer.chunk == 1);
+        assert_eq!(drain_bursts(&mut queue), [(4, 2)]);
+    }
+}

@@ -19,6 +19,11 @@ impl SessionId {
         self.0 as usize
     }
 
+    #[cfg(test)]
+    pub(crate) const fn from_index(index: u16) -> Self {
+        Self(index)
+    }
+
     /// Returns the session that the low 16 bits of a receiver index address.
     pub(super) const fn from_receiver_index(receiver_index: u32) -> Self {
         Self(receiver_index as u16)
