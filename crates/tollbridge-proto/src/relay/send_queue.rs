@@ -159,7 +159,9 @@ mod tests {
     fn build_transfer(chunk: u32, stripe: usize) -> Transfer {
         let layout = Layout::new([300, 700, 1400, 2600, 4500]).unwrap();
         let source = SyntheticSource::<StandardSuite>::new(1, Duration::from_secs(1), 1.0);
-        let segments = source.generate_segments(&SigningKey([7; 32]), chunk, layout).unwrap();
+        let segments = source
+            .generate_segments(&SigningKey([7; 32]), &source.build_header(chunk, layout))
+            .unwrap();
         Transfer::new(SessionId::from_index(0), &segments[stripe], u64::MAX, false)
     }
 
