@@ -92,6 +92,13 @@ impl LinkProfile {
         }
     }
 
+    /// Returns a lower bound of the fixed delay of every link in `scenario`.
+    pub fn get_min_delay(scenario: &Scenario) -> Duration {
+        let class_delays =
+            scenario.classes.iter().map(|class| convert_millis(class.delay_ms.minimum));
+        class_delays.fold(ORIGIN_DELAY, Duration::min)
+    }
+
     fn build_server(uplink_rate: Bitrate) -> Self {
         let uplink = LinkSettings {
             nominal_rate: uplink_rate,

@@ -12,6 +12,7 @@ mod token;
 mod view;
 
 pub use publish::SOURCE_KEYWORDS;
+mod simulate;
 
 /// A subcommand and its arguments. The doc comment of each `Arguments` type is its help text.
 #[derive(Debug, clap::Subcommand)]
@@ -24,6 +25,7 @@ pub enum Command {
     Check(check::Arguments),
     Report(report::Arguments),
     Completions(completions::Arguments),
+    Simulate(simulate::Arguments),
 }
 
 /// Runs `command` to its end.
@@ -37,5 +39,6 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => check::run_command(arguments),
         Command::Report(arguments) => report::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
+        Command::Simulate(arguments) => simulate::run_command(arguments),
     }
 }

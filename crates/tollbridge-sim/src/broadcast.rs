@@ -1,0 +1,133 @@
+//! The simulated broadcast: its keys, the configuration of its peers, and its chunks.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tollbridge_netem::records::{LayerDigest, PeerRole, PublishedRow, RunRecords};
+use tollbridge_netem::{Action, LinkId, Scenario, SeedPurpose, derive_seed};
+use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
+use tollbridge_proto::stream::{
+    Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, sign_chunk,
+};
+use tollbridge_proto::{
+    Duration, Instant, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits,
+};
+
+use crate::{Options, SimulatedSuite, SimulationError};
+
+/// What a process gets at its start.
+pub struct PeerSetup {
+    pub config: PeerConfig,
+    pub seed: [u8; 32],
+    pub clock_seed: u64,
+}
+
+pub struct Broadcast {
+    seed: u64,
+    mechanisms: Mechanisms,
+    descriptor: StreamDescriptor,
+    signing_key: SigningKey,
+    source: SyntheticSource<SimulatedSuite>,
+    layout: Layout,
+}
+
+/// Separates the secrets that derive from one number.
+#[derive(Clone, Copy)]
+enum Secret {
+    SessionKey,
+    RandomSeed,
+    SigningKey,
+}
+
+impl Broadcast {
+    pub fn new(scenario: &Scenario, options: &Options) -> Result<Self, SimulationError> {
+        let seed = scenario.seed;
+        let derive_public_key = |link: LinkId| {
+            let secret_key = SecretKey(derive_secret(seed, Secret::SessionKey, link.0));
+            SimulatedSuite::derive_public_key(&secret_key)
+        };
+        let signing_key = SigningKey(derive_secret(seed, Secret::SigningKey, 0));
+        let descriptor = StreamDescriptor {
+            verifying_key: SimulatedSuite::derive_verifying_key(&signing_key),
+            feed_key: derive_public_key(LinkId::PUBLISHER),
+            origins: (0..scenario.origins.count)
+                .map(LinkId)
+                .map(|link| Contact {
+                    key: derive_public_key(link),
+                    address: link.get_address(0).into(),
+                })
+                .collect(),
+            playout_delay: Duration::from_millis(scenario.playout_delay_ms),
+            token_key: None,
+        };
+        let keyframe_interval = Duration::from_secs_f64(scenario.keyframe_interval_s);
+        Ok(Self {
+            seed,
+            mechanisms: options.mechanisms,
+            descriptor,
+            signing_key,
+            source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor),
+            layout: Layout::with_base_stripe_count(scenario.layer_kbps, options.base_stripe_count)?,
+        })
+    }
+
+    /// Returns the setup of the peer that `action` starts. An origin keeps its key across restarts.
+    pub fn build_peer_setup(&self, action: &Action) -> PeerSetup {
+        let (role, key_number) = match action.state.role {
+            PeerRole::Origin => (Role::Origin, action.state.link.0),
+            PeerRole::Viewer => (Role::Viewer, action.state.peer),
+        };
+        let mut setup = self.build_setup(role, key_number, action.state.peer);
+        setup.config.limits.relay = action.row.relay;
+        setup
+    }
+
+    /// Returns the setup of a publisher that starts at `now`, after `start_count` earlier starts.
+    pub fn build_publisher_setup(&self, now: Instant, start_count: u32) -> PeerSetup {
+        let role = Role::Publisher { stream_time: now - Instant::ZERO };
+        self.build_setup(role, LinkId::PUBLISHER.0, LinkId::PUBLISHER.0 + start_count)
+    }
+
+    /// Generates and signs `chunk`, and records what was published.
+    pub fn publish_chunk(
+        &mut self,
+        chunk: u32,
+        is_last: bool,
+        records: &mut RunRecords,
+    ) -> Result<Vec<Arc<Segment>>, SimulationError> {
+        let mut header = self.source.build_header(chunk, self.layout);
+        header.is_last = is_last;
+        let payloads = self.source.generate_payloads(chunk, &self.layout);
+        let digests = payloads.iter().map(|payload| compute_digest(payload)).collect();
+        records.published.push(PublishedRow { chunk, digests });
+        Ok(sign_chunk::<SimulatedSuite>(&self.signing_key, &header, &payloads)?)
+    }
+
+    fn build_setup(&self, role: Role, key_number: u32, peer_number: u32) -> PeerSetup {
+        let config = PeerConfig {
+            role,
+            descriptor: self.descriptor.clone(),
+            secret_key: SecretKey(derive_secret(self.seed, Secret::SessionKey, key_number)),
+            token: None,
+            limits: ViewerLimits::default(),
+            mechanisms: self.mechanisms,
+        };
+        PeerSetup {
+            config,
+            seed: derive_secret(self.seed, Secret::RandomSeed, peer_number),
+            clock_seed: derive_seed(self.seed, SeedPurpose::Clock, peer_number.into()),
+        }
+    }
+}
+
+/// Returns the digest of one layer's payload, as it is published and as it is played.
+pub fn compute_digest(payload: &[u8]) -> LayerDigest {
+    LayerDigest(xxhash_rust::xxh3::xxh3_64(payload))
+}
+
+fn derive_secret(seed: u64, secret: Secret, number: u32) -> [u8; 32] {
+    let index = (secret as u64) << 32 | u64::from(number);
+    let mut bytes = [0; 32];
+    Rng::with_seed(derive_seed(seed, SeedPurpose::Peer, index)).fill(&mut bytes);
+    bytes
+}

@@ -1,0 +1,247 @@
+//! One access link with its NAT and the process behind it.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::Arc;
+
+use tollbridge_netem::records::{NatKind, RunRecords, TimelineRow};
+use tollbridge_netem::{
+    Action, ActionKind, Link, LinkId, LinkProfile, LinkSettings, Nat, SeedPurpose, derive_seed,
+};
+use tollbridge_proto::stream::Segment;
+use tollbridge_proto::{Duration, Instant, ViewerLimits};
+
+use super::packet::{Envelope, Packet, Router};
+use super::process::{Process, SocketBuffer};
+use crate::SimulatedPeer;
+use crate::broadcast::PeerSetup;
+
+/// The resolution of time. An event at `end - TICK` is the last one before `end`.
+pub const TICK: Duration = Duration::from_micros(1);
+
+/// Something that happens to a node from outside.
+pub enum Command {
+    /// Starts a process. The action is `None` for the publisher.
+    Start(Box<PeerSetup>, Option<Box<Action>>),
+    /// Applies an action of the scenario, other than a start.
+    Apply(Box<Action>),
+    /// Ends the process without a timeline row.
+    Kill,
+    Publish(Vec<Arc<Segment>>),
+    SetLimits(ViewerLimits),
+}
+
+pub struct Node<P> {
+    link: LinkId,
+    side: u32,
+    address: SocketAddrV4,
+    nat_kind: NatKind,
+    /// The downlink's fixed delay. It is applied before the queue, with which it commutes, so that
+    /// it adds to the lookahead.
+    pub delay: Duration,
+    commands: VecDeque<(Instant, Command)>,
+    pub uplink: Link<Box<Packet>>,
+    pub downlink: Link<Box<Packet>>,
+    nat: Nat,
+    pub process: Option<Box<Process<P>>>,
+}
+
+/// What a node needs from its thread and its shard while it runs.
+pub struct Context<'a> {
+    pub router: &'a mut Router,
+    pub records: &'a mut RunRecords,
+}
+
+impl<P: SimulatedPeer> Node<P> {
+    pub fn new(link: LinkId, profile: &LinkProfile, seed: u64) -> Self {
+        let create_link = |settings: LinkSettings, purpose| {
+            Link::new(settings, settings.nominal_rate, derive_seed(seed, purpose, link.0.into()))
+        };
+        let downlink_settings = LinkSettings { delay: Duration::ZERO, ..profile.downlink };
+        let address = link.get_address(0);
+        Self {
+            link,
+            side: 0,
+            address,
+            nat_kind: profile.nat_kind,
+            delay: profile.downlink.delay,
+            commands: VecDeque::new(),
+            uplink: create_link(profile.uplink, SeedPurpose::Uplink),
+            downlink: create_link(downlink_settings, SeedPurpose::Downlink),
+            nat: Nat::new(profile.nat_kind, *address.ip()),
+            process: None,
+        }
+    }
+
+    pub fn push_command(&mut self, time: Instant, command: Command) {
+        let index = self.commands.partition_point(|&(other_time, _)| other_time <= time);
+        self.commands.insert(index, (time, command));
+    }
+
+    /// Runs all events before `end`, and returns the time of the next one.
+    ///
+    /// `inbox` must hold every packet that reaches the downlink before `end`.
+    pub fn run_until(
+        &mut self,
+        end: Instant,
+        inbox: &mut Vec<Envelope>,
+        context: &mut Context<'_>,
+    ) -> Instant {
+        // These loads do not depend on each other, so their cache misses overlap.
+        for envelope in inbox.iter() {
+            black_box(envelope.packet.bytes.last().copied());
+        }
+        // The sort is stable and each source's packets are in order, so the result does not depend
+        // on the order in which threads delivered them.
+        inbox.sort_by_key(|envelope| (envelope.time, envelope.source));
+        while let Some((time, command)) = self.commands.pop_front_if(|(time, _)| *time < end) {
+            self.run_traffic(time, inbox, context);
+            self.run_command(time, command, context);
+        }
+        self.run_traffic(end, inbox, context);
+        let next_command = self.commands.front().map_or(Instant::NEVER, |&(time, _)| time);
+        let next_arrival = inbox.first().map_or(Instant::NEVER, |envelope| envelope.time);
+        let next_departure = self.uplink.get_next_departure();
+        self.get_next_input().min(next_command).min(next_arrival).min(next_departure)
+    }
+
+    fn get_next_input(&self) -> Instant {
+        let next_timer = self.process.as_ref().map(|p| p.timeout.min(p.next_sample));
+        self.downlink.get_next_exit().min(next_timer.unwrap_or(Instant::NEVER))
+    }
+
+    /// Runs the packets and timers before `end`. No command falls in that time, so the three
+    /// stages can run one after the other.
+    fn run_traffic(&mut self, end: Instant, inbox: &mut Vec<Envelope>, context: &mut Context<'_>) {
+        let arrival_count = inbox.partition_point(|envelope| envelope.time < end);
+        for Envelope { time, source, packet, .. } in inbox.drain(..arrival_count) {
+            let is_connected = packet.side == self.side
+                || source == LinkId::PUBLISHER
+                || self.link == LinkId::PUBLISHER;
+            if is_connected && packet.destination.ip() == self.address.ip() {
+                self.downlink.push_packet(time, packet.wire_bytes, packet);
+            }
+        }
+        while let now = self.get_next_input()
+            && now < end
+        {
+            self.run_input(now, context);
+        }
+        while let Some((time, packet)) = self.uplink.poll_departed(end - TICK) {
+            context.router.route_packet(time, self.link, packet);
+        }
+    }
+
+    /// Runs the packets and timers that are due at `now`.
+    fn run_input(&mut self, now: Instant, context: &mut Context<'_>) {
+        let Some(process) = &mut self.process else {
+            while self.downlink.poll_packet(now).is_some() {}
+            return;
+        };
+        let local_time = process.clock.convert_to_local(now);
+        let mut has_input = false;
+        while let Some((_, mut packet)) = self.downlink.poll_packet(now) {
+            if self.nat.accepts_inbound(now, packet.source, packet.destination) {
+                process.receive_packet(local_time, &mut packet);
+                has_input = true;
+            }
+            context.router.recycle_packet(packet);
+        }
+        if process.timeout <= now {
+            process.peer.handle_timeout(local_time);
+            has_input = true;
+        }
+        if process.next_sample <= now {
+            process.record_status(now, context.records);
+        }
+        if has_input {
+            self.poll_output(now, context);
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant, context: &mut Context<'_>) {
+        let Some(process) = self.process.as_mut().filter(|p| p.socket_buffer.is_none()) else {
+            return;
+        };
+        let local_time = process.clock.convert_to_local(now);
+        let router = &mut *context.router;
+        while let Some(transmit) = process.peer.poll_transmit(local_time, &mut router.datagram) {
+            process.sent_bytes += transmit.wire_bytes as u64;
+            if let SocketAddr::V4(destination) = transmit.destination {
+                let mut packet = router.allocate_packet();
+                packet.source = self.nat.translate_outbound(now, destination);
+                packet.destination = destination;
+                packet.side = self.side;
+                packet.wire_bytes = transmit.wire_bytes;
+                self.uplink.push_packet(now, transmit.wire_bytes, packet);
+            }
+            router.datagram.clear();
+        }
+        process.finish_input(now);
+        if process.is_draining && process.peer.is_drained() {
+            self.stop_process(now, context.records);
+        }
+    }
+
+    fn run_command(&mut self, now: Instant, command: Command, context: &mut Context<'_>) {
+        match (command, &mut self.process) {
+            (Command::Start(setup, action), _) => {
+                self.stop_process(now, context.records);
+                let row: Option<&TimelineRow> = action.as_ref().map(|action| &action.row);
+                self.process = Some(Box::new(Process::new(now, *setup, row, context.records)));
+                if let Some(action) = action {
+                    self.apply_action(&action, context.records);
+                }
+            }
+            (Command::Apply(action), _) => self.apply_action(&action, context.records),
+            (Command::Kill, _) => self.stop_process(now, context.records),
+            (Command::Publish(segments), Some(process)) => {
+                process.peer.publish_chunk(process.clock.convert_to_local(now), segments);
+            }
+            (Command::SetLimits(limits), Some(process)) => {
+                process.peer.set_limits(process.clock.convert_to_local(now), limits);
+            }
+            (Command::Publish(_) | Command::SetLimits(_), None) => {}
+        }
+        self.poll_output(now, context);
+    }
+
+    fn apply_action(&mut self, action: &Action, records: &mut RunRecords) {
+        let (now, state) = (action.time, &action.state);
+        self.uplink.set_rate(now, state.uplink);
+        self.downlink.set_rate(now, state.downlink);
+        self.side = state.side;
+        self.address = state.address;
+        let Some(process) = &mut self.process else { return };
+        let local_time = process.clock.convert_to_local(now);
+        process.record_change(&action.row);
+        match action.kind {
+            ActionKind::SetCapacity | ActionKind::SetSide => {}
+            ActionKind::Start | ActionKind::Rebind => {
+                self.nat = Nat::new(self.nat_kind, *state.address.ip());
+            }
+            ActionKind::SetFault => process.peer.set_fault(state.fault),
+            ActionKind::Crash => self.stop_process(now, records),
+            ActionKind::Pause => {
+                process.socket_buffer = Some(SocketBuffer::default());
+                process.timeout = Instant::NEVER;
+            }
+            ActionKind::Resume | ActionKind::Leave => {
+                for mut packet in process.socket_buffer.take().unwrap_or_default().packets {
+                    process.receive_packet(local_time, &mut packet);
+                }
+                if action.kind == ActionKind::Leave {
+                    process.is_draining = true;
+                    process.peer.start_drain(local_time);
+                }
+            }
+        }
+    }
+
+    pub fn stop_process(&mut self, now: Instant, records: &mut RunRecords) {
+        if let Some(mut process) = self.process.take() {
+            process.record_exit(now, records);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The interface between the engine and a peer implementation.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tollbridge_proto::stream::Segment;
+use tollbridge_proto::{Event, Fault, Instant, Peer, PeerConfig, Status, Transmit, ViewerLimits};
+
+use crate::SimulatedSuite;
+
+/// A state machine that the engine can run. Each method has the contract of the [`Peer`] method of
+/// the same name. A benchmark implements it to run another protocol on the same links.
+#[expect(missing_docs, reason = "`Peer` documents each method")]
+pub trait SimulatedPeer: Send + 'static {
+    fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self;
+    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]);
+    fn handle_timeout(&mut self, now: Instant);
+    fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit>;
+    fn poll_event(&mut self) -> Option<Event>;
+    fn poll_timeout(&self) -> Instant;
+    fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>);
+    fn get_status(&self, now: Instant) -> Status;
+
+    fn set_limits(&mut self, _now: Instant, _limits: ViewerLimits) {}
+    fn set_fault(&mut self, _fault: Option<Fault>) {}
+    fn start_drain(&mut self, _now: Instant) {}
+    fn is_drained(&self) -> bool {
+        true
+    }
+}
+
+impl SimulatedPeer for Peer<SimulatedSuite> {
+    fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self {
+        Self::new(config, seed, now)
+    }
+
+    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
+        self.handle_datagram(now, source, datagram);
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.handle_timeout(now);
+    }
+
+    fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.poll_transmit(now, buffer)
+    }
+
+    fn poll_event(&mut self) -> Option<Event> {
+        self.poll_event()
+    }
+
+    fn poll_timeout(&self) -> Instant {
+        self.poll_timeout()
+    }
+
+    fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) {
+        self.publish_chunk(now, segments);
+    }
+
+    fn get_status(&self, now: Instant) -> Status {
+        self.get_status(now)
+    }
+
+    fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
+        self.set_limits(now, limits);
+    }
+
+    fn set_fault(&mut self, fault: Option<Fault>) {
+        self.set_fault(fault);
+    }
+
+    fn start_drain(&mut self, now: Instant) {
+        self.start_drain(now);
+    }
+
+    fn is_drained(&self) -> bool {
+        self.is_drained()
+    }
+}

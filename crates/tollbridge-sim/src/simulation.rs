@@ -1,0 +1,286 @@
+//! Runs a scenario on the engine, and lets a test look and intervene between steps.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+
+use tollbridge_netem::records::{RunRecords, Runner};
+use tollbridge_netem::scenario::{KeyError, Operation};
+use tollbridge_netem::{
+    ActionKind, Driver, EmptySelectionError, Host, LinkCounters, LinkId, Ranking, Scenario,
+    TrueState,
+};
+use tollbridge_proto::stream::{ChunkError, LayoutError, get_chunk_time};
+use tollbridge_proto::{Duration, Instant, Mechanisms, Peer, Status, ViewerLimits};
+
+use crate::broadcast::Broadcast;
+use crate::engine::{Command, Engine, TICK};
+use crate::{SimulatedPeer, SimulatedSuite};
+
+/// The `busiest` selector counts the bytes of this much time.
+const BUSIEST_WINDOW: Duration = Duration::from_secs(5);
+
+/// Settings that are not part of a scenario.
+#[derive(Debug, Clone, Copy)]
+pub struct Options {
+    /// The largest number of threads. The records do not depend on it.
+    pub thread_count: usize,
+    /// The mechanisms of every peer.
+    pub mechanisms: Mechanisms,
+    /// Number of stripes in the base layer.
+    pub base_stripe_count: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            thread_count: std::thread::available_parallelism().map_or(1, NonZero::get),
+            mechanisms: Mechanisms::default(),
+            base_stripe_count: 1,
+        }
+    }
+}
+
+/// Why a simulation cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum SimulationError {
+    /// A value of the scenario is out of range.
+    #[error(transparent)]
+    Scenario(#[from] KeyError),
+    /// The layer rates cannot be cut into stripes.
+    #[error("layer_kbps: {0}")]
+    Layout(#[from] LayoutError),
+    /// A chunk exceeds the size limit of the stream format.
+    #[error("layer_kbps and keyframe_factor: {0}")]
+    Chunk(#[from] ChunkError),
+    /// An event found no peer to act on.
+    #[error(transparent)]
+    Selection(#[from] EmptySelectionError),
+    /// The operating system refused a thread.
+    #[error("cannot start threads: {0}")]
+    Threads(#[from] rayon_core::ThreadPoolBuildError),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum PublisherState {
+    Stopped,
+    Publishing,
+    PublishingLastChunk,
+    Ended,
+}
+
+/// One run of a scenario in virtual time, from the publication of chunk 0.
+pub struct Simulation<P = Peer<SimulatedSuite>> {
+    scenario: Scenario,
+    now: Instant,
+    driver: Driver,
+    engine: Engine<P>,
+    broadcast: Broadcast,
+    next_chunk: u32,
+    publisher_state: PublisherState,
+    publisher_start_count: u32,
+    /// Each peer's sent bytes by peer number, at the start of the window of each `busiest` selector.
+    sent_bytes_snapshots: BTreeMap<Instant, BTreeMap<u32, u64>>,
+    records: RunRecords,
+}
+
+impl Simulation {
+    /// Prepares a run of Tollbridge peers.
+    pub fn new(scenario: &Scenario, options: Options) -> Result<Self, SimulationError> {
+        Self::with_peer_type(scenario, options)
+    }
+}
+
+impl<P: SimulatedPeer> Simulation<P> {
+    /// Prepares a run in which the publisher, the origins and the viewers are of type `P`.
+    pub fn with_peer_type(scenario: &Scenario, options: Options) -> Result<Self, SimulationError> {
+        scenario.validate_values()?;
+        let run = scenario.build_run_info(Runner::Simulator, 1);
+        let driver = Driver::new(scenario, Host::SINGLE);
+        let sent_bytes_snapshots = (driver.list_rankings())
+            .filter(|&(_, ranking)| ranking == Ranking::RecentSentBytes)
+            .map(|(time, _)| (time - BUSIEST_WINDOW, BTreeMap::new()))
+            .collect();
+        let mut simulation = Self {
+            scenario: scenario.clone(),
+            now: Instant::ZERO,
+            driver,
+            engine: Engine::new(scenario, &run, options.thread_count)?,
+            broadcast: Broadcast::new(scenario, &options)?,
+            next_chunk: 0,
+            publisher_state: PublisherState::Stopped,
+            publisher_start_count: 0,
+            sent_bytes_snapshots,
+            records: RunRecords::new(run),
+        };
+        simulation.start_publisher();
+        Ok(simulation)
+    }
+
+    /// Runs every event before `time`, or before the end of the scenario if that is earlier.
+    /// The records do not depend on how a run is cut into steps.
+    pub fn run_until(&mut self, time: Instant) -> Result<(), SimulationError> {
+        let time = time.min(self.scenario.get_end_time());
+        while self.now < time {
+            self.take_sent_bytes_snapshot();
+            if self.now == Instant::ZERO + get_chunk_time(self.next_chunk) {
+                self.publish_next_chunk()?;
+            }
+            let end = time.min(self.get_next_checkpoint());
+            self.dispatch_actions(end)?;
+            self.engine.run_interval(self.now, end);
+            self.now = end;
+        }
+        Ok(())
+    }
+
+    /// Runs to the end of the scenario, and returns the records.
+    pub fn run_to_end(mut self) -> Result<RunRecords, SimulationError> {
+        self.run_until(Instant::NEVER)?;
+        self.engine.collect_records(self.now, &mut self.records);
+        Ok(self.records)
+    }
+
+    /// Returns the time that the run has reached.
+    pub fn get_time(&self) -> Instant {
+        self.now
+    }
+
+    /// Returns the number of packets sent so far.
+    pub fn count_packets(&self) -> u64 {
+        self.engine.count_packets()
+    }
+
+    /// Returns the true state of the origins, and of the viewers that have joined and not exited.
+    pub fn list_states(&self) -> impl Iterator<Item = TrueState> {
+        self.driver.list_states()
+    }
+
+    /// Returns the true state of the peer on `link`.
+    pub fn get_state(&self, link: LinkId) -> Option<TrueState> {
+        self.driver.get_state(link)
+    }
+
+    /// Returns the status of the process on `link`, which may be [`LinkId::PUBLISHER`].
+    pub fn get_status(&self, link: LinkId) -> Option<Status> {
+        self.engine.inspect_node(link, |node| Some(node.process.as_ref()?.get_status(self.now)))?
+    }
+
+    /// Returns `inspect` of the state machine on `link`.
+    pub fn inspect_peer<T>(&self, link: LinkId, inspect: impl FnOnce(&P) -> T) -> Option<T> {
+        self.engine.inspect_node(link, |node| Some(inspect(&node.process.as_ref()?.peer)))?
+    }
+
+    /// Returns the totals of the uplink and the downlink of `link`.
+    pub fn get_link_counters(&self, link: LinkId) -> Option<[LinkCounters; 2]> {
+        self.engine
+            .inspect_node(link, |node| [&node.uplink, &node.downlink].map(|l| l.get_counters()))
+    }
+
+    /// Applies `operation` to the origins and viewers on `links` now, as an event would.
+    pub fn apply_operation(&mut self, links: &[LinkId], operation: Operation) {
+        self.driver.schedule_operation(self.now, links, operation);
+    }
+
+    /// Changes the user's limits of the viewer on `link` now. The timeline does not show them.
+    pub fn set_limits(&mut self, link: LinkId, limits: ViewerLimits) {
+        self.push_command(link, Command::SetLimits(limits));
+    }
+
+    /// Kills the publisher. The chunks until [`start_publisher`](Self::start_publisher) never exist.
+    pub fn crash_publisher(&mut self) {
+        self.publisher_state = PublisherState::Stopped;
+        self.push_command(LinkId::PUBLISHER, Command::Kill);
+    }
+
+    /// Starts a new publisher process, with empty memory, on the same stream clock.
+    pub fn start_publisher(&mut self) {
+        let setup = self.broadcast.build_publisher_setup(self.now, self.publisher_start_count);
+        self.publisher_start_count += 1;
+        self.publisher_state = PublisherState::Publishing;
+        self.push_command(LinkId::PUBLISHER, Command::Start(Box::new(setup), None));
+    }
+
+    /// Makes the next chunk the last of the broadcast.
+    pub fn end_broadcast(&mut self) {
+        if self.publisher_state == PublisherState::Publishing {
+            self.publisher_state = PublisherState::PublishingLastChunk;
+        }
+    }
+
+    fn push_command(&mut self, link: LinkId, command: Command) {
+        self.engine.push_command(&self.scenario, self.now, link, command);
+    }
+
+    /// Returns the next time at which all peers must be at the same time.
+    fn get_next_checkpoint(&self) -> Instant {
+        let ranking_times = self.driver.list_rankings().map(|(time, _)| time);
+        (ranking_times.chain(self.sent_bytes_snapshots.keys().copied()))
+            .filter(|&time| time > self.now)
+            .fold(Instant::ZERO + get_chunk_time(self.next_chunk), Instant::min)
+    }
+
+    fn publish_next_chunk(&mut self) -> Result<(), SimulationError> {
+        let chunk = self.next_chunk;
+        self.next_chunk += 1;
+        let is_last = match self.publisher_state {
+            PublisherState::Stopped | PublisherState::Ended => return Ok(()),
+            PublisherState::Publishing => false,
+            PublisherState::PublishingLastChunk => {
+                self.publisher_state = PublisherState::Ended;
+                true
+            }
+        };
+        let segments = self.broadcast.publish_chunk(chunk, is_last, &mut self.records)?;
+        self.push_command(LinkId::PUBLISHER, Command::Publish(segments));
+        Ok(())
+    }
+
+    fn take_sent_bytes_snapshot(&mut self) {
+        if let Some(snapshot) = self.sent_bytes_snapshots.get_mut(&self.now) {
+            let states = self.driver.list_states();
+            snapshot
+                .extend(states.map(|state| (state.peer, get_sent_bytes(&self.engine, state.link))));
+        }
+    }
+
+    /// Hands the actions before `end` to their nodes. A ranking is always at a checkpoint, so it
+    /// sees the peers at its own time.
+    fn dispatch_actions(&mut self, end: Instant) -> Result<(), SimulationError> {
+        let (now, engine) = (self.now, &self.engine);
+        let snapshot = self.sent_bytes_snapshots.get(&(now - BUSIEST_WINDOW));
+        let actions = self.driver.advance_to(end - TICK, |ranking, state| match ranking {
+            Ranking::RecentSentBytes => {
+                let earlier_bytes = snapshot.and_then(|snapshot| snapshot.get(&state.peer));
+                get_sent_bytes(engine, state.link) - earlier_bytes.unwrap_or(&0)
+            }
+            Ranking::BaseSubtreeSize => get_base_subtree_size(engine, state.link, now).unwrap_or(0),
+        })?;
+        for action in actions {
+            self.records.timeline.push(action.row.clone());
+            let (time, link) = (action.time, action.state.link);
+            let command = if action.kind == ActionKind::Start {
+                let setup = self.broadcast.build_peer_setup(&action);
+                Command::Start(Box::new(setup), Some(Box::new(action)))
+            } else {
+                Command::Apply(Box::new(action))
+            };
+            self.engine.push_command(&self.scenario, time, link, command);
+        }
+        Ok(())
+    }
+}
+
+fn get_sent_bytes<P: SimulatedPeer>(engine: &Engine<P>, link: LinkId) -> u64 {
+    engine.inspect_node(link, |node| Some(node.process.as_ref()?.sent_bytes)).flatten().unwrap_or(0)
+}
+
+fn get_base_subtree_size<P: SimulatedPeer>(
+    engine: &Engine<P>,
+    link: LinkId,
+    now: Instant,
+) -> Option<u64> {
+    let status =
+        engine.inspect_node(link, |node| Some(node.process.as_ref()?.get_status(now)))??;
+    let base_stripes = status.stripes.iter().filter(|stripe| stripe.layer == 0);
+    base_stripes.map(|stripe| stripe.subtree_size.into()).max()
+}
