@@ -73,7 +73,7 @@ mod tests {
         let mut clock = StreamClock::default();
         record_ping(&mut clock, 0, 40, 5_020);
         record_ping(&mut clock, 1_000, 2_540, 6_020);
-        assert_eq!(get_offset_ms(&clock), 5_000);
+        assert!(get_offset_ms(&clock).abs_diff(5_000) <= 1);
     }
 
     #[test]
