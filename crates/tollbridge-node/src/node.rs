@@ -11,7 +11,7 @@ use tollbridge_proto::{
 };
 
 use crate::batcher::Batcher;
-use crate::clock::read_clock;
+use crate::clock::{read_clock, read_unix_time};
 use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
 use crate::socket::{DatagramBatch, DatagramSocket, UdpSocket};
@@ -93,6 +93,10 @@ impl<S: DatagramSocket> Node<S> {
     pub fn run_once(&mut self) -> io::Result<bool> {
         self.wait_for_work()?;
         self.woke_at = read_clock();
+        if self.handle.get_role() != Role::Viewer {
+            // A viewer's wall clock may be wrong, so it takes this time from an origin.
+            self.peer.set_unix_time(self.now, read_unix_time() - (self.woke_at - self.now));
+        }
         self.receive_datagrams()?;
         self.now = read_clock().max(self.now);
         if self.peer.poll_timeout() <= self.now {

@@ -110,6 +110,7 @@ fn build_router(node: NodeHandle, host_names: Vec<String>) -> Router {
     let router = match node.get_role() {
         Role::Viewer => router
             .route("/chunks", get(streams::get_chunks))
+            .route("/live.webm", get(streams::get_video))
             .route("/limits", get(control::get_limits).patch(control::patch_limits)),
         Role::Publisher { .. } => router.route("/end", post(control::post_end)),
         Role::Origin => router,

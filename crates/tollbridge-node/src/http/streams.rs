@@ -10,6 +10,7 @@ use base64::Engine;
 use serde::Deserialize;
 use serde_json::json;
 use sha2::{Digest, Sha256};
+use tollbridge_media::{WebmMuxer, is_video_payload};
 use tollbridge_proto::stream::join_layer;
 
 use crate::{ChunkReader, ChunkReport, NodeHandle};
@@ -35,6 +36,24 @@ pub(super) async fn get_chunks(
 ) -> Response {
     let encode_report = move |report| format_line(&report, query.payload).into_bytes();
     stream_reports(node.read_chunks(), "application/x-ndjson", encode_report)
+}
+
+pub(super) async fn get_video(State(node): State<NodeHandle>) -> Response {
+    let last_played = node.borrow_playout_log().find_last_played().cloned();
+    let base_payload = last_played.map(|played| join_layer(&played.segments, 0));
+    if base_payload.is_some_and(|payload| !payload.is_empty() && !is_video_payload(&payload)) {
+        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, "the stream carries no video\n")
+            .into_response();
+    }
+    let mut muxer = WebmMuxer::default();
+    stream_reports(
+        node.read_chunks_from_keyframe(),
+        tollbridge_media::CONTENT_TYPE,
+        move |report| {
+            // The muxer treats a chunk that it refuses, or that has no layers, as a skip.
+            muxer.push_chunk(report.get_chunk(), &report.join_layers()).unwrap_or_default()
+        },
+    )
 }
 
 /// Returns a response that encodes a report only when the connection can take more bytes.

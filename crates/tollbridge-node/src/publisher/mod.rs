@@ -1,17 +1,22 @@
 //! Signs the chunks of a source and feeds them to the origins.
 
 mod synthetic;
+#[cfg(feature = "encoder")]
+mod video;
 
 use std::error::Error;
 use std::io;
 
 use pollster::block_on;
+use tollbridge_proto::audience::LayerRateController;
 use tollbridge_proto::stream::{
     ChunkHeader, Layout, SigningKey, get_chunk_at, get_chunk_time, sign_chunk,
 };
 use tollbridge_proto::{Instant, LAYER_COUNT, StandardSuite};
 
 pub use synthetic::PacedSyntheticSource;
+#[cfg(feature = "encoder")]
+pub use video::start_encoder;
 
 use crate::files::{PublisherState, StateError};
 use crate::{DatagramSocket, Node, NodeHandle, read_clock, sleep_until};
@@ -118,6 +123,7 @@ impl Publisher {
         source: &mut dyn ChunkSource,
     ) -> Result<(), PublishError> {
         let mut next_chunk = self.schedule.first_chunk;
+        let mut rate_controller = LayerRateController::new(self.layout, read_clock());
         while !node.is_stopped() {
             let output = source.wait_for_output()?;
             let due_chunk = self.schedule.get_due_chunk(read_clock()).max(next_chunk);
@@ -141,6 +147,13 @@ impl Publisher {
                 // Origins may still request its blocks until it is played.
                 std::thread::sleep(node.get_playout_delay().into());
                 break;
+            }
+            if self.adapts_layer_rates && header.is_keyframe() {
+                let audience = block_on(node.get_status()).audience;
+                if let Some(layout) = rate_controller.propose_layout(read_clock(), &audience) {
+                    tracing::info!(layer_kbps = ?layout.get_cumulative_kbps(), "changing the rates");
+                    source.set_layout(layout)?;
+                }
             }
         }
         Ok(())

@@ -143,6 +143,29 @@ fn start_source(arguments: &Arguments, schedule: Schedule) -> anyhow::Result<Box
     Ok(Box::new(PacedSyntheticSource::new(source, arguments.layer_kbps, schedule)))
 }
 
+#[cfg(feature = "encoder")]
+fn start_video_source(
+    arguments: &Arguments,
+    schedule: Schedule,
+) -> anyhow::Result<Box<dyn ChunkSource>> {
+    use tollbridge_media::encoder::{EncoderConfig, Secret};
+    use tollbridge_node::files::read_text_file;
+
+    let video = &arguments.video;
+    let secret = video.ingest_secret_file.as_deref().map(read_text_file).transpose()?;
+    let config = EncoderConfig {
+        secret: secret.map(|text| Secret::new(text.trim().into())),
+        loop_file: video.loop_file,
+        max_height: video.max_height,
+        max_cores: video.max_cores.map(usize::from),
+        layer_kbps: arguments.layer_kbps.get_cumulative_kbps(),
+        keyframe_interval_chunks: arguments.keyframe_interval_chunks,
+        ..EncoderConfig::new(arguments.source.parse().context("--source")?)
+    };
+    Ok(Box::new(tollbridge_node::publisher::start_encoder(config, schedule)?))
+}
+
+#[cfg(not(feature = "encoder"))]
 fn start_video_source(_: &Arguments, _: Schedule) -> anyhow::Result<Box<dyn ChunkSource>> {
     anyhow::bail!("--source: this build lacks the `encoder` feature, so it has only `synthetic`")
 }
