@@ -1,0 +1,54 @@
+# Greedy layer rates
+
+## Problem
+A viewer plays the highest cumulative rate that it attains, and the rest of its capacity is idle. The
+default steps are factors of 1.7 to 2.3, so an audience just below a layer loses up to half its rate.
+The publisher must choose the three middle rates from a summary of fixed size.
+
+## Options
+All figures are computed on a model, not on a running overlay. Each of 500 audiences has 1,000
+downlinks from one to four log-normal clusters (medians 500 to 8,000 kbit/s, sigma 0.05 to 0.65) and
+ample uplink. A method sees the histogram, and is scored by total played rate on the exact downlinks.
+`cargo test -p tollbridge-proto --lib greedy_choice -- --nocapture` prints the table.
+
+- *Insertion*: start with 300 and 4,500 kbit/s, and insert the best rate three times.
+- *Chosen*: insertion, then remove and reinsert each middle rate until nothing improves.
+- *Exhaustive*: the best of all 336 layouts on bucket boundaries that keep the step limits.
+- *Unconstrained*: dynamic programming on the exact downlinks, on a 10 kbit/s grid, with no step limits.
+
+| Ratio | Minimum | p5 | Median | p95 | Maximum |
+|---|---|---|---|---|---|
+| insertion / exhaustive | 0.902 | 0.954 | 0.996 | 1.000 | 1.000 |
+| **chosen / exhaustive** | 0.943 | 0.991 | 1.000 | 1.000 | 1.000 |
+| exhaustive / unconstrained | 0.932 | 0.951 | 0.990 | 0.997 | 1.000 |
+| chosen / unconstrained | 0.920 | 0.947 | 0.988 | 0.997 | 1.000 |
+| chosen / default rates | 0.996 | 1.006 | 1.036 | 1.183 | 1.491 |
+
+Two audiences that the default rates fit badly:
+
+| Audience | Chosen rates | Mean played rate |
+|---|---|---|
+| Equal groups at 650, 1,300, 2,550 and 9,000 kbit/s | 300, 630, 1,250, 2,500, 4,500 | 1,725 to 2,220 kbit/s (+29 %) |
+| Fast downlinks, 2,300 kbit/s of uplink each | a layer at 2,000 | highest layer for all: 1,400 to 2,000 kbit/s |
+
+The second row overstates the gain in total rate: under the default rates, the spare uplink would
+carry a higher layer to part of the audience. The new layer spreads it evenly.
+
+## Wrong guess
+Reinsertion was expected to stay within 5 % of exhaustive search. The worst audience loses 5.7 %,
+because moving one rate at a time stops at a local optimum. The test's bound is now 0.94. With only
+336 valid layouts, exhaustive search is also affordable, and would gain under 1 % on 95 % of these audiences.
+
+## Choice
+Insertion with reinsertion, which by itself raises the p5 from 0.954 to 0.991. The buckets and the step
+limits together cost 1 % at the median. The limits and thresholds below are reasoned, not tuned.
+
+- **Candidates are bucket boundaries**, since only there is the number of viewers known exactly. The R20
+  series contains the default top rate. A current rate inside a bucket is scored by interpolation.
+- **The uplink cap is rounded down** to a boundary, with every viewer priced at the top of its bucket.
+  A layer exactly at the fluid bound would fail for everyone at the smallest fall in supply.
+- **Steps of at least 1.2 times and 100 kbit/s** keep each layer worth its headers. **Steps of at most 3
+  times** keep "within one layer of the fair rate" meaningful: without that limit, a fast audience
+  would pull all middle rates to the top, and a slow viewer would be left with the base layer.
+- **A change needs 5 % for 10 s**, since it renumbers the enhancement stripes. The median audience above
+  gains 3.6 %, and so keeps the default rates.
