@@ -4,10 +4,14 @@ use std::process::ExitCode;
 
 mod check;
 mod completions;
+#[cfg(feature = "encoder")]
+mod demo;
 mod keygen;
 mod origin;
 mod publish;
 mod report;
+mod swarm;
+mod swarm_peer;
 mod token;
 mod view;
 
@@ -22,6 +26,10 @@ pub enum Command {
     Publish(publish::Arguments),
     Origin(origin::Arguments),
     View(view::Arguments),
+    #[cfg(feature = "encoder")]
+    Demo(demo::Arguments),
+    Swarm(swarm::Arguments),
+    SwarmPeer(swarm_peer::Arguments),
     Check(check::Arguments),
     Report(report::Arguments),
     Completions(completions::Arguments),
@@ -36,6 +44,10 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Publish(arguments) => publish::run_command(arguments),
         Command::Origin(arguments) => origin::run_command(arguments),
         Command::View(arguments) => view::run_command(arguments),
+        #[cfg(feature = "encoder")]
+        Command::Demo(arguments) => demo::run_command(arguments),
+        Command::Swarm(arguments) => swarm::run_command(arguments),
+        Command::SwarmPeer(arguments) => swarm_peer::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::Report(arguments) => report::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),

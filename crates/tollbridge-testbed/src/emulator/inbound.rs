@@ -1,0 +1,145 @@
+//! From the real socket to the peer: the rest of the path's delay, the NAT, then the downlink.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+
+use tollbridge_netem::{Link, LinkId, LinkSettings, Nat, SeedPurpose, derive_seed};
+use tollbridge_node::read_clock;
+use tollbridge_proto::{Bitrate, Duration, Instant};
+
+use super::bundle::{Header, MAX_BUNDLE_BYTES, decode_packet};
+use super::{EmulatorConfig, EmulatorHealth, Packet, SharedMemory};
+
+/// Further packets stay in the real socket's buffer.
+const MAX_HELD_PACKET_COUNT: usize = 32_768;
+/// Bounds the work of one call.
+const MAX_READ_COUNT: usize = 4_096;
+/// Bounds the number of distinct values in the lateness histogram.
+const MAX_LATENESS_MS: u64 = 2_000;
+
+/// The receiving half of an emulated link.
+///
+/// The downlink's fixed delay is applied before its queue instead of after it. That changes no
+/// arrival time, and leaves a packet that much longer to cross the real network.
+#[derive(Debug)]
+pub struct Inbound {
+    buffer: Vec<u8>,
+    /// Packets that have not reached the downlink's queue, by that time and their order of receipt.
+    held: BTreeMap<(Instant, u64), HeldPacket>,
+    received_count: u64,
+    /// The packet's arrival at the queue is later than it should be by this duration.
+    downlink: Link<(Packet, Duration)>,
+    /// The latest time passed to `downlink`.
+    now: Instant,
+    /// The next expected sequence number, by source link.
+    sequences: BTreeMap<LinkId, u32>,
+    health: EmulatorHealth,
+}
+
+#[derive(Debug)]
+struct HeldPacket {
+    packet: Packet,
+    /// `None` for packets to and from the publisher, which is outside partitions.
+    side: Option<u32>,
+}
+
+impl Inbound {
+    pub fn new(config: &EmulatorConfig, rate: Bitrate) -> Self {
+        let seed = derive_seed(config.seed, SeedPurpose::Downlink, config.link.0.into());
+        let settings = LinkSettings { delay: Duration::ZERO, ..config.profile.downlink };
+        Self {
+            buffer: vec![0; MAX_BUNDLE_BYTES],
+            held: BTreeMap::new(),
+            received_count: 0,
+            downlink: Link::new(settings, rate, seed),
+            now: Instant::ZERO,
+            sequences: BTreeMap::new(),
+            health: EmulatorHealth::default(),
+        }
+    }
+
+    pub fn set_rate(&mut self, rate: Bitrate) {
+        self.downlink.set_rate(self.now, rate);
+    }
+
+    pub fn take_health(&mut self) -> EmulatorHealth {
+        std::mem::take(&mut self.health)
+    }
+
+    /// Moves the bundles in `socket` to the held packets.
+    pub fn read_socket(
+        &mut self,
+        socket: &UdpSocket,
+        config: &EmulatorConfig,
+        shared: &SharedMemory,
+    ) -> io::Result<()> {
+        for _ in 0..MAX_READ_COUNT {
+            if self.held.len() >= MAX_HELD_PACKET_COUNT {
+                break;
+            }
+            match socket.recv(&mut self.buffer) {
+                Ok(length) => self.hold_bundle(length, config, shared),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes the packets that have crossed the downlink by `now` to `handle_datagram`.
+    pub fn deliver_packets(
+        &mut self,
+        now: Instant,
+        side: u32,
+        nat: &Nat,
+        handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
+    ) {
+        while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 <= now) {
+            let ((arrival, _), HeldPacket { packet, side: source_side }) = entry.remove_entry();
+            self.now = self.now.max(arrival);
+            if source_side.is_none_or(|source_side| source_side == side)
+                && nat.accepts_inbound(self.now, packet.source, packet.destination)
+            {
+                let wire_bytes = packet.get_wire_bytes();
+                self.downlink.push_packet(self.now, wire_bytes, (packet, self.now - arrival));
+            }
+        }
+        self.now = self.now.max(now);
+        while let Some((arrival, (mut packet, lateness))) = self.downlink.poll_packet(self.now) {
+            let lateness_ms = (lateness + (now - arrival)).as_millis().min(MAX_LATENESS_MS);
+            self.health.lateness_ms.add_sample(lateness_ms as u32);
+            handle_datagram(arrival, packet.source.into(), &mut packet.payload);
+        }
+    }
+
+    /// Ignores a datagram that is not a bundle of this run.
+    fn hold_bundle(&mut self, length: usize, config: &EmulatorConfig, shared: &SharedMemory) {
+        let mut input = &self.buffer[..length];
+        let header =
+            Header::decode(&mut input).ok().filter(|header| header.run_id == config.run_id);
+        let Some(Header { sent_at, sequence, route, .. }) = header else { return };
+        let Some(link) = LinkId::from_ip(*route.source.ip()) else { return };
+        let get_host_index = |link| config.directory.placement.get_host_index(link);
+        let local_sent_at = if get_host_index(link) == get_host_index(config.link) {
+            sent_at
+        } else {
+            shared.convert_remote_time(get_host_index(link), sent_at, read_clock())
+        };
+        let side = (![link, config.link].contains(&LinkId::PUBLISHER)).then_some(route.side);
+
+        let expected = self.sequences.entry(link).or_insert(sequence);
+        // A lower number comes from a restarted sender.
+        self.health.dropped_packet_count += u64::from(sequence.saturating_sub(*expected));
+        *expected = sequence;
+        while let Some((arrival, payload)) = decode_packet(&mut input) {
+            let arrival = local_sent_at + (arrival - sent_at) - (sent_at - arrival)
+                + config.profile.downlink.delay;
+            let (source, destination) = (route.source, route.destination);
+            let packet = Packet { source, destination, payload: payload.into() };
+            self.held.insert((arrival, self.received_count), HeldPacket { packet, side });
+            self.received_count += 1;
+            *expected = expected.wrapping_add(1);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The link emulator: one peer's access link and NAT, between its node and its real UDP socket.
+//!
+//! The sender runs a packet through its NAT and uplink, and puts it on the real network at once,
+//! labelled with the time at which it is to reach the receiver's downlink. The receiver holds it
+//! until then, and runs it through its own NAT and downlink. Both work on a coarse tick, but the
+//! peer gets each packet's exact arrival time, as it would from a kernel timestamp. Real
+//! scheduling and transit time therefore go unseen while they are shorter than the emulated
+//! delay. `journal/swarm-emulator.md` has the alternatives and their costs.
+
+mod bundle;
+mod directory;
+mod inbound;
+mod outbound;
+mod shared;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
+use std::os::fd::BorrowedFd;
+
+use serde::{Deserialize, Serialize};
+use tollbridge_netem::records::Histogram;
+use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Nat};
+use tollbridge_node::{DatagramBatch, DatagramSocket, read_clock, sleep_until};
+use tollbridge_proto::{Duration, Instant};
+
+pub use directory::HostDirectory;
+use inbound::Inbound;
+use outbound::Outbound;
+pub use shared::{LinkState, SharedMemory, Slot};
+
+/// The IPv4 and UDP headers, which count toward a link's capacity.
+const HEADER_BYTES: usize = 28;
+/// Requested size of the real socket's buffers. The kernel limits it to `net.core.rmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// After a pause, lateness and loss are the pause's doing for this long, not the host's.
+const RESUME_GRACE: Duration = Duration::from_secs(1);
+
+/// The fixed settings of one emulated link.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct EmulatorConfig {
+    /// The link to emulate.
+    pub link: LinkId,
+    /// Its queues, delays, loss and NAT type.
+    pub profile: LinkProfile,
+    /// The delays between links.
+    pub core: CoreNetwork,
+    /// Where the real sockets of all links are.
+    pub directory: HostDirectory,
+    /// The same on every host of one run. Datagrams of other runs are ignored.
+    pub run_id: u64,
+    /// Determines loss and jitter.
+    pub seed: u64,
+    /// The longest time between two reads of the real socket.
+    pub tick: Duration,
+}
+
+/// How faithfully the emulator worked during an interval.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct EmulatorHealth {
+    /// Packets by the milliseconds from their emulated arrival to their delivery to the peer.
+    pub lateness_ms: Histogram,
+    /// Packets lost beneath the emulator, at a full socket buffer or on the real network.
+    pub dropped_packet_count: u64,
+}
+
+/// A datagram on an emulated link.
+#[derive(Debug)]
+struct Packet {
+    source: SocketAddrV4,
+    destination: SocketAddrV4,
+    payload: Box<[u8]>,
+}
+
+impl Packet {
+    fn get_wire_bytes(&self) -> usize {
+        self.payload.len() + HEADER_BYTES
+    }
+}
+
+/// A socket behind an emulated access link. Its user sees only virtual addresses.
+///
+/// The real socket is not connected, so the kernel reports no ICMP error to it.
+#[derive(Debug)]
+pub struct EmulatedSocket {
+    config: EmulatorConfig,
+    socket: UdpSocket,
+    shared: SharedMemory,
+    slot_index: usize,
+    state: LinkState,
+    nat: Nat,
+    outbound: Outbound,
+    inbound: Inbound,
+    next_tick: Instant,
+}
+
+impl EmulatedSocket {
+    /// Binds the link's real socket. The slot at `slot_index` of `shared` controls the link.
+    pub fn bind(
+        config: EmulatorConfig,
+        shared: SharedMemory,
+        slot_index: usize,
+    ) -> io::Result<Self> {
+        let address = config.directory.get_bind_address(config.link)?;
+        let socket = UdpSocket::bind(address).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot bind {address}: {error}"))
+        })?;
+        socket.set_nonblocking(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+        rustix::net::sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
+        let state = shared.get_slot(slot_index).load_state();
+        Ok(Self {
+            nat: Nat::new(config.profile.nat_kind, state.public_ip),
+            outbound: Outbound::new(&config, state.uplink),
+            inbound: Inbound::new(&config, state.downlink),
+            next_tick: Instant::ZERO,
+            config,
+            socket,
+            shared,
+            slot_index,
+            state,
+        })
+    }
+
+    /// Returns the link's state as of the last [`receive`](DatagramSocket::receive).
+    pub fn get_state(&self) -> &LinkState {
+        &self.state
+    }
+
+    /// Returns the health since the previous call.
+    pub fn take_health(&mut self) -> EmulatorHealth {
+        self.inbound.take_health()
+    }
+
+    /// Blocks until the uplink is empty, as a real one empties after its peer has exited.
+    pub fn drain_uplink(&mut self) {
+        while !self.outbound.is_empty() {
+            sleep_until(read_clock() + self.config.tick);
+            self.flush(read_clock());
+        }
+    }
+
+    fn apply_state(&mut self, now: Instant) {
+        let state = self.shared.get_slot(self.slot_index).load_state();
+        if state.uplink != self.state.uplink {
+            self.outbound.set_rate(now, state.uplink);
+        }
+        if state.downlink != self.state.downlink {
+            self.inbound.set_rate(state.downlink);
+        }
+        if state.public_ip != self.state.public_ip {
+            self.nat = Nat::new(self.config.profile.nat_kind, state.public_ip);
+        }
+        self.state = state;
+    }
+}
+
+impl DatagramSocket for EmulatedSocket {
+    fn receive(
+        &mut self,
+        now: Instant,
+        handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
+    ) -> io::Result<()> {
+        self.next_tick = now + self.config.tick;
+        self.apply_state(now);
+        self.inbound.read_socket(&self.socket, &self.config, &self.shared)?;
+        self.inbound.deliver_packets(now, self.state.side, &self.nat, handle_datagram);
+        if now < self.state.resumed_at + RESUME_GRACE {
+            self.inbound.take_health();
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, now: Instant, batch: DatagramBatch<'_>) {
+        let SocketAddr::V4(destination) = batch.destination else { return };
+        let source = self.nat.translate_outbound(now, destination);
+        let mut sent_bytes = 0;
+        for datagram in batch.iter_datagrams() {
+            let packet = Packet { source, destination, payload: datagram.into() };
+            sent_bytes += packet.get_wire_bytes();
+            self.outbound.push_packet(now, packet);
+        }
+        self.shared.get_slot(self.slot_index).add_sent_bytes(sent_bytes as u64);
+    }
+
+    fn flush(&mut self, now: Instant) {
+        self.outbound.send_departed(now, self.state.side, &self.socket, &self.config);
+    }
+
+    fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
+    fn poll_timeout(&self) -> Instant {
+        self.next_tick
+    }
+}

@@ -1,0 +1,165 @@
+//! The settings of one host's runner.
+
+use std::ffi::OsString;
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use tollbridge_netem::{Host, LinkId, Placement, Scenario};
+use tollbridge_node::{read_clock, read_unix_time};
+use tollbridge_proto::stream::{Layout, SyntheticSource};
+use tollbridge_proto::{Duration, Instant, LAYER_COUNT, StandardSuite};
+
+use super::SwarmError;
+use crate::emulator::{HostDirectory, SharedMemory};
+
+/// The first UDP port on each host, below the range of ephemeral ports.
+pub const DEFAULT_BASE_PORT: u16 = 10_000;
+/// The emulator's tick, equal to a real node's.
+pub const DEFAULT_TICK: Duration = Duration::from_millis(4);
+/// Time from the start of a single host's runner to the publication of chunk 0.
+const START_DELAY: Duration = Duration::from_secs(1);
+/// A later start time is taken for a mistake, such as milliseconds in place of seconds.
+const MAX_START_DELAY: Duration = Duration::from_secs(86_400);
+
+/// Everything that one host's runner needs.
+#[derive(Debug, Clone)]
+pub struct SwarmConfig {
+    /// The scenario of the whole run, the same on every host.
+    pub scenario: Scenario,
+    /// What the publisher broadcasts.
+    pub feed: Feed,
+    /// The hosts of the run.
+    pub hosts: HostSet,
+    /// The first UDP port on each host.
+    pub base_port: u16,
+    /// The longest time between two reads of a peer's real socket.
+    pub tick: Duration,
+    /// A program that passes its last argument to [`run_peer`](super::run_peer).
+    pub peer_program: PathBuf,
+    /// The arguments before that one.
+    pub peer_arguments: Vec<OsString>,
+}
+
+/// What the publisher broadcasts.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Feed {
+    /// Pseudo-random bytes at the scenario's rates.
+    Synthetic,
+    /// Encoded video from a file, in a loop, or else from the generated test picture.
+    #[cfg(feature = "encoder")]
+    Video(Option<PathBuf>),
+}
+
+/// The hosts of a run. All but `own_index` must be the same on each of them.
+#[derive(Debug, Clone)]
+pub struct HostSet {
+    /// The address of each host.
+    pub addresses: Vec<IpAddr>,
+    /// This host's index in `addresses`.
+    pub own_index: u32,
+    /// The last hosts, this many, run all origins and no viewer.
+    pub origin_host_count: u32,
+    /// The publication of chunk 0, as the time since 1970.
+    pub start_time: Duration,
+}
+
+impl HostSet {
+    /// Returns this machine alone, starting shortly. Its loopback address derives from the process
+    /// ID, so that several swarms can run on one machine without sharing a port.
+    pub fn create_single() -> Self {
+        let address = Ipv4Addr::from_bits(127 << 24 | 1 << 23 | std::process::id());
+        Self {
+            addresses: vec![address.into()],
+            own_index: 0,
+            origin_host_count: 0,
+            start_time: read_unix_time() + START_DELAY,
+        }
+    }
+
+    pub(super) fn get_host(&self) -> Host {
+        Host { index: self.own_index, count: self.addresses.len() as u32 }
+    }
+
+    /// Returns the start time on the monotonic clock.
+    pub(super) fn get_start_instant(&self) -> Result<Instant, SwarmError> {
+        let now = read_unix_time();
+        let cause = match self.start_time - now {
+            Duration::ZERO => "has passed",
+            delay if delay > MAX_START_DELAY => "is more than a day ahead",
+            delay => return Ok(read_clock() + delay),
+        };
+        let [start_s, now_s] = [self.start_time, now].map(Duration::as_secs_f64);
+        Err(SwarmError::InvalidSettings(format!(
+            "the start time {start_s} {cause}: this host's clock shows {now_s:.0}"
+        )))
+    }
+}
+
+impl SwarmConfig {
+    /// Checks the hosts and ports, and returns the real address of every link.
+    pub(super) fn build_directory(&self) -> Result<HostDirectory, SwarmError> {
+        let HostSet { addresses, own_index, origin_host_count, .. } = &self.hosts;
+        let host_count = addresses.len();
+        let reject = |cause| Err(SwarmError::InvalidSettings(cause));
+        if host_count > SharedMemory::MAX_HOST_COUNT {
+            return reject(format!("{host_count} hosts exceed {}", SharedMemory::MAX_HOST_COUNT));
+        }
+        if *own_index as usize >= host_count {
+            return reject(format!("host index {own_index} is not below {host_count} hosts"));
+        }
+        if *origin_host_count as usize >= host_count {
+            return reject(format!("{origin_host_count} origin hosts leave none for viewers"));
+        }
+        if let Some(index) = (1..host_count).find(|&end| addresses[..end].contains(&addresses[end]))
+        {
+            return reject(format!("the host list has the address {} twice", addresses[index]));
+        }
+        let directory = HostDirectory {
+            addresses: addresses.clone(),
+            placement: Placement::new(&self.scenario, host_count as u32, *origin_host_count),
+            base_port: self.base_port,
+        };
+        let last_link = LinkId(self.scenario.origins.count + self.scenario.viewers - 1);
+        if directory.get_real_address(last_link).is_none() {
+            let (viewer_count, base_port) = (self.scenario.viewers, self.base_port);
+            return reject(format!(
+                "{viewer_count} viewers need more ports than follow {base_port}"
+            ));
+        }
+        Ok(directory)
+    }
+}
+
+/// The part of a scenario that describes the stream, which is all that a peer is told.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StreamSettings {
+    /// Determines the keys and the synthetic payloads.
+    pub seed: u64,
+    pub origin_count: u32,
+    pub playout_delay: Duration,
+    pub layer_kbps: [u32; LAYER_COUNT],
+    pub keyframe_interval: Duration,
+    pub keyframe_factor: f64,
+}
+
+impl StreamSettings {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            seed: scenario.seed,
+            origin_count: scenario.origins.count,
+            playout_delay: Duration::from_millis(scenario.playout_delay_ms),
+            layer_kbps: scenario.layer_kbps,
+            keyframe_interval: Duration::from_secs_f64(scenario.keyframe_interval_s),
+            keyframe_factor: scenario.keyframe_factor,
+        }
+    }
+
+    pub fn build_layout(&self) -> Result<Layout, SwarmError> {
+        Ok(Layout::new(self.layer_kbps)?)
+    }
+
+    pub fn build_source(&self) -> SyntheticSource<StandardSuite> {
+        SyntheticSource::new(self.seed, self.keyframe_interval, self.keyframe_factor)
+    }
+}

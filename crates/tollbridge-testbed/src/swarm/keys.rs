@@ -1,0 +1,33 @@
+//! Test keys. They derive from the seed, so every host has them and none is secret.
+
+use sha2::{Digest, Sha256};
+use tollbridge_netem::LinkId;
+use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
+use tollbridge_proto::stream::{SigningKey, StreamCrypto};
+use tollbridge_proto::{StandardSuite, StreamDescriptor};
+
+use super::config::StreamSettings;
+
+/// Returns the session key of the publisher or origin on `link`.
+pub fn derive_secret_key(stream: &StreamSettings, link: LinkId) -> SecretKey {
+    SecretKey(Sha256::digest(format!("swarm session key {} {}", stream.seed, link.0)).into())
+}
+
+/// Returns the publisher's signing key.
+pub fn derive_signing_key(stream: &StreamSettings) -> SigningKey {
+    SigningKey(Sha256::digest(format!("swarm signing key {}", stream.seed)).into())
+}
+
+/// Returns the descriptor of the stream, with the origins' virtual addresses.
+pub fn build_descriptor(stream: &StreamSettings) -> StreamDescriptor {
+    let derive_key = |link| StandardSuite::derive_public_key(&derive_secret_key(stream, link));
+    let build_contact =
+        |link: LinkId| Contact { key: derive_key(link), address: link.get_address(0).into() };
+    StreamDescriptor {
+        verifying_key: StandardSuite::derive_verifying_key(&derive_signing_key(stream)),
+        feed_key: derive_key(LinkId::PUBLISHER),
+        origins: (0..stream.origin_count).map(LinkId).map(build_contact).collect(),
+        playout_delay: stream.playout_delay,
+        token_key: None,
+    }
+}

@@ -1,0 +1,65 @@
+//! Runs a scenario with one process per peer, in real time.
+//!
+//! [`run_swarm`] is one host's runner. It starts the host's peers as child processes that call
+//! [`run_peer`], applies the scenario's actions to them with signals and through shared memory,
+//! reads each viewer's player interface, and returns the records. `docs/testbed.md` is the manual.
+
+mod config;
+mod error;
+mod keys;
+mod peer;
+mod process;
+mod reader;
+mod recording;
+mod supervisor;
+
+use tollbridge_netem::records::RunRecords;
+use tollbridge_proto::Duration;
+
+#[cfg(feature = "encoder")]
+pub(crate) use config::StreamSettings;
+pub use config::{DEFAULT_BASE_PORT, DEFAULT_TICK, Feed, HostSet, SwarmConfig};
+pub use error::SwarmError;
+pub use peer::run_peer;
+#[cfg(feature = "encoder")]
+pub(crate) use reader::Output;
+pub use recording::Progress;
+use recording::Recording;
+pub(crate) use supervisor::{Observation, Supervisor};
+
+/// The last chunk that is due in a run may be delivered this long after its end.
+const DELIVERY_GRACE: Duration = Duration::from_millis(300);
+
+/// What one host's run produced.
+#[derive(Debug)]
+pub struct SwarmOutcome {
+    /// The records, up to the end of the scenario or the interruption.
+    pub records: RunRecords,
+    /// Whether SIGINT or SIGTERM ended the run early.
+    pub is_interrupted: bool,
+    /// One description for each peer that exited unasked or broke the player interface.
+    pub failures: Vec<String>,
+}
+
+/// Runs this host's share of a scenario, and calls `report_progress` once a second.
+///
+/// No child process outlives the calling thread, even if the runner is killed.
+pub fn run_swarm(
+    config: SwarmConfig,
+    mut report_progress: impl FnMut(&Progress),
+) -> Result<SwarmOutcome, SwarmError> {
+    let mut recording = Recording::new(&config)?;
+    let end_time = config.scenario.get_end_time() + DELIVERY_GRACE;
+    let mut supervisor = Supervisor::start(config)?;
+    while supervisor.get_time() < end_time && !supervisor.is_interrupted() {
+        for observation in supervisor.run_step()? {
+            recording.record_observation(observation);
+        }
+        if let Some(progress) = recording.sample_host(supervisor.get_time())? {
+            report_progress(&progress);
+        }
+    }
+    let is_interrupted = supervisor.is_interrupted();
+    let records = recording.finish(supervisor.get_time(), supervisor.list_traffic());
+    Ok(SwarmOutcome { records, is_interrupted, failures: supervisor.take_failures() })
+}

@@ -1,0 +1,179 @@
+//! The child process: an ordinary node on an emulated socket.
+//!
+//! Its argument is a [`PeerSpecification`], its standard input is the shared memory, and its
+//! standard output carries one [`PeerMessage`] per line.
+
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use rustix::process::{Pid, Signal};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tollbridge_netem::LinkId;
+use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
+use tollbridge_node::{
+    Node, Service, ServiceConfig, generate_random_bytes, read_clock, sleep_until,
+};
+use tollbridge_proto::session::SecretKey;
+use tollbridge_proto::{Duration, Instant, Mechanisms, PeerConfig, Role, Status, ViewerLimits};
+
+use super::config::StreamSettings;
+use super::{Feed, SwarmError, keys};
+use crate::emulator::{EmulatedSocket, EmulatorConfig, EmulatorHealth, SharedMemory};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the runner tells a peer process.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PeerSpecification {
+    pub runner_pid: u32,
+    /// The process's slot in the shared memory.
+    pub slot_index: usize,
+    /// The publication of chunk 0, in microseconds of the host's clock.
+    pub start_micros: u64,
+    pub stream: StreamSettings,
+    pub feed: Feed,
+    pub emulator: EmulatorConfig,
+}
+
+/// What a peer process tells the runner.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// The socket is bound, and HTTP is served at this address.
+    Ready(SocketAddr),
+    /// Sent once a second, and before a graceful exit.
+    Sample(Box<PeerSample>),
+}
+
+/// The state of a peer and of its process.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PeerSample {
+    pub status: Status,
+    /// Since the previous sample.
+    pub health: EmulatorHealth,
+    /// User and system time since the start.
+    pub cpu_s: f64,
+    /// Resident memory.
+    pub memory_kib: u64,
+}
+
+/// Runs the peer that a runner described in `specification`, until it is told to leave.
+pub fn run_peer(specification: &str) -> Result<(), SwarmError> {
+    let specification: PeerSpecification = serde_json::from_str(specification)?;
+    // The kernel sends this signal when the runner ends in any way, to a paused process too.
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if rustix::process::getppid() != Pid::from_raw(specification.runner_pid as i32) {
+        return Err(SwarmError::PeerFailed("the runner has exited".into()));
+    }
+    let _span = tracing::error_span!("peer", link = specification.emulator.link.0).entered();
+    let shared = SharedMemory::map_file(&io::stdin())?;
+    let socket =
+        EmulatedSocket::bind(specification.emulator.clone(), shared, specification.slot_index)?;
+    if specification.emulator.link == LinkId::PUBLISHER {
+        run_publisher(&specification, socket)
+    } else {
+        run_relay(&specification, socket)
+    }
+}
+
+/// Runs an origin or a viewer.
+fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Result<(), SwarmError> {
+    let is_origin = specification.emulator.link.0 < specification.stream.origin_count;
+    let role = if is_origin { Role::Origin } else { Role::Viewer };
+    let mut node = Node::new(build_peer_config(specification, role)?, socket)?;
+    let service = start_service(&node)?;
+    let mut next_sample = read_clock() + SAMPLE_INTERVAL;
+    let mut fault = None;
+    while node.run_once()? {
+        if fault != node.get_socket_mut().get_state().fault {
+            fault = node.get_socket_mut().get_state().fault;
+            node.set_fault(fault);
+        }
+        let now = read_clock();
+        while next_sample <= now {
+            next_sample += SAMPLE_INTERVAL;
+            if next_sample > now {
+                send_sample(&mut node)?;
+            }
+        }
+    }
+    send_sample(&mut node)?;
+    node.get_socket_mut().drain_uplink();
+    drop(node);
+    service.wait_until_finished();
+    Ok(())
+}
+
+fn run_publisher(
+    specification: &PeerSpecification,
+    socket: EmulatedSocket,
+) -> Result<(), SwarmError> {
+    let stream = &specification.stream;
+    let first_chunk_at = Instant::from_micros(specification.start_micros);
+    let schedule = Schedule { first_chunk: 0, first_chunk_at };
+    let layout = stream.build_layout()?;
+    let mut source: Box<dyn ChunkSource> = match &specification.feed {
+        Feed::Synthetic => {
+            Box::new(PacedSyntheticSource::new(stream.build_source(), layout, schedule))
+        }
+        #[cfg(feature = "encoder")]
+        Feed::Video(path) => Box::new(crate::demo::start_video(path.clone(), stream, schedule)?),
+    };
+    sleep_until(first_chunk_at);
+    let role = Role::Publisher { stream_time: read_clock() - first_chunk_at };
+    let node = Node::new(build_peer_config(specification, role)?, socket)?;
+    let _service = start_service(&node)?;
+    let publisher = Publisher {
+        signing_key: keys::derive_signing_key(stream),
+        state: None,
+        schedule,
+        layout,
+        adapts_layer_rates: false,
+        last_chunk: None,
+    };
+    Ok(publisher.run(node, source.as_mut())?)
+}
+
+fn build_peer_config(specification: &PeerSpecification, role: Role) -> io::Result<PeerConfig> {
+    let PeerSpecification { stream, emulator, .. } = specification;
+    Ok(PeerConfig {
+        role,
+        descriptor: keys::build_descriptor(stream),
+        secret_key: match role {
+            Role::Viewer => SecretKey(generate_random_bytes()?),
+            Role::Origin | Role::Publisher { .. } => keys::derive_secret_key(stream, emulator.link),
+        },
+        token: None,
+        limits: ViewerLimits { relay: emulator.profile.relay, ..ViewerLimits::default() },
+        mechanisms: Mechanisms::default(),
+    })
+}
+
+fn start_service(node: &Node<EmulatedSocket>) -> Result<Service, SwarmError> {
+    let config = ServiceConfig {
+        http_address: Some((Ipv4Addr::LOCALHOST, 0).into()),
+        drain_on_signal: true,
+        ..ServiceConfig::default()
+    };
+    let service = Service::start(node.get_handle(), config)?;
+    if let Some(address) = service.get_http_address() {
+        send_message(&PeerMessage::Ready(address))?;
+    }
+    Ok(service)
+}
+
+fn send_sample(node: &mut Node<EmulatedSocket>) -> Result<(), SwarmError> {
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    let resident_pages = procfs::process::Process::myself()?.statm()?.resident;
+    send_message(&PeerMessage::Sample(Box::new(PeerSample {
+        status: node.get_status(),
+        health: node.get_socket_mut().take_health(),
+        cpu_s: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
+        memory_kib: resident_pages * procfs::page_size() / 1024,
+    })))
+}
+
+fn send_message(message: &PeerMessage) -> Result<(), SwarmError> {
+    let line = serde_json::to_string(message)? + "\n";
+    Ok(io::stdout().write_all(line.as_bytes())?)
+}

@@ -1,0 +1,203 @@
+//! Turns one host's observations into run records.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use procfs::{CpuTime, CurrentSI, KernelStats};
+use sha2::{Digest, Sha256};
+use tollbridge_netem::records::{
+    HostRow, LayerDigest, PeerRole, PeerState, PlayerRecorder, ProcessUsage, PublishedRow,
+    RunRecords, Runner, StatusSampler, TimelineRow, TrafficRow,
+};
+use tollbridge_proto::stream::{Layout, get_chunk_at};
+use tollbridge_proto::{Duration, Instant, LAYER_COUNT};
+
+use super::config::StreamSettings;
+use super::reader::{ChunkLine, Output};
+use super::{Observation, SwarmConfig, SwarmError};
+use crate::emulator::EmulatorHealth;
+
+const HOST_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One host's last second. It displays as one line.
+#[derive(Debug, Clone)]
+pub struct Progress {
+    /// The host's health, and the time.
+    pub host: HostRow,
+    /// Viewers that have started and not stopped.
+    pub viewer_count: usize,
+    /// Lines of the player interfaces by their number of layers; index 0 counts the skips.
+    pub layer_counts: [u64; LAYER_COUNT + 1],
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let line_count = self.layer_counts.iter().sum::<u64>().max(1);
+        let [skips, layers @ ..] = self.layer_counts.map(|count| count * 100 / line_count);
+        let HostRow { time_s, cpu_share, lateness_p99_ms, socket_drop_count, .. } = self.host;
+        write!(
+            formatter,
+            "{time_s:5.0} s  {:5} viewers  layers 1-5 {layers:3?} %  skips {skips:3} %  \
+             CPU {:3.0} %  lateness p99 {lateness_p99_ms:2} ms  drops {socket_drop_count}",
+            self.viewer_count,
+            cpu_share * 100.0,
+        )
+    }
+}
+
+#[derive(Debug)]
+struct PeerRecording {
+    sampler: StatusSampler,
+    /// `None` for an origin.
+    player: Option<PlayerRecorder>,
+    stop_s: Option<f64>,
+}
+
+/// The records of one host while its run lasts.
+#[derive(Debug)]
+pub struct Recording {
+    records: RunRecords,
+    stream: StreamSettings,
+    layout: Layout,
+    host_index: u32,
+    peers: BTreeMap<u32, PeerRecording>,
+    next_host_sample: Instant,
+    /// The totals at the previous host sample.
+    cpu_time: CpuTime,
+    /// The sums since the previous host sample.
+    health: EmulatorHealth,
+    layer_counts: [u64; LAYER_COUNT + 1],
+}
+
+impl Recording {
+    pub fn new(config: &SwarmConfig) -> Result<Self, SwarmError> {
+        let run = config.scenario.build_run_info(Runner::Swarm, config.hosts.addresses.len());
+        let stream = StreamSettings::new(&config.scenario);
+        Ok(Self {
+            records: RunRecords::new(run),
+            layout: stream.build_layout()?,
+            stream,
+            host_index: config.hosts.own_index,
+            peers: BTreeMap::new(),
+            next_host_sample: Instant::ZERO + HOST_SAMPLE_INTERVAL,
+            cpu_time: KernelStats::current()?.total,
+            health: EmulatorHealth::default(),
+            layer_counts: Default::default(),
+        })
+    }
+
+    pub fn record_observation(&mut self, observation: Observation) {
+        match observation {
+            Observation::Action(action) => self.record_change(action.row),
+            Observation::Output { peer, time, output } => {
+                self.record_output(peer, convert_to_seconds(time), output);
+            }
+        }
+    }
+
+    /// Records and returns the host's health, if a second has passed since the previous time.
+    pub fn sample_host(&mut self, now: Instant) -> Result<Option<Progress>, SwarmError> {
+        if now < self.next_host_sample {
+            return Ok(None);
+        }
+        while self.next_host_sample <= now {
+            self.next_host_sample += HOST_SAMPLE_INTERVAL;
+        }
+        let previous_cpu_time =
+            std::mem::replace(&mut self.cpu_time, KernelStats::current()?.total);
+        let EmulatorHealth { lateness_ms, dropped_packet_count } = std::mem::take(&mut self.health);
+        let get_lateness_ms = |percent| lateness_ms.get_percentile(percent).unwrap_or(0) as f32;
+        let host = HostRow {
+            time_s: convert_to_seconds(now),
+            host: self.host_index,
+            cpu_share: compute_busy_share(&previous_cpu_time, &self.cpu_time),
+            lateness_p99_ms: get_lateness_ms(99.0),
+            lateness_max_ms: get_lateness_ms(100.0),
+            packet_count: lateness_ms.get_sample_count(),
+            socket_drop_count: dropped_packet_count,
+        };
+        self.records.hosts.push(host);
+        let is_present = |peer: &&PeerRecording| peer.player.is_some() && peer.stop_s.is_none();
+        let viewer_count = self.peers.values().filter(is_present).count();
+        let layer_counts = std::mem::take(&mut self.layer_counts);
+        Ok(Some(Progress { host, viewer_count, layer_counts }))
+    }
+
+    /// Returns the records of a run that ended at `now`.
+    pub fn finish(mut self, now: Instant, traffic: Vec<TrafficRow>) -> RunRecords {
+        let duration_s = self.records.run.duration_s.min(convert_to_seconds(now));
+        self.records.run.duration_s = duration_s;
+        self.records.traffic = traffic;
+        if self.host_index == 0 {
+            let last_chunk = get_chunk_at(now - Instant::ZERO);
+            self.records.published = (0..=last_chunk).map(|n| self.digest_chunk(n)).collect();
+        }
+        for peer in self.peers.into_values() {
+            self.records.counters.push(peer.sampler.get_counters());
+            if let Some(player) = peer.player {
+                self.records.add_player(player.finish(peer.stop_s.unwrap_or(duration_s)));
+            }
+        }
+        self.records
+    }
+
+    fn record_change(&mut self, row: TimelineRow) {
+        let peer = self.peers.entry(row.peer).or_insert_with(|| PeerRecording {
+            sampler: StatusSampler::new(&row),
+            player: (row.role == PeerRole::Viewer)
+                .then(|| PlayerRecorder::new(&self.records.run, row.peer)),
+            stop_s: None,
+        });
+        peer.sampler.handle_change(&row);
+        peer.stop_s = (row.state == PeerState::Stopped).then_some(row.time_s);
+        self.records.timeline.push(row);
+    }
+
+    fn record_output(&mut self, peer: u32, now_s: f64, output: Output) {
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        match (output, &mut peer.player) {
+            (Output::Sample(sample), _) => {
+                let usage = ProcessUsage { cpu_s: sample.cpu_s, memory_kib: sample.memory_kib };
+                let series = &mut self.records.status;
+                peer.sampler.record_status(series, now_s, &sample.status, Some(usage));
+                self.health.lateness_ms += &sample.health.lateness_ms;
+                self.health.dropped_packet_count += sample.health.dropped_packet_count;
+            }
+            (
+                Output::Chunk(ChunkLine::Played { chunk, layers, base_received_ms }),
+                Some(player),
+            ) => {
+                player.record_played(now_s, chunk, &layers, base_received_ms / 1e3);
+                self.layer_counts[layers.len().min(LAYER_COUNT)] += 1;
+            }
+            (Output::Chunk(ChunkLine::Skipped { chunk, .. }), Some(player)) => {
+                player.record_skip(chunk);
+                self.layer_counts[0] += 1;
+            }
+            (Output::Chunk(_) | Output::Ready(_) | Output::Invalid(_) | Output::Closed, _) => {}
+        }
+    }
+
+    /// Regenerates `chunk` from the seed, so that the reference does not come from the publisher.
+    fn digest_chunk(&self, chunk: u32) -> PublishedRow {
+        let payloads = self.stream.build_source().generate_payloads(chunk, &self.layout);
+        let digests = payloads.map(|bytes| LayerDigest::from_sha256(&Sha256::digest(bytes).into()));
+        PublishedRow { chunk, digests: digests.into() }
+    }
+}
+
+fn convert_to_seconds(time: Instant) -> f64 {
+    (time - Instant::ZERO).as_secs_f64()
+}
+
+/// Time that a hypervisor withheld counts as busy: the peers could not use it.
+fn compute_busy_share(earlier: &CpuTime, later: &CpuTime) -> f32 {
+    let get_idle_ticks = |time: &CpuTime| time.idle + time.iowait.unwrap_or(0);
+    let get_busy_ticks = |time: &CpuTime| {
+        let other_ticks: u64 = [time.irq, time.softirq, time.steal].into_iter().flatten().sum();
+        time.user + time.nice + time.system + other_ticks
+    };
+    let busy_ticks = get_busy_ticks(later).saturating_sub(get_busy_ticks(earlier));
+    let idle_ticks = get_idle_ticks(later).saturating_sub(get_idle_ticks(earlier));
+    (busy_ticks * 1_000 / (busy_ticks + idle_ticks).max(1)) as f32 / 1e3
+}

@@ -1,0 +1,272 @@
+//! Keeps one host's processes in step with the scenario.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rustix::process::Signal;
+use tollbridge_netem::records::{PeerRole, PeerState, TrafficRow};
+use tollbridge_netem::{Action, ActionKind, Driver, LinkId, Ranking, TrueState, UNLIMITED_RATE};
+use tollbridge_node::{read_clock, sleep_until};
+use tollbridge_proto::{Duration, Instant};
+
+use super::process::{Launcher, PeerProcess};
+use super::reader::{Output, Reader, TimedOutput};
+use super::{SwarmConfig, SwarmError};
+use crate::emulator::SharedMemory;
+
+/// The longest time that one step waits.
+const STEP_INTERVAL: Duration = Duration::from_millis(20);
+/// The actions of time 0 happen this much earlier, so that the origins are up for chunk 0.
+const START_LEAD: Duration = Duration::from_millis(500);
+/// `select = "busiest"` counts the bytes sent in this time.
+const BUSY_WINDOW: Duration = Duration::from_secs(5);
+
+/// Something that happened during a step.
+#[derive(Debug)]
+pub enum Observation {
+    /// An action has been applied.
+    Action(Action),
+    /// An origin or viewer has delivered `output`, `time` after the publication of chunk 0.
+    Output { peer: u32, time: Instant, output: Output },
+}
+
+/// One process, running or not.
+#[derive(Debug)]
+struct Member {
+    state: TrueState,
+    /// `None` once it has been reaped.
+    process: Option<PeerProcess>,
+    is_ready: bool,
+    base_subtree_size: u32,
+}
+
+/// Starts, signals and reads one host's processes. Dropping it kills them all.
+#[derive(Debug)]
+pub struct Supervisor {
+    driver: Driver,
+    launcher: Launcher,
+    reader: Reader,
+    shared: SharedMemory,
+    host_count: usize,
+    /// The publication of chunk 0 on the host's clock.
+    start: Instant,
+    last_step: Instant,
+    /// By slot index.
+    members: Vec<Member>,
+    /// The slot index of the latest process on each link.
+    slot_indices: BTreeMap<LinkId, usize>,
+    /// The times of the remaining `busiest` selections, in order.
+    busy_times: VecDeque<Instant>,
+    /// For the first few of those, each slot's sent bytes at the start of the window.
+    busy_baselines: VecDeque<Vec<u64>>,
+    failures: Vec<String>,
+}
+
+impl Supervisor {
+    /// Waits until shortly before the start time, and starts the publisher if it runs here.
+    pub fn start(config: SwarmConfig) -> Result<Self, SwarmError> {
+        let directory = config.build_directory()?;
+        let (host, start) = (config.hosts.get_host(), config.hosts.get_start_instant()?);
+        let driver =
+            Driver::with_origin_hosts(&config.scenario, host, config.hosts.origin_host_count);
+        let mut busy_times: Vec<_> = (driver.list_rankings())
+            .filter_map(|(time, ranking)| (ranking == Ranking::RecentSentBytes).then_some(time))
+            .collect();
+        busy_times.sort();
+        let runs_publisher = directory.placement.get_host_index(LinkId::PUBLISHER) == host.index;
+        let (shared, shared_file) = SharedMemory::create()?;
+        sleep_until(start - START_LEAD);
+        let mut supervisor = Self {
+            driver,
+            launcher: Launcher::new(config, directory, start, shared_file)?,
+            reader: Reader::start()?,
+            shared,
+            host_count: host.count as usize,
+            start,
+            last_step: read_clock(),
+            members: Vec::new(),
+            slot_indices: BTreeMap::new(),
+            busy_times: busy_times.into(),
+            busy_baselines: VecDeque::new(),
+            failures: Vec::new(),
+        };
+        if runs_publisher {
+            supervisor.start_member(build_publisher_state())?;
+        }
+        Ok(supervisor)
+    }
+
+    /// Returns the time since the publication of chunk 0.
+    pub fn get_time(&self) -> Instant {
+        self.convert_time(read_clock())
+    }
+
+    /// Returns whether the runner has received SIGINT or SIGTERM.
+    pub fn is_interrupted(&self) -> bool {
+        self.reader.is_interrupted()
+    }
+
+    /// Waits for at most 20 ms, applies the actions that are due, and collects the peers' output.
+    pub fn run_step(&mut self) -> Result<Vec<Observation>, SwarmError> {
+        let next_action = self.start + (self.driver.get_next_time() - Instant::ZERO);
+        sleep_until(next_action.min(self.last_step + STEP_INTERVAL));
+        let now = read_clock();
+        self.shared.age_clock_offsets(self.host_count, now - self.last_step);
+        self.last_step = now;
+
+        let mut observations = Vec::new();
+        for action in self.advance_driver(self.convert_time(now))? {
+            self.apply_action(&action)?;
+            observations.push(Observation::Action(action));
+        }
+        while let Some(TimedOutput { slot_index, read_at, output }) = self.reader.poll_output() {
+            self.handle_output(slot_index, &output)?;
+            let TrueState { peer, link, .. } = self.members[slot_index].state;
+            if link != LinkId::PUBLISHER {
+                let time = self.convert_time(read_at);
+                observations.push(Observation::Output { peer, time, output });
+            }
+        }
+        Ok(observations)
+    }
+
+    /// Returns the bytes that each origin and viewer has sent so far.
+    pub fn list_traffic(&self) -> Vec<TrafficRow> {
+        (self.members.iter().zip(self.list_sent_bytes()))
+            .filter(|(member, _)| member.state.link != LinkId::PUBLISHER)
+            .map(|(member, sent_bytes)| TrafficRow { peer: member.state.peer, sent_bytes })
+            .collect()
+    }
+
+    /// Returns descriptions of the peers' failures since the previous call.
+    pub fn take_failures(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.failures)
+    }
+
+    fn convert_time(&self, time: Instant) -> Instant {
+        Instant::ZERO + (time - self.start)
+    }
+
+    fn list_sent_bytes(&self) -> Vec<u64> {
+        (0..self.members.len()).map(|index| self.shared.get_slot(index).load_sent_bytes()).collect()
+    }
+
+    /// Returns the actions up to `now`, or up to the next `busiest` selection if that is earlier.
+    fn advance_driver(&mut self, now: Instant) -> Result<Vec<Action>, SwarmError> {
+        while self
+            .busy_times
+            .get(self.busy_baselines.len())
+            .is_some_and(|&t| t <= now + BUSY_WINDOW)
+        {
+            self.busy_baselines.push_back(self.list_sent_bytes());
+        }
+        let busy_time = self.busy_times.pop_front_if(|&mut time| time <= now);
+        let baseline = busy_time.and_then(|_| self.busy_baselines.pop_front()).unwrap_or_default();
+        let measure_peer = |ranking, state: &TrueState| {
+            let Some(&index) = self.slot_indices.get(&state.link) else { return 0 };
+            match ranking {
+                Ranking::BaseSubtreeSize => self.members[index].base_subtree_size.into(),
+                Ranking::RecentSentBytes => {
+                    self.shared.get_slot(index).load_sent_bytes()
+                        - baseline.get(index).unwrap_or(&0)
+                }
+            }
+        };
+        Ok(self.driver.advance_to(busy_time.unwrap_or(now), measure_peer)?)
+    }
+
+    fn apply_action(&mut self, action: &Action) -> Result<(), SwarmError> {
+        let signals: &[Signal] = match action.kind {
+            ActionKind::Start => return self.start_member(action.state),
+            ActionKind::Leave => &[Signal::TERM, Signal::CONT],
+            ActionKind::Crash => &[Signal::KILL],
+            ActionKind::Pause => &[Signal::STOP],
+            ActionKind::Resume => &[Signal::CONT],
+            ActionKind::SetCapacity
+            | ActionKind::SetSide
+            | ActionKind::Rebind
+            | ActionKind::SetFault => &[],
+        };
+        let index = self.slot_indices[&action.state.link];
+        let (member, slot) = (&mut self.members[index], self.shared.get_slot(index));
+        member.state = action.state;
+        slot.store_state(&action.state);
+        if action.kind == ActionKind::Resume {
+            slot.store_resume_time(read_clock());
+        }
+        let Some(process) = &member.process else { return Ok(()) };
+        signals.iter().try_for_each(|&signal| process.send_signal(signal))
+    }
+
+    fn start_member(&mut self, state: TrueState) -> Result<(), SwarmError> {
+        let index = self.members.len();
+        if index == SharedMemory::SLOT_COUNT {
+            let cause = format!("the scenario starts more than {index} processes on one host");
+            return Err(SwarmError::InvalidSettings(cause));
+        }
+        if let Some(previous_index) = self.slot_indices.insert(state.link, index) {
+            // A restart needs the port, which is free once the killed process is reaped.
+            self.members[previous_index].process = None;
+        }
+        self.shared.get_slot(index).store_state(&state);
+        let (process, stdout) = self.launcher.spawn_peer(state.link, index)?;
+        self.reader.add_process(index, stdout, state.role == PeerRole::Viewer);
+        let process = Some(process);
+        self.members.push(Member { state, process, is_ready: false, base_subtree_size: 0 });
+        Ok(())
+    }
+
+    fn handle_output(&mut self, slot_index: usize, output: &Output) -> Result<(), SwarmError> {
+        let member = &mut self.members[slot_index];
+        let TrueState { peer, link, process: process_state, .. } = member.state;
+        match output {
+            Output::Ready(_) => member.is_ready = true,
+            Output::Sample(sample) => {
+                let base_stripes = sample.status.stripes.iter().filter(|stripe| stripe.layer == 0);
+                member.base_subtree_size =
+                    base_stripes.map(|stripe| stripe.subtree_size).max().unwrap_or(0);
+            }
+            Output::Chunk(_) => {}
+            Output::Invalid(error) => self.failures.push(format!("peer {peer}: {error}")),
+            Output::Closed => {
+                let Some(process) = member.process.take() else { return Ok(()) };
+                let status = process.kill_and_reap()?;
+                if link == LinkId::PUBLISHER {
+                    return Err(SwarmError::PeerFailed(format!("the publisher ended: {status}")));
+                }
+                // A stopped peer may end by its signal, but an exit code means an error or a panic.
+                if process_state != PeerState::Stopped || status.code().is_some_and(|c| c != 0) {
+                    let failure = format!("peer {peer} ended: {status}");
+                    if !member.is_ready {
+                        return Err(SwarmError::PeerFailed(failure));
+                    }
+                    self.failures.push(failure);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Supervisor {
+    /// Signals all processes before the first is reaped, so that they exit in parallel.
+    fn drop(&mut self) {
+        for process in self.members.iter().filter_map(|member| member.process.as_ref()) {
+            let _ = process.send_signal(Signal::KILL);
+        }
+    }
+}
+
+/// The publisher is in no record and no event, so only its link matters.
+fn build_publisher_state() -> TrueState {
+    TrueState {
+        peer: LinkId::PUBLISHER.0,
+        link: LinkId::PUBLISHER,
+        role: PeerRole::Origin,
+        process: PeerState::Running,
+        fault: None,
+        side: 0,
+        address: LinkId::PUBLISHER.get_address(0),
+        uplink: UNLIMITED_RATE,
+        downlink: UNLIMITED_RATE,
+    }
+}
