@@ -1,4 +1,5 @@
 //! The exact optimum of the layered allocation problem on small static overlays.
 
 mod known_answers;
+mod protocol;
 mod solver;
