@@ -172,6 +172,7 @@ impl<S: Suite> Peer<S> {
         let fitting_count = (2..=self.target.playing_count)
             .take_while(|&count| get_layers_wire_rate(&layout, count) <= limit)
             .last();
+        tracing::debug!(limit_kbps = limit.as_kbps(), ?fitting_count, "downlink limit reached");
         self.release_layers(now, fitting_count.unwrap_or(1), false);
     }
 
@@ -197,9 +198,11 @@ impl<S: Suite> Peer<S> {
             self.release_layers(now, max_count, false);
         }
         if let Some(layer) = self.find_starved_layer(now) {
+            tracing::debug!(layer, "layer starved");
             self.release_layers(now, layer, true);
             self.postpone_upgrade(now, layer);
         } else if self.target.upgrade_started_at.is_some_and(|at| now - at > UPGRADE_TIMEOUT) {
+            tracing::debug!(layer = self.target.playing_count, "upgrade timed out");
             self.release_layers(now, LAYER_COUNT, true);
             self.postpone_upgrade(now, self.target.playing_count);
         } else if self.target.upgrade_started_at.is_none() {
@@ -300,6 +303,7 @@ impl<S: Suite> Peer<S> {
         if added.iter().any(|stripe| self.subscriptions[stripe].parent.is_none()) {
             return;
         }
+        tracing::debug!(layer, "upgrade complete");
         self.target.playing_count += 1;
         self.target.upgrade_started_at = None;
         self.target.backoff = MIN_BACKOFF;

@@ -15,6 +15,7 @@ mod transmit;
 mod upkeep;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use self::aggregation::Aggregation;
@@ -27,7 +28,7 @@ use crate::clock::StreamClock;
 use crate::link::Link;
 use crate::membership::Neighbours;
 use crate::relay::{Repairs, SendQueue};
-use crate::session::{SessionConfig, Sessions};
+use crate::session::{SessionConfig, SessionId, Sessions};
 use crate::stream::{HashDomain, Layout, MAX_STRIPE_COUNT, Playout, Segment, SegmentStore};
 use crate::wire::PeerTag;
 use crate::{Counters, Duration, Event, Fault, Instant, PeerConfig, Role, Suite, ViewerLimits};
@@ -187,6 +188,10 @@ impl<S: Suite> Peer<S> {
 
     fn has_fault(&self, fault: Fault) -> bool {
         cfg!(feature = "fault-injection") && self.fault == Some(fault)
+    }
+
+    fn get_address(&self, id: SessionId) -> Option<SocketAddr> {
+        self.sessions.get_contact(id).map(|contact| contact.address)
     }
 
     fn is_viewer(&self) -> bool {

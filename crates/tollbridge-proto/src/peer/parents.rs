@@ -54,6 +54,12 @@ impl<S: Suite> Peer<S> {
                 continue;
             }
             let is_failing = self.is_parent_failing(now, stripe, parent);
+            if is_failing && !parent.is_failing {
+                let neighbour = &self.neighbours[id];
+                let silence_ms = (now - neighbour.received_at).as_millis();
+                let is_stalled = neighbour.stalled.contains(stripe);
+                tracing::debug!(stripe, parent = ?self.get_address(id), silence_ms, is_stalled, "parent fails");
+            }
             if let Some(parent) = &mut self.subscriptions[stripe].parent {
                 parent.is_failing = is_failing;
             }
@@ -113,6 +119,7 @@ impl<S: Suite> Peer<S> {
             self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
             return self.send_renewal(now, id);
         }
+        tracing::debug!(stripe, parent = ?self.get_address(id), depth = path.get_depth(), "granted");
         self.withdraw_bids(now, stripe);
         if let Some(old) = self.subscriptions[stripe].parent.as_ref() {
             let (old_id, is_at_fault) = (old.id, old.is_failing && !old.is_draining);
@@ -147,6 +154,7 @@ impl<S: Suite> Peer<S> {
         if !self.neighbours[id].bidding.contains(stripe) {
             return;
         }
+        tracing::debug!(stripe, seller = ?self.get_address(id), is_full, "refused");
         self.counters.refused_bid_count += 1;
         self.remove_bid(id, stripe);
         self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
@@ -170,6 +178,7 @@ impl<S: Suite> Peer<S> {
         if !self.neighbours[id].subscribed.contains(stripe) || !self.is_viewer() {
             return;
         }
+        tracing::debug!(stripe, parent = ?self.get_address(id), is_draining, "revoked");
         let neighbour = &mut self.neighbours[id];
         neighbour.record_refusal(now, stripe, REFUSAL_BACKOFF);
         neighbour.advertisement.spare_kbps = 0;

@@ -137,6 +137,7 @@ impl<S: Suite> Peer<S> {
         let missing = self.store.get_missing_blocks(chunk, stripe, id.get_index() as u32);
         let blocks = missing.map_or(0, |missing| missing.mask);
         repair.is_fetching = blocks == 0;
+        tracing::debug!(stripe, chunk, blocks, source = ?self.get_address(id), is_parent = self.neighbours[id].subscribed.contains(stripe), "request");
         repair.was_fetched |= repair.is_fetching;
         repair.deadline = now + REQUEST_TIMEOUT + self.get_own_queue_delay(now);
         self.neighbours[id].keep_until(now + IDLE_TIMEOUT);

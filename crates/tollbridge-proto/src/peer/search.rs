@@ -67,6 +67,7 @@ impl<S: Suite> Peer<S> {
         while let Some(&PendingBid { id, .. }) =
             self.subscriptions[stripe].bids.iter().find(|bid| bid.expires_at <= now)
         {
+            tracing::debug!(stripe, seller = ?self.get_address(id), "bid timed out");
             self.remove_bid(id, stripe);
             self.send_renewal(now, id);
             let neighbour = &mut self.neighbours[id];
@@ -285,6 +286,7 @@ impl<S: Suite> Peer<S> {
         neighbour.advertisement.take_slot(demand.rate);
         self.subscriptions[demand.get_stripe()].bids.push(PendingBid { id, expires_at });
         self.counters.bid_count += 1;
+        tracing::debug!(seller = ?self.get_address(id), ?demand.bid, "bid");
         // The seller may refer a leaf to this peer, and needs the advertisement for that.
         if demand.bid.spare_slot_count > 0 {
             self.send_advertisement(now, id);

@@ -57,7 +57,7 @@ impl<S: Suite> Peer<S> {
         Some(StripeStatus {
             stripe,
             layer: self.get_layer(stripe),
-            parent: self.sessions.get_contact(parent.id)?.address,
+            parent: self.get_address(parent.id)?,
             depth: if self.is_viewer() { parent.path.get_depth() } else { 0 },
             subtree_size: self.supply.auction.get_subtree_size(stripe).into(),
             lag_ms: subscription.lag.as_millis(),

@@ -206,6 +206,14 @@ impl<S: Suite> Peer<S> {
     /// Tells a child that the auction has removed, and refers it to `successor` or to others.
     pub(super) fn revoke_child(&mut self, now: Instant, child: &Child, successor: Option<&Child>) {
         let stripe = child.demand.bid.claim.stripe;
+        tracing::debug!(
+            stripe,
+            child = ?self.get_address(child.id),
+            is_preempted = successor.is_some(),
+            budget_kbps = self.supply.budget.shedding_limit.as_kbps(),
+            backlog_ms = self.get_backlog_duration().as_millis(),
+            "revoking"
+        );
         self.counters.revoked_child_count += 1;
         self.release_child(child.id, stripe.into());
         self.neighbours[child.id].keep_until(now + IDLE_TIMEOUT);

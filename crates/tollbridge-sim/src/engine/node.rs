@@ -139,6 +139,8 @@ impl<P: SimulatedPeer> Node<P> {
             while self.downlink.poll_packet(now).is_some() {}
             return;
         };
+        let _span =
+            tracing::debug_span!("", link = self.link.0, ms = now.as_micros() / 1_000).entered();
         let local_time = process.clock.convert_to_local(now);
         let mut has_input = false;
         while let Some((_, mut packet)) = self.downlink.poll_packet(now) {
