@@ -55,7 +55,8 @@ fn measure_rate(link: &mut Link<usize>, start: Instant, rate: Bitrate) -> Bitrat
 fn link_holds_each_capacity_within_two_percent() {
     for (kbps, burst_bytes) in [(290, 0), (2_000, 30_000), (50_000, 0), (1_000_000, 0)] {
         let (delay, jitter) = (Duration::from_millis(20), Duration::from_millis(12));
-        let mut link = create_link(LinkSettings { burst_bytes, delay, jitter, ..build_settings(kbps) });
+        let mut link =
+            create_link(LinkSettings { burst_bytes, delay, jitter, ..build_settings(kbps) });
         for (index, factor) in [1.0, 0.35, 0.8].into_iter().enumerate() {
             let start = convert_seconds(10.0 * index as f64);
             let rate = Bitrate::from_kbps(kbps).scale_by(factor);

@@ -59,7 +59,8 @@ fn build_text(events: &[&str]) -> String {
 /// Ranks viewers by their number.
 fn run_host(events: &[&str], host: Host) -> Vec<Action> {
     let scenario = Scenario::parse_text(&build_text(events)).expect("the scenario is valid");
-    let actions = Driver::new(&scenario, host).advance_to(Instant::NEVER, |_, state| state.peer.into());
+    let actions =
+        Driver::new(&scenario, host).advance_to(Instant::NEVER, |_, state| state.peer.into());
     actions.expect("no selection is empty")
 }
 
@@ -154,8 +155,9 @@ fn churn_replaces_viewers_at_its_rate_except_when_steady() {
     let actions = run_host(&events, Host::SINGLE);
     assert!(!actions.iter().any(|action| (40.0..70.0).contains(&action.row.time_s)));
     assert!(filter_kind(&actions, ActionKind::SetCapacity).last().unwrap().row.time_s > 70.0);
-    let [start_count, leave_count, crash_count] = [ActionKind::Start, ActionKind::Leave, ActionKind::Crash]
-        .map(|kind| filter_kind(&actions, kind).len());
+    let [start_count, leave_count, crash_count] =
+        [ActionKind::Start, ActionKind::Leave, ActionKind::Crash]
+            .map(|kind| filter_kind(&actions, kind).len());
     assert_eq!(start_count, 1010 + leave_count + crash_count);
     assert!((340..460).contains(&leave_count), "{leave_count} leaves");
     assert!((70..130).contains(&crash_count), "{crash_count} crashes");
@@ -166,16 +168,21 @@ fn overlapping_effects_end_one_by_one() {
     let selector = "select = 'most_descendants', class = 'fixed', count = 1";
     let events = [
         format!("at_s = 20, action = 'set_link', {selector}, duration_s = 20, uplink_kbps = 400"),
-        format!("at_s = 30, action = 'scale_link', {selector}, duration_s = 20, uplink_factor = 0.5"),
+        format!(
+            "at_s = 30, action = 'scale_link', {selector}, duration_s = 20, uplink_factor = 0.5"
+        ),
         format!("at_s = 55, action = 'misbehave', {selector}, duration_s = 10, mode = 'replay'"),
         format!("at_s = 56, action = 'pause', {selector}, duration_s = 2"),
         format!("at_s = 70, action = 'rebind', {selector}"),
         format!("at_s = 80, action = 'restart', {selector}, duration_s = 5"),
     ];
     let actions = run_host(&events.each_ref().map(String::as_str), Host::SINGLE);
-    let changes: Vec<_> =
-        actions.iter().filter(|action| action.row.class == "fixed" && action.row.time_s > 10.0).collect();
-    let rows: Vec<_> = changes.iter().map(|a| (a.row.time_s, a.row.state, a.row.uplink_kbps)).collect();
+    let changes: Vec<_> = actions
+        .iter()
+        .filter(|action| action.row.class == "fixed" && action.row.time_s > 10.0)
+        .collect();
+    let rows: Vec<_> =
+        changes.iter().map(|a| (a.row.time_s, a.row.state, a.row.uplink_kbps)).collect();
     let expected_rows = [
         (20.0, PeerState::Running, 400.0),
         (30.0, PeerState::Running, 200.0),
@@ -192,7 +199,10 @@ fn overlapping_effects_end_one_by_one() {
     assert_eq!(rows, expected_rows);
     assert_eq!(changes[4].state.fault, Some(Fault::Replay));
     assert_ne!(changes[8].state.address, changes[7].state.address);
-    assert_eq!((changes[10].state.address, changes[10].state.peer), (changes[8].state.address, 1010));
+    assert_eq!(
+        (changes[10].state.address, changes[10].state.peer),
+        (changes[8].state.address, 1010)
+    );
     assert!(changes[0].state.peer > 1000, "the highest rank is selected");
 }
 
@@ -205,7 +215,8 @@ fn hosts_derive_disjoint_shares_of_the_same_run() {
         "at_s = 70, action = 'crash_host', count = 2",
     ];
     let single = run_host(&events, Host::SINGLE);
-    let mut merged: Vec<_> = (0..7).flat_map(|index| run_host(&events, Host { index, count: 7 })).collect();
+    let mut merged: Vec<_> =
+        (0..7).flat_map(|index| run_host(&events, Host { index, count: 7 })).collect();
     merged.sort_by_key(|action| action.time);
     let list_early_rows = |actions: &[Action]| {
         let rows = actions.iter().filter(|action| action.time < convert_seconds(20.0));
@@ -223,7 +234,8 @@ fn hosts_derive_disjoint_shares_of_the_same_run() {
     assert_eq!(count_role(ActionKind::SetSide, 20.0, PeerRole::Origin), 3);
     assert_eq!(count_role(ActionKind::Start, 35.0, PeerRole::Origin), 5);
     assert!((284..=286).contains(&count_role(ActionKind::Crash, 70.0, PeerRole::Viewer)));
-    let crashes = filter_kind(&single, ActionKind::Crash).into_iter().filter(|a| a.row.time_s == 70.0);
+    let crashes =
+        filter_kind(&single, ActionKind::Crash).into_iter().filter(|a| a.row.time_s == 70.0);
     let get_host = |LinkId(number)| number % 100;
     assert_eq!(crashes.map(|action| get_host(action.state.link)).collect::<BTreeSet<_>>().len(), 2);
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tollbridge_netem::records::{LayerDigest, PeerRole, PublishedRow, RunRecords};
+use tollbridge_netem::records::{LayerDigest, LayoutRow, PeerRole, PublishedRow, RunRecords};
 use tollbridge_netem::{Action, LinkId, Scenario, SeedPurpose, derive_seed};
+use tollbridge_proto::audience::{AudienceSummary, LayerRateController};
 use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
 use tollbridge_proto::stream::{
-    Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, sign_chunk,
+    Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time, sign_chunk,
 };
 use tollbridge_proto::{
     Duration, Instant, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits,
@@ -29,6 +30,8 @@ pub struct Broadcast {
     signing_key: SigningKey,
     source: SyntheticSource<SimulatedSuite>,
     layout: Layout,
+    /// `None` pins the layer rates.
+    rate_controller: Option<LayerRateController>,
 }
 
 /// Separates the secrets that derive from one number.
@@ -61,13 +64,18 @@ impl Broadcast {
             token_key: None,
         };
         let keyframe_interval = Duration::from_secs_f64(scenario.keyframe_interval_s);
+        let layout =
+            Layout::with_base_stripe_count(scenario.layer_kbps, options.base_stripe_count)?;
         Ok(Self {
             seed,
             mechanisms: options.mechanisms,
             descriptor,
             signing_key,
             source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor),
-            layout: Layout::with_base_stripe_count(scenario.layer_kbps, options.base_stripe_count)?,
+            layout,
+            rate_controller: options
+                .adapt_layer_rates
+                .then(|| LayerRateController::new(layout, Instant::ZERO)),
         })
     }
 
@@ -86,6 +94,25 @@ impl Broadcast {
     pub fn build_publisher_setup(&self, now: Instant, start_count: u32) -> PeerSetup {
         let role = Role::Publisher { stream_time: now - Instant::ZERO };
         self.build_setup(role, LinkId::PUBLISHER.0, LinkId::PUBLISHER.0 + start_count)
+    }
+
+    /// Lets the controller change the layer rates from `chunk` on, if it is a keyframe chunk.
+    pub fn adapt_layer_rates(
+        &mut self,
+        chunk: u32,
+        audience: &AudienceSummary,
+        records: &mut RunRecords,
+    ) {
+        let now = Instant::ZERO + get_chunk_time(chunk);
+        if self.source.is_keyframe(chunk)
+            && let Some(controller) = &mut self.rate_controller
+            && let Some(layout) = controller.propose_layout(now, audience)
+        {
+            self.layout = layout;
+            records
+                .layouts
+                .push(LayoutRow::new(chunk, layout.get_cumulative_kbps().map(f64::from)));
+        }
     }
 
     /// Generates and signs `chunk`, and records what was published.

@@ -28,6 +28,9 @@ pub struct Options {
     pub mechanisms: Mechanisms,
     /// Number of stripes in the base layer.
     pub base_stripe_count: usize,
+    /// Lets the publisher fit the three middle layer rates to the audience. It is off by default
+    /// because a run is scored against the scenario's rates; `journal/layer-rates.md` has the gain.
+    pub adapt_layer_rates: bool,
 }
 
 impl Default for Options {
@@ -36,6 +39,7 @@ impl Default for Options {
             thread_count: std::thread::available_parallelism().map_or(1, NonZero::get),
             mechanisms: Mechanisms::default(),
             base_stripe_count: 1,
+            adapt_layer_rates: false,
         }
     }
 }
@@ -230,6 +234,9 @@ impl<P: SimulatedPeer> Simulation<P> {
                 true
             }
         };
+        if let Some(status) = self.get_status(LinkId::PUBLISHER) {
+            self.broadcast.adapt_layer_rates(chunk, &status.audience, &mut self.records);
+        }
         let segments = self.broadcast.publish_chunk(chunk, is_last, &mut self.records)?;
         self.push_command(LinkId::PUBLISHER, Command::Publish(segments));
         Ok(())

@@ -108,7 +108,8 @@ fn create_simulation(scenario: &Scenario, thread_count: usize) -> Simulation<Ech
 }
 
 fn build_clean_scenario(viewer_count: u32) -> Scenario {
-    let link_keys = "uplink_kbps = [10000, 10000]\ndownlink_kbps = [50000, 50000]\njitter_ms = 0\nloss = 0";
+    let link_keys =
+        "uplink_kbps = [10000, 10000]\ndownlink_kbps = [50000, 50000]\njitter_ms = 0\nloss = 0";
     build_scenario(viewer_count, 1, link_keys, "")
 }
 
@@ -174,7 +175,8 @@ fn paused_peer_keeps_a_bounded_buffer_and_partition_passes_nothing() {
     let buffered_count = count_received_at(&mut simulation, 5.000_001) - before_pause;
     assert_eq!(buffered_count as usize, 256 * 1024 / WIRE_BYTES);
 
-    simulation.apply_operation(&[origin], Operation::Partition { duration_s: 3.0, origin_count: 0 });
+    simulation
+        .apply_operation(&[origin], Operation::Partition { duration_s: 3.0, origin_count: 0 });
     let before_partition = count_received_at(&mut simulation, 5.001);
     assert_eq!(count_received_at(&mut simulation, 8.0), before_partition);
     assert!(count_received_at(&mut simulation, 9.0) > before_partition + 1000);

@@ -7,7 +7,8 @@ mod validation;
 
 use std::path::{Path, PathBuf};
 
-use serde::Deserialize;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
 use tollbridge_proto::{CHUNK_DURATION, Instant, LAYER_COUNT};
 
 pub use class::{LinkClass, NatShares, Range};
@@ -35,6 +36,7 @@ pub struct Scenario {
     /// Number of viewers that the join events start.
     pub viewers: u32,
     /// Cumulative payload rates.
+    #[serde(deserialize_with = "deserialize_rates")]
     pub layer_kbps: [u32; LAYER_COUNT],
     /// Time between keyframes, a multiple of the chunk duration.
     #[serde(default = "get_one")]
@@ -194,6 +196,14 @@ impl Scenario {
 
 fn format_key_prefix(path: &serde_path_to_error::Path) -> String {
     if path.iter().next().is_none() { String::new() } else { format!("{path}: ") }
+}
+
+/// `toml` would ignore the surplus elements of a fixed-size array.
+fn deserialize_rates<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<[u32; LAYER_COUNT], D::Error> {
+    let rates = Vec::deserialize(deserializer)?;
+    rates.try_into().map_err(|rates: Vec<u32>| D::Error::invalid_length(rates.len(), &"five rates"))
 }
 
 fn get_one() -> f64 {

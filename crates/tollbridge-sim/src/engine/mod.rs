@@ -85,7 +85,7 @@ impl<P: SimulatedPeer> Engine<P> {
     ) {
         let (shard_index, index) = self.shard_map.locate_link(link);
         self.shards[shard_index].get_mut().push_command(index, time, command, || {
-            Node::new(link, &LinkProfile::derive_for_link(scenario, link), scenario.seed)
+            Node::new(time, link, &LinkProfile::derive_for_link(scenario, link), scenario.seed)
         });
     }
 

@@ -34,6 +34,9 @@ pub enum Command {
 
 pub struct Node<P> {
     link: LinkId,
+    /// Packets sent before this time are dropped. Whether the node existed to take them would
+    /// otherwise depend on how the run is cut into steps.
+    created_at: Instant,
     side: u32,
     address: SocketAddrV4,
     nat_kind: NatKind,
@@ -54,7 +57,7 @@ pub struct Context<'a> {
 }
 
 impl<P: SimulatedPeer> Node<P> {
-    pub fn new(link: LinkId, profile: &LinkProfile, seed: u64) -> Self {
+    pub fn new(created_at: Instant, link: LinkId, profile: &LinkProfile, seed: u64) -> Self {
         let create_link = |settings: LinkSettings, purpose| {
             Link::new(settings, settings.nominal_rate, derive_seed(seed, purpose, link.0.into()))
         };
@@ -62,6 +65,7 @@ impl<P: SimulatedPeer> Node<P> {
         let address = link.get_address(0);
         Self {
             link,
+            created_at,
             side: 0,
             address,
             nat_kind: profile.nat_kind,
@@ -119,7 +123,8 @@ impl<P: SimulatedPeer> Node<P> {
             let is_connected = packet.side == self.side
                 || source == LinkId::PUBLISHER
                 || self.link == LinkId::PUBLISHER;
-            if is_connected && packet.destination.ip() == self.address.ip() {
+            let is_addressed = packet.destination.ip() == self.address.ip();
+            if is_connected && is_addressed && packet.sent_at >= self.created_at {
                 self.downlink.push_packet(time, packet.wire_bytes, packet);
             }
         }
@@ -175,6 +180,7 @@ impl<P: SimulatedPeer> Node<P> {
                 packet.source = self.nat.translate_outbound(now, destination);
                 packet.destination = destination;
                 packet.side = self.side;
+                packet.sent_at = now;
                 packet.wire_bytes = transmit.wire_bytes;
                 self.uplink.push_packet(now, transmit.wire_bytes, packet);
             }

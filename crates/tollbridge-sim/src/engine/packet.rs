@@ -19,6 +19,7 @@ pub struct Packet {
     pub destination: SocketAddrV4,
     /// The sender's side of a partition.
     pub side: u32,
+    pub sent_at: Instant,
     pub wire_bytes: usize,
     pub bytes: SmallVec<[u8; INLINE_BYTES]>,
 }
@@ -80,6 +81,7 @@ impl Router {
                 source: address,
                 destination: address,
                 side: 0,
+                sent_at: Instant::ZERO,
                 wire_bytes: 0,
                 bytes,
             })

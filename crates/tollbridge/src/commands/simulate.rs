@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Number of stripes in the base layer
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
     base_stripes: Option<u8>,
+    /// Let the publisher fit the three middle layer rates to the audience
+    #[arg(long)]
+    adapt_layer_rates: bool,
 }
 
 /// A scenario file and the values that replace some of its keys.
@@ -92,6 +95,7 @@ impl Arguments {
                 neighbour_repair: is_enabled(Mechanism::NeighbourRepair),
             },
             base_stripe_count: self.base_stripes.map_or(defaults.base_stripe_count, usize::from),
+            adapt_layer_rates: self.adapt_layer_rates,
         }
     }
 }
