@@ -92,6 +92,7 @@ impl RelayCase {
                 network.nodes[RELAY].uplink.set_rate(network.now, capacity);
             }
             let shed = self.allocate(&mut network, &stripes, &mut idle_children);
+            let queue_delays = std::mem::take(&mut network.nodes[RELAY].queue_delays);
             let relay = &network.nodes[RELAY];
             let budget = divide_rates(relay.link.get_uplink_budget().admission_limit, capacity);
             let elapsed = time - change_time;
@@ -113,11 +114,14 @@ impl RelayCase {
             if elapsed >= SETTLING_TIME {
                 result.estimate.0.push(divide_rates(relay.link.get_uplink_capacity(), capacity));
                 result.budget.0.push(budget);
+                result
+                    .queue_ms
+                    .0
+                    .extend(queue_delays.iter().map(|delay| delay.as_secs_f64() * 1e3));
             }
         }
         let relay = &network.nodes[RELAY];
         let counters = relay.uplink.get_counters();
-        result.queue_ms.0.extend(relay.queue_delays.iter().map(|delay| delay.as_secs_f64() * 1e3));
         result.shed_frequency.0.push(shed_count / child_minutes);
         result.report_frequency.0.push(relay.report_count as f64 / self.duration.as_secs_f64());
         result.padding_kb.0.push(relay.padding_bytes as f64 / 1e3);

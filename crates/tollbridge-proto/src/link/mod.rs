@@ -181,6 +181,11 @@ impl Link {
         self.downlink.get_capacity()
     }
 
+    /// Returns the delay that the downlink's queue adds to a packet now.
+    pub fn get_downlink_queue_delay(&self, now: Instant) -> Duration {
+        self.downlink.get_queue_delay(now)
+    }
+
     /// Returns the highest mean rate to subscribe to. The base layer is exempt from it.
     pub fn get_downlink_limit(&self) -> Bitrate {
         self.downlink.get_limit()

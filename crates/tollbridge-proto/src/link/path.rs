@@ -15,6 +15,9 @@ const REORDERING_GAP: u8 = 96;
 /// The wait for the last packet of a burst before its first is reported alone.
 const BURST_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// One contradicted report is tolerated, because the first report of a real change is one.
+const MAX_TRUSTED_SCORE: u8 = 4;
+
 /// The measurement state of one neighbour.
 #[derive(Debug, Clone, Default)]
 pub struct LinkPath {
@@ -26,6 +29,8 @@ pub struct LinkPath {
     /// The neighbour is not asked for another report before this time.
     pub(super) next_request_time: Instant,
     pub(super) is_thin: bool,
+    /// Rises with each report that contradicts those of other neighbours.
+    distrust: u8,
     baseline: Option<Baseline>,
     receive_sequence: u8,
     report: Report,
@@ -42,6 +47,8 @@ pub(super) struct Arrival {
     pub lost_count: u8,
     /// The packet was counted as missing before.
     pub is_reordered: bool,
+    /// The baseline is from few packets, and may contain a queue.
+    pub is_path_new: bool,
     /// The one-way delay less the path's baseline.
     pub delay: Duration,
     /// The part of `delay` that the sender predicted for its own uplink.
@@ -57,6 +64,7 @@ struct Baseline {
     sender_ticks: u16,
     /// The least unexplained delay of the current window.
     window_ticks: u16,
+    window_count: u8,
     window_end: Instant,
 }
 
@@ -64,6 +72,19 @@ impl LinkPath {
     /// Returns when [`super::Link::take_report`] is due. Only a received packet sets a deadline.
     pub fn get_report_deadline(&self) -> Option<Instant> {
         self.report_deadline
+    }
+
+    /// Counts a report for or against the neighbour.
+    pub(super) fn update_trust(&mut self, is_contradicted: bool) {
+        self.distrust = if is_contradicted {
+            (self.distrust + 3).min(3 * MAX_TRUSTED_SCORE)
+        } else {
+            self.distrust.saturating_sub(1)
+        };
+    }
+
+    pub(super) fn is_distrusted(&self) -> bool {
+        self.distrust > MAX_TRUSTED_SCORE
     }
 
     pub(super) fn measure_arrival(
@@ -82,13 +103,11 @@ impl LinkPath {
         if is_in_order || self.baseline.is_none() {
             self.receive_sequence = stamp.get_sequence() + 1;
         }
-        if self.report.first.is_some() && self.report.last.is_none() {
-            self.report.lost_count = self.report.lost_count.saturating_add(lost_count);
-        }
         let baseline = self.baseline.get_or_insert(Baseline {
             minimum_ticks: one_way_ticks,
             sender_ticks,
             window_ticks: 0,
+            window_count: 0,
             window_end: now + BASELINE_WINDOW,
         });
         let delay = TICK * u64::from(baseline.measure_delay(now, one_way_ticks, sender_ticks));
@@ -98,6 +117,7 @@ impl LinkPath {
             is_media,
             lost_count,
             is_reordered: !is_in_order,
+            is_path_new: baseline.window_count < 2,
             delay,
             sender_delay,
         }
@@ -142,6 +162,7 @@ impl Baseline {
             };
             self.minimum_ticks = self.minimum_ticks.wrapping_add(rise_ticks);
             self.window_ticks = u16::MAX;
+            self.window_count = self.window_count.saturating_add(1);
             self.window_end = now + BASELINE_WINDOW;
         }
         if (one_way_ticks.wrapping_sub(self.minimum_ticks) as i16) < 0 {

@@ -10,8 +10,6 @@ use crate::Duration;
 pub struct Report {
     pub(super) first: Option<DelaySample>,
     pub(super) last: Option<DelaySample>,
-    /// Packets that were missing between the two.
-    pub(super) lost_count: u8,
     /// The receiver's median delay outside any queue.
     jitter_ticks: u8,
     /// The receiver's uplink is so slow that it should be asked less often.

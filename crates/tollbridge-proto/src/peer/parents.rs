@@ -35,8 +35,7 @@ impl<S: Suite> Peer<S> {
 
     /// Returns the delay that this peer's own link adds to a round trip.
     pub(super) fn get_own_queue_delay(&self, now: Instant) -> Duration {
-        let _ = now;
-        self.link.get_uplink_queue_delay()
+        self.link.get_uplink_queue_delay() + self.link.get_downlink_queue_delay(now)
     }
 
     /// Returns whether `stripe` arrives so late that a repair or another hop might miss playout.

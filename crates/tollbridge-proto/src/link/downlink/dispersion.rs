@@ -1,22 +1,34 @@
 //! Estimates the downlink from the spacing of packets that waited behind one another.
 
+use smallvec::SmallVec;
+
 use super::super::path::Arrival;
 use super::Timing;
 use crate::{Bitrate, Duration, Instant};
 
-/// A packet was waiting if it was due at the link this long, plus noise, before its predecessor left.
+/// A packet was waiting if it was due this long, plus noise, before its predecessor was delivered.
 const MIN_WAIT: Duration = Duration::from_millis(2);
+/// In one queue, delay grows by at most this from one packet to the next. More is the sender's.
+const MAX_DELAY_STEP: Duration = Duration::from_millis(40);
 /// A sample is complete at this duration or size.
 const SAMPLE_DURATION: Duration = Duration::from_millis(40);
 const SAMPLE_BYTES: u32 = 30_000;
 const MIN_SAMPLE_BYTES: u32 = 4_000;
+/// A link below this share of the subscribed rate is overloaded, so such a sample is a parent's rate.
+const MIN_SUBSCRIBED_SHARE: f64 = 0.85;
 const SAMPLE_COUNT: usize = 15;
 const MIN_SAMPLE_COUNT: usize = 3;
-const MAX_SAMPLE_AGE: Duration = Duration::from_millis(1_500);
+/// Samples up to the first age are used if there are enough, and otherwise those up to the second.
+const MAX_SAMPLE_AGES: [Duration; 2] = [Duration::from_millis(1_200), Duration::from_secs(3)];
 
 /// Recent samples of the rate at which the link delivered waiting packets.
 #[derive(Debug, Clone, Default)]
 pub struct Dispersion {
+    /// The path of the previous packet, and whether that path is later than the others.
+    path_id: u16,
+    is_path_late: bool,
+    /// The delay of the last packet of a path that was not late.
+    excess: Duration,
     bytes: u32,
     duration: Duration,
     next_index: usize,
@@ -24,8 +36,22 @@ pub struct Dispersion {
 }
 
 impl Dispersion {
-    pub fn handle_arrival(&mut self, now: Instant, arrival: &Arrival, timing: Timing) {
+    pub fn handle_arrival(
+        &mut self,
+        now: Instant,
+        arrival: &Arrival,
+        timing: Timing,
+        subscribed: Bitrate,
+    ) {
         let margin = MIN_WAIT + timing.jitter * 2 + arrival.sender_delay / 4;
+        let is_late = timing.excess > self.excess + timing.gap.min(MAX_DELAY_STEP) + margin * 2;
+        let is_same_path = std::mem::replace(&mut self.path_id, arrival.path_id) == arrival.path_id;
+        self.is_path_late =
+            is_late || (self.is_path_late && is_same_path && timing.gap < MAX_DELAY_STEP);
+        if self.is_path_late {
+            return;
+        }
+        self.excess = timing.excess;
         if timing.excess <= timing.gap + margin {
             return;
         }
@@ -34,20 +60,24 @@ impl Dispersion {
         if self.bytes >= SAMPLE_BYTES
             || (self.duration >= SAMPLE_DURATION && self.bytes >= MIN_SAMPLE_BYTES)
         {
-            self.samples[self.next_index] =
-                (now, Bitrate::from_transfer(self.bytes.into(), self.duration));
-            self.next_index = (self.next_index + 1) % SAMPLE_COUNT;
+            let rate = Bitrate::from_transfer(self.bytes.into(), self.duration);
             (self.bytes, self.duration) = (0, Duration::ZERO);
+            if rate >= subscribed.scale_by(MIN_SUBSCRIBED_SHARE) {
+                self.samples[self.next_index] = (now, rate);
+                self.next_index = (self.next_index + 1) % SAMPLE_COUNT;
+            }
         }
     }
 
     /// Returns the median of the recent samples, unless there are too few.
     pub fn compute_estimate(&self, now: Instant) -> Option<Bitrate> {
-        let mut rates = self
-            .samples
-            .map(|(time, rate)| if now - time <= MAX_SAMPLE_AGE { rate } else { Bitrate::ZERO });
-        rates.sort_unstable();
-        let recent = &rates[rates.partition_point(|&rate| rate == Bitrate::ZERO)..];
-        (recent.len() >= MIN_SAMPLE_COUNT).then(|| recent[recent.len() / 2])
+        MAX_SAMPLE_AGES.into_iter().find_map(|max_age| {
+            let mut rates: SmallVec<[Bitrate; SAMPLE_COUNT]> = (self.samples.iter())
+                .filter(|&&(time, rate)| rate > Bitrate::ZERO && now - time <= max_age)
+                .map(|&(_, rate)| rate)
+                .collect();
+            rates.sort_unstable();
+            (rates.len() >= MIN_SAMPLE_COUNT).then(|| rates[rates.len() / 2])
+        })
     }
 }

@@ -7,54 +7,50 @@ use crate::{Bitrate, Duration, Instant};
 const UPGRADE_SHARE: f64 = 0.97;
 /// The share of the rate of an overloaded link that stays subscribed.
 const OVERLOAD_SHARE: f64 = 0.99;
-/// An unused allowance is withdrawn above this multiple of the estimate.
-const WITHDRAWAL_FACTOR: f64 = 1.25;
-/// Without an estimate, the next layer is tried once the current one has flowed for this long.
+/// An upgrade that has not completed is withdrawn if the estimate falls below this share of it.
+const WITHDRAWAL_SHARE: f64 = 0.93;
+/// Without an estimate, a higher rate is tried once the current one has flowed for this long.
 const TRIAL_DELAY: Duration = Duration::from_millis(400);
-/// An estimate from short bursts can be too low, so the next layer is tried against it after this long.
-const CONTRARY_TRIAL_DELAY: Duration = Duration::from_secs(20);
+/// Until the first overload, a trial may multiply the rate by this.
+const INITIAL_TRIAL_FACTOR: u64 = 4;
+/// An estimate can be too low, so the next layer is tried against it after this long, times the
+/// square of the factor by which the estimate falls short.
+const CONTRARY_TRIAL_DELAY: Duration = Duration::from_secs(45);
 /// An overload this soon after an upgrade shows that the upgrade was wrong.
-const PROBATION: Duration = Duration::from_secs(3);
-const MIN_BACKOFF: Duration = Duration::from_secs(1);
-const MAX_BACKOFF: Duration = Duration::from_secs(16);
+const PROBATION: Duration = Duration::from_secs(4);
+const MIN_BACKOFF: Duration = Duration::from_secs(3);
+const MAX_BACKOFF: Duration = Duration::from_secs(48);
+/// An upgrade that an estimate supports waits for this fraction of the backoff.
+const SUPPORTED_BACKOFF_DIVISOR: u64 = 3;
 
 /// The current limit, and when it may rise.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Limit {
     rate: Bitrate,
     /// Since when the limit has kept the viewer from its next layer.
     blocked_time: Instant,
     /// The last time at which the subscribed rate rose.
-    upgrade_time: Option<Instant>,
+    upgrade_time: Instant,
     subscribed: Bitrate,
+    /// Zero until the first overload.
     backoff: Duration,
-    backoff_end: Instant,
+    overload_time: Instant,
+    /// The estimate withdraws nothing before this time.
+    trial_end: Instant,
 }
 
 impl Limit {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            rate: Bitrate::ZERO,
-            blocked_time: now,
-            upgrade_time: None,
-            subscribed: Bitrate::ZERO,
-            backoff: MIN_BACKOFF,
-            backoff_end: now,
-        }
-    }
-
     pub fn get_rate(&self) -> Bitrate {
         self.rate
     }
 
     pub fn handle_overload(&mut self, now: Instant, capacity: Bitrate) {
-        if now >= self.backoff_end {
-            let has_upgrade_failed = self.upgrade_time.is_some_and(|time| now < time + PROBATION);
-            self.backoff =
-                if has_upgrade_failed { (self.backoff * 2).min(MAX_BACKOFF) } else { MIN_BACKOFF };
+        if self.upgrade_time >= self.overload_time {
+            let factor = if now < self.upgrade_time + PROBATION { 2 } else { 0 };
+            self.backoff = (self.backoff * factor).clamp(MIN_BACKOFF, MAX_BACKOFF);
         }
         self.rate = self.rate.min(capacity.scale_by(OVERLOAD_SHARE));
-        self.backoff_end = now + self.backoff;
+        self.overload_time = now;
         self.blocked_time = now;
     }
 
@@ -66,34 +62,46 @@ impl Limit {
         is_congested: bool,
     ) {
         if load.subscribed > std::mem::replace(&mut self.subscribed, load.subscribed) {
-            self.upgrade_time = Some(now);
+            self.upgrade_time = now;
         }
-        let Some(next_layer) =
-            load.next_layer.filter(|&rate| rate > self.rate && load.subscribed > Bitrate::ZERO)
-        else {
-            self.blocked_time = now;
-            if let Some(estimate) = estimate {
-                self.rate = self.rate.min(
-                    estimate
-                        .scale_by(WITHDRAWAL_FACTOR)
-                        .max(load.next_layer.unwrap_or(Bitrate::MAX)),
-                );
+        match load.next_layer {
+            Some(next_layer) if next_layer > self.rate && load.subscribed > Bitrate::ZERO => {
+                if !is_congested {
+                    self.raise_rate(now, next_layer, estimate);
+                }
             }
-            return;
-        };
-        if now < self.backoff_end || is_congested {
-            return;
+            next_layer => {
+                self.blocked_time = now;
+                if let Some((next_layer, estimate)) = next_layer.zip(estimate)
+                    && estimate < next_layer.scale_by(WITHDRAWAL_SHARE)
+                    && now >= self.trial_end
+                {
+                    self.rate = self.rate.min(next_layer - Bitrate::from_bps(1));
+                }
+            }
         }
+    }
+
+    fn raise_rate(&mut self, now: Instant, next_layer: Bitrate, estimate: Option<Bitrate>) {
         let blocked_duration = now - self.blocked_time;
+        let recovery_duration = now - self.overload_time;
         match estimate.map(|estimate| estimate.scale_by(UPGRADE_SHARE)) {
-            Some(rate) if rate >= next_layer => self.rate = rate,
-            Some(rate)
-                if blocked_duration
-                    < CONTRARY_TRIAL_DELAY.scale_by(
-                        (next_layer.as_bps() as f64 / rate.as_bps().max(1) as f64).powi(2),
-                    ) => {}
-            _ if blocked_duration >= TRIAL_DELAY => self.rate = next_layer,
-            _ => {}
+            Some(rate) if rate >= next_layer => {
+                if recovery_duration >= self.backoff / SUPPORTED_BACKOFF_DIVISOR {
+                    self.rate = rate;
+                }
+            }
+            Some(rate) => {
+                let shortfall = next_layer.as_bps() as f64 / rate.as_bps().max(1) as f64;
+                if blocked_duration >= CONTRARY_TRIAL_DELAY.scale_by(shortfall.powi(2)) {
+                    (self.rate, self.trial_end) = (next_layer, now + PROBATION);
+                }
+            }
+            None if blocked_duration < TRIAL_DELAY || recovery_duration < self.backoff => {}
+            None if self.backoff == Duration::ZERO => {
+                self.rate = next_layer.max(self.subscribed * INITIAL_TRIAL_FACTOR)
+            }
+            None => self.rate = next_layer,
         }
     }
 }

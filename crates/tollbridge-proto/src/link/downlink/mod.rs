@@ -23,6 +23,12 @@ const MAX_JITTER: Duration = Duration::from_millis(20);
 /// The link counts as congested for this long after the last sign of it.
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 
+/// A congested link delivers packets, so a longer gap has another cause.
+const MAX_CONGESTED_GAP: Duration = Duration::from_millis(200);
+/// The share of lost packets that shows an overload, without and with an estimate that denies it.
+const MAX_LOSS: f64 = 0.08;
+const MAX_BURST_LOSS: f64 = 0.2;
+
 /// The receiving side of a link.
 #[derive(Debug, Clone)]
 pub(super) struct Downlink {
@@ -65,8 +71,8 @@ impl Downlink {
             congestion_end: now,
             dispersion: Dispersion::default(),
             overload: OverloadDetector::default(),
-            loss: LossDetector::new(now),
-            limit: Limit::new(now),
+            loss: LossDetector::default(),
+            limit: Limit::default(),
         };
         downlink.set_capacity(INITIAL_CAPACITY);
         downlink
@@ -90,7 +96,7 @@ impl Downlink {
         }
         self.busy_end = self.busy_end.min(now + MAX_JITTER);
         let timing = Timing { gap, excess, jitter: self.jitter };
-        self.dispersion.handle_arrival(now, arrival, timing);
+        self.dispersion.handle_arrival(now, arrival, timing, self.subscribed);
         self.loss.handle_arrival(arrival);
         if let Some(rate) = self.overload.handle_arrival(now, arrival, timing, self.subscribed) {
             self.handle_overload(now, rate);
@@ -102,15 +108,23 @@ impl Downlink {
 
     pub fn update(&mut self, now: Instant, load: &LinkLoad) {
         self.subscribed = load.subscribed;
-        if let Some(rate) = self.loss.detect_overflow(now) {
-            self.handle_overload(now, rate.min(self.subscribed));
+        let mut estimate = self.dispersion.compute_estimate(now);
+        if let Some(sample) = self.loss.take_sample(now) {
+            // Bursts overflow a short queue below its capacity too, and repairs cover that.
+            let has_headroom = estimate.is_some_and(|rate| rate > self.subscribed.scale_by(1.15));
+            if sample.lost_share > if has_headroom { MAX_BURST_LOSS } else { MAX_LOSS } {
+                let rate =
+                    sample.received_rate.max(self.subscribed.scale_by(1.0 - sample.lost_share));
+                self.handle_overload(now, rate.min(self.subscribed));
+                estimate = None;
+            }
         }
-        let estimate = self.dispersion.compute_estimate(now);
+        let assumed = INITIAL_CAPACITY.max(self.subscribed * 4);
         match estimate {
             Some(rate) => self.set_capacity(rate),
             // No packet waits, so the link is faster than the bursts that reach it.
-            None if load.subscribed > Bitrate::ZERO && self.capacity < INITIAL_CAPACITY * 4 => {
-                self.set_capacity(self.capacity.scale_by(1.03));
+            None if self.capacity < assumed && !self.is_congested(now) => {
+                self.set_capacity(self.capacity.scale_by(1.02))
             }
             None => {}
         }
@@ -135,7 +149,11 @@ impl Downlink {
     }
 
     pub fn is_congested(&self, now: Instant) -> bool {
-        now < self.congestion_end
+        now < self.congestion_end.min(self.last_arrival_time + MAX_CONGESTED_GAP)
+    }
+
+    pub fn get_queue_delay(&self, now: Instant) -> Duration {
+        self.overload.get_queue_delay() - (now - self.last_arrival_time)
     }
 
     fn handle_overload(&mut self, now: Instant, rate: Bitrate) {

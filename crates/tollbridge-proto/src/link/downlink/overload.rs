@@ -20,6 +20,9 @@ const COLLAPSE_SHARE: f64 = 0.75;
 /// With one parent, whose own uplink may be the cause, only a queue this long counts.
 const SINGLE_PATH_DELAY: Duration = Duration::from_millis(350);
 
+/// Media from one path alone for this long means that there is one parent.
+const SINGLE_PATH_DURATION: Duration = Duration::from_millis(600);
+
 /// The current run of arrivals that all waited in a queue.
 #[derive(Debug, Clone, Default)]
 pub struct OverloadDetector {
@@ -30,6 +33,10 @@ pub struct OverloadDetector {
     /// The delay of the last media packets of the newest path and of the path before it.
     delay: Duration,
     other_delay: Option<Duration>,
+    /// The path of the last media packet, in a run or not, and when it last differed.
+    last_path_id: u16,
+    path_switch_time: Instant,
+    has_single_parent: bool,
 }
 
 impl OverloadDetector {
@@ -41,16 +48,21 @@ impl OverloadDetector {
         timing: Timing,
         subscribed: Bitrate,
     ) -> Option<Bitrate> {
+        if arrival.is_media
+            && std::mem::replace(&mut self.last_path_id, arrival.path_id) != arrival.path_id
+        {
+            self.path_switch_time = now;
+        }
+        self.has_single_parent = now > self.path_switch_time + SINGLE_PATH_DURATION;
+        // The baseline of a new neighbour contains the queue, so its packets cannot refute a long one.
         if timing.excess <= timing.gap + MIN_WAIT + timing.jitter {
-            // The baseline of a new neighbour contains the queue, so one packet cannot refute a long one.
-            if !self.has_long_queue()
-                || timing.gap > SHORT_DELAY
-                || (arrival.is_media && arrival.path_id == self.path_id)
-            {
+            if arrival.is_path_new && self.has_long_queue() && timing.gap <= SHORT_DELAY {
+                self.bytes += u64::from(arrival.wire_bytes);
+            } else {
                 self.checkpoints.clear();
                 (self.path_id, self.delay, self.other_delay) = (0, Duration::ZERO, None);
-                return None;
             }
+            return None;
         }
         self.bytes += u64::from(arrival.wire_bytes);
         if arrival.is_media {
@@ -77,10 +89,14 @@ impl OverloadDetector {
     }
 
     pub fn has_long_queue(&self) -> bool {
-        match self.other_delay {
-            Some(other_delay) => self.delay.min(other_delay) >= LONG_DELAY,
-            None => self.delay >= SINGLE_PATH_DELAY,
-        }
+        self.get_queue_delay()
+            >= if self.other_delay.is_some() { LONG_DELAY } else { SINGLE_PATH_DELAY }
+    }
+
+    /// Returns the delay that the last two parents' packets had in common.
+    pub fn get_queue_delay(&self) -> Duration {
+        let only_delay = if self.has_single_parent { self.delay } else { Duration::ZERO };
+        self.other_delay.map_or(only_delay, |other_delay| other_delay.min(self.delay))
     }
 
     /// Returns the rate of the latest span whose rate is most certainly below `max_rate`.

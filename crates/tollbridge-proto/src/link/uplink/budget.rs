@@ -1,7 +1,8 @@
 //! Turns the capacity estimate into the rates that admission control works with.
 
-use super::super::{LinkLoad, UplinkBudget};
-use super::model::{convert_to_bitrate, convert_to_bytes_per_ms};
+use super::super::{Link, LinkLoad, UplinkBudget};
+use super::model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_millis};
+use crate::Instant;
 
 /// The share of an exactly known capacity that is admitted. Repairs and keyframes use the rest.
 const ADMITTED_SHARE: f32 = 0.97;
@@ -21,12 +22,22 @@ const CONTROL_GAIN: f32 = 0.03;
 pub struct BudgetPolicy {
     /// Bytes per millisecond.
     control_rate: f32,
+    control_bytes: u32,
+    update_time: Instant,
     backlogged_update_count: u32,
     max_rate: Option<f32>,
 }
 
 impl BudgetPolicy {
-    pub fn update(&mut self, load: &LinkLoad, rate: f32, control_rate: f32) {
+    pub fn record_control_packet(&mut self, bytes: u32) {
+        self.control_bytes = self.control_bytes.saturating_add(bytes);
+    }
+
+    pub fn update(&mut self, now: Instant, load: &LinkLoad, rate: f32) {
+        let elapsed =
+            (now - std::mem::replace(&mut self.update_time, now)).max(Link::UPDATE_INTERVAL);
+        let control_rate =
+            std::mem::take(&mut self.control_bytes) as f32 / convert_to_millis(elapsed);
         self.control_rate += CONTROL_GAIN * (control_rate - self.control_rate);
         let is_backlogged = load.backlog_bytes as f32 > PERSISTENT_BACKLOG_MS * rate;
         self.backlogged_update_count =

@@ -23,6 +23,11 @@ const DEPTH_DRIFT_BYTES: f32 = 150.0;
 const DEPTH_DRIFT_MS: f32 = 0.3;
 /// The deviation of the logarithmic rate just after a change.
 const CHANGE_DEVIATION: f32 = 0.35;
+/// After this long without a fit, the rate may have changed unseen, at this rate of random walk.
+const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
+const UNOBSERVED_DRIFT: f32 = 0.12;
+/// The least deviation of a rate that only has lower bounds.
+const UNBOUNDED_DEVIATION: f32 = 0.6;
 /// Observations are refitted for this long before they become part of the prior.
 const BLOCK_DURATION: Duration = Duration::from_millis(700);
 
@@ -33,11 +38,19 @@ pub struct Estimator {
     prior: Belief,
     posterior: Belief,
     block_start: Instant,
+    fit_time: Instant,
+    restart_time: Instant,
 }
 
 impl Estimator {
     pub fn new(now: Instant) -> Self {
-        Self { prior: INITIAL_BELIEF, posterior: INITIAL_BELIEF, block_start: now }
+        Self {
+            prior: INITIAL_BELIEF,
+            posterior: INITIAL_BELIEF,
+            block_start: now,
+            fit_time: now,
+            restart_time: now,
+        }
     }
 
     pub fn get_model(&self) -> Model {
@@ -49,14 +62,42 @@ impl Estimator {
         self.posterior.log_rate_deviation
     }
 
+    /// Returns the standard error of the depth, in bytes.
+    pub fn get_depth_error(&self) -> f32 {
+        self.posterior.depth_deviation
+    }
+
+    pub fn get_fit_time(&self) -> Instant {
+        self.fit_time
+    }
+
+    pub fn get_restart_time(&self) -> Instant {
+        self.restart_time
+    }
+
     /// Fits the model to `log`, which loses the entries before a detected change.
     pub fn fit_log(&mut self, now: Instant, log: &mut SendLog) {
+        let gap = now - std::mem::replace(&mut self.fit_time, now);
+        if gap > MAX_OBSERVATION_GAP {
+            let deviation =
+                (UNOBSERVED_DRIFT * (gap.as_secs_f64() as f32).sqrt()).min(CHANGE_DEVIATION);
+            self.prior = self.prior.add_noise(
+                (deviation.powi(2) - self.prior.log_rate_deviation.powi(2)).max(0.0),
+                0.0,
+            );
+            self.posterior = self.prior;
+        }
         self.update_posterior(log);
         if let Some(change) = detect_change(log, self.get_model()) {
             self.restart(now, log, change.index, change.initial_queue, change.rate);
             self.update_posterior(log);
         }
-        if now >= self.block_start + BLOCK_DURATION {
+        let has_risen =
+            self.posterior.log_rate > self.prior.log_rate + 0.5 * self.prior.log_rate_deviation;
+        if has_risen && !log.has_saturated_observation() {
+            self.start_block(now, log);
+            self.widen_upward();
+        } else if now >= self.block_start + BLOCK_DURATION {
             self.start_block(now, log);
         }
     }
@@ -82,6 +123,16 @@ impl Estimator {
         };
         self.posterior = self.prior;
         self.block_start = now;
+        self.restart_time = now;
+    }
+
+    /// Restores the upper tail that a Gaussian loses when lower bounds alone push it upward.
+    fn widen_upward(&mut self) {
+        let deviation = self.prior.log_rate_deviation;
+        let widened = (2.0 * deviation).min(UNBOUNDED_DEVIATION).max(deviation);
+        self.prior = self.prior.add_noise(widened.powi(2) - deviation.powi(2), 0.0);
+        self.prior.log_rate += widened - deviation;
+        self.posterior = self.prior;
     }
 
     fn update_posterior(&mut self, log: &SendLog) {

@@ -1,26 +1,23 @@
-//! Decides which bursts ask for a report, and notices when reports stop or show heavy loss.
+//! Decides which bursts ask for a report.
 
 use super::super::stamp::Request;
 use super::super::{LinkPath, PacketKind};
-use super::log::SendLog;
 use super::model::convert_to_duration;
 use crate::{Duration, Instant};
 
 /// Reports per second at 1 byte/ms. The frequency grows with the square root of the rate.
 const FREQUENCY_FACTOR: f32 = 0.9;
 const MAX_FREQUENCY: f32 = 50.0;
-/// Unused requests accumulate for this long, so that a bursty load is sampled as often as a smooth one.
-const CREDIT_DURATION: Duration = Duration::from_millis(120);
-/// The least time between two requests to one neighbour, and to one with a thin uplink.
+/// Unused requests accumulate for this long. Bursts that should meet no queue say less about the
+/// rate, so they leave the difference between the two durations to bursts that should meet one.
+const CREDIT_DURATION: Duration = Duration::from_millis(400);
+const RESERVED_DURATION: Duration = Duration::from_millis(250);
+/// The least time between two requests to one neighbour, and to one that is thin or distrusted.
 const PATH_INTERVAL: Duration = Duration::from_millis(120);
-const THIN_PATH_INTERVAL: Duration = Duration::from_millis(900);
-/// A report is overdue this long after its packet should have left the uplink.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(220);
-/// The number of overdue probes, on at least two paths, that shows a collapse of the uplink.
-const SILENT_PROBE_COUNT: usize = 8;
+const SPARSE_PATH_INTERVAL: Duration = Duration::from_millis(900);
 
 /// The schedule of report requests.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct RequestSchedule {
     interval: Duration,
     next_time: Instant,
@@ -31,16 +28,6 @@ pub struct RequestSchedule {
 }
 
 impl RequestSchedule {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            interval: Duration::ZERO,
-            next_time: now,
-            last_time: now,
-            spacing_bytes: 0,
-            bytes_since_request: 0,
-        }
-    }
-
     /// Sets the frequency for an uplink of `rate` that sends `sent_rate`, both in bytes per ms.
     pub fn set_rates(&mut self, rate: f32, sent_rate: f32) {
         let frequency = (FREQUENCY_FACTOR * (rate * 0.1).max(sent_rate).sqrt()).min(MAX_FREQUENCY);
@@ -49,25 +36,28 @@ impl RequestSchedule {
         self.spacing_bytes = (0.6 * sent_rate * interval_ms) as u32;
     }
 
+    /// Returns the request for a packet. `expects_queue` says that its burst should meet a queue.
     pub fn choose_request(
         &mut self,
         now: Instant,
         path: &mut LinkPath,
         bytes: u32,
         kind: PacketKind,
+        expects_queue: bool,
     ) -> Request {
         let PacketKind::Media { is_first, is_last } = kind else {
             return Request::None;
         };
         self.bytes_since_request = self.bytes_since_request.saturating_add(bytes);
         if is_first {
-            path.is_probing = !is_last && self.is_request_due(now, path);
+            path.is_probing = !is_last && self.is_request_due(now, path, expects_queue);
             if path.is_probing {
                 self.next_time = self.next_time.max(now - CREDIT_DURATION) + self.interval;
                 self.last_time = now;
                 self.bytes_since_request = 0;
+                let is_sparse = path.is_thin || path.is_distrusted();
                 path.next_request_time =
-                    now + if path.is_thin { THIN_PATH_INTERVAL } else { PATH_INTERVAL };
+                    now + if is_sparse { SPARSE_PATH_INTERVAL } else { PATH_INTERVAL };
                 return Request::Record;
             }
         }
@@ -78,28 +68,15 @@ impl RequestSchedule {
         }
     }
 
-    fn is_request_due(&self, now: Instant, path: &LinkPath) -> bool {
-        let is_spaced =
-            self.bytes_since_request >= self.spacing_bytes || now >= self.last_time + self.interval;
-        // With no other neighbour to ask, a thin one is asked as often as any.
-        let is_path_due =
-            now >= path.next_request_time || now >= self.last_time + PATH_INTERVAL * 3;
-        now >= self.next_time && is_spaced && is_path_due
+    fn is_request_due(&self, now: Instant, path: &LinkPath, expects_queue: bool) -> bool {
+        let idle_duration = now - self.last_time;
+        let (reserved, spacing_bytes) = match expects_queue {
+            true => (Duration::ZERO, self.spacing_bytes / 2),
+            false => (RESERVED_DURATION, self.spacing_bytes),
+        };
+        let is_spaced = self.bytes_since_request >= spacing_bytes || idle_duration >= self.interval;
+        // With no other neighbour to ask, a thin one is asked more often.
+        let is_path_due = now >= path.next_request_time || idle_duration >= PATH_INTERVAL * 3;
+        now >= self.next_time + reserved && is_spaced && is_path_due
     }
-}
-
-/// Returns whether the probes after the newest answered one show that the uplink has collapsed.
-pub fn is_silent(now: Instant, log: &SendLog) -> bool {
-    let mut overdue_paths = (log.entries.iter().rev())
-        .filter_map(|entry| Some((entry.time, entry.probe?)))
-        .take_while(|(_, probe)| probe.observation.is_none())
-        .filter(|(time, probe)| {
-            now > *time + convert_to_duration(probe.predicted_ms) + REPORT_TIMEOUT
-        })
-        .map(|(_, probe)| probe.path_id);
-    let Some(first_path) = overdue_paths.next() else {
-        return false;
-    };
-    overdue_paths.clone().count() + 1 >= SILENT_PROBE_COUNT
-        && overdue_paths.any(|path| path != first_path)
 }

@@ -93,6 +93,13 @@ impl SendLog {
         })
     }
 
+    /// Returns whether an unconsumed observation shows a queue, and so bounds the rate from above.
+    pub fn has_saturated_observation(&self) -> bool {
+        (self.entries.iter().filter_map(Entry::get_observation)).any(|observation| {
+            !observation.is_consumed && observation.lower_ms > 3.0 * observation.noise_ms
+        })
+    }
+
     /// Returns the bytes that `model` holds at `time`, before the entries from `end_index` on.
     pub fn replay_backlog(&self, model: Model, end_index: usize, time: Instant) -> f32 {
         let mut backlog = self.initial_queue.bytes + self.initial_queue.delay_ms * model.rate;

@@ -6,7 +6,9 @@ mod change;
 mod estimator;
 mod feedback;
 mod log;
+mod loss;
 mod model;
+mod observer;
 mod pacer;
 mod padding;
 mod replay;
@@ -14,54 +16,44 @@ mod replay;
 use budget::BudgetPolicy;
 use estimator::Estimator;
 use feedback::RequestSchedule;
-use log::{InitialQueue, Observation, Probe, SendLog};
-use model::{convert_to_bitrate, convert_to_duration, convert_to_millis};
+use log::{InitialQueue, Probe, SendLog};
+use model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_duration, convert_to_millis};
+use observer::Observer;
 use pacer::Pacer;
 use padding::Padding;
 
-use super::report::DelaySample;
 use super::stamp::{Request, SEQUENCE_MODULUS};
-use super::{LinkLoad, LinkPath, PacketKind, Priority, Report, Stamp, UplinkBudget, track_median};
+use super::{LinkLoad, LinkPath, PacketKind, Priority, Report, Stamp, UplinkBudget};
 use crate::{Bitrate, Duration, Instant};
 
-/// The noise of a reported delay between two links without jitter.
-const MIN_NOISE_MS: f32 = 1.0;
 /// A report that contradicts the prediction starts a fit at once, at most this often.
 const MIN_FIT_INTERVAL: Duration = Duration::from_millis(25);
 /// Below this capacity a peer asks its parents for fewer report requests.
 const THIN_RATE: Bitrate = Bitrate::from_kbps(700);
-/// While the rate's relative error is above this, enhancements are collected into longer bursts.
-const HOLD_ERROR: f32 = 0.04;
-const HOLD_DURATION: Duration = Duration::from_millis(150);
-const HOLD_INTERVAL: Duration = Duration::from_millis(700);
-/// While no report arrives, one burst is sent per this interval.
-const SILENT_BURST_INTERVAL: Duration = Duration::from_millis(100);
+/// The size of a typical burst, in packets.
+const BURST_PACKET_COUNT: u32 = 6;
+/// While reports are overdue, the budget halves once per this time, at most `MAX_HALVING_COUNT` times.
+const SILENT_HALVING_MS: f32 = 100.0;
+const MAX_HALVING_COUNT: f32 = 5.0;
 /// A report that ends a silence with a delay above this confirms a collapse.
 const COLLAPSE_DELAY_MS: f32 = 150.0;
+/// The rate that is assumed after a collapse without a measurement, relative to the old one.
+const COLLAPSE_FACTOR: f32 = 0.125;
 
 /// The sending side of a link.
 #[derive(Debug, Clone)]
 pub(super) struct Uplink {
     pacer: Pacer,
-    /// No enhancement burst starts before this time.
-    hold_end: Instant,
-    last_media_time: Instant,
-    /// The number of updates for which no report has arrived although many are overdue.
-    silent_update_count: i32,
     schedule: RequestSchedule,
     log: SendLog,
-    control_bytes: u32,
-    estimator: Estimator,
-    has_new_observation: bool,
-    newest_observation_time: Instant,
-    last_fit_time: Instant,
-    last_update_time: Instant,
-    /// The median distance of a reported delay from its prediction.
-    residual: Duration,
-    queue_delay: Duration,
-    padding: Padding,
     policy: BudgetPolicy,
     budget: UplinkBudget,
+    observer: Observer,
+    estimator: Estimator,
+    has_new_observation: bool,
+    /// Since when no report has arrived although many are overdue.
+    silence_start: Option<Instant>,
+    padding: Padding,
 }
 
 impl Uplink {
@@ -69,22 +61,15 @@ impl Uplink {
         let estimator = Estimator::new(now);
         let mut uplink = Self {
             pacer: Pacer::new(now, estimator.get_model()),
-            hold_end: now,
-            last_media_time: now,
-            silent_update_count: 0,
-            schedule: RequestSchedule::new(now),
+            schedule: RequestSchedule::default(),
             log: SendLog::default(),
-            control_bytes: 0,
-            estimator,
-            has_new_observation: false,
-            newest_observation_time: now,
-            last_fit_time: now,
-            last_update_time: now,
-            residual: Duration::from_millis(3),
-            queue_delay: Duration::ZERO,
-            padding: Padding::default(),
             policy: BudgetPolicy::default(),
             budget: UplinkBudget::default(),
+            observer: Observer::default(),
+            estimator,
+            has_new_observation: false,
+            silence_start: None,
+            padding: Padding::default(),
         };
         uplink.apply_estimate(now);
         uplink
@@ -97,42 +82,42 @@ impl Uplink {
         bytes: u32,
         kind: PacketKind,
     ) -> Stamp {
+        let predicted_ms =
+            self.pacer.record_packet(now, bytes, matches!(kind, PacketKind::Media { .. }));
         let request = match kind {
             PacketKind::Control => {
-                self.control_bytes = self.control_bytes.saturating_add(bytes);
+                self.policy.record_control_packet(bytes);
                 Request::None
             }
             PacketKind::Media { .. } => {
-                self.last_media_time = now;
-                self.schedule.choose_request(now, path, bytes, kind)
+                let expects_queue = self.pacer.expects_queue(bytes * (BURST_PACKET_COUNT - 1));
+                self.schedule.choose_request(now, path, bytes, kind, expects_queue)
             }
-            PacketKind::Padding => self.padding.get_request(),
+            PacketKind::Padding => self.padding.take_request(),
         };
         let sequence = path.send_sequence;
         path.send_sequence = (sequence + 1) % SEQUENCE_MODULUS;
-        let predicted_ms = self.pacer.record_packet(now, bytes);
         let probe = Probe { path_id: path.id, sequence, predicted_ms, observation: None };
         self.log.record_packet(now, bytes, (request != Request::None).then_some(probe));
         Stamp::new(now, sequence, convert_to_duration(predicted_ms), request)
     }
 
     pub fn handle_unstamped_packet(&mut self, now: Instant, bytes: u32) {
-        self.control_bytes = self.control_bytes.saturating_add(bytes);
-        self.pacer.record_packet(now, bytes);
+        self.policy.record_control_packet(bytes);
+        self.pacer.record_packet(now, bytes, false);
         self.log.record_packet(now, bytes, None);
     }
 
     pub fn handle_report(&mut self, now: Instant, path: &mut LinkPath, report: &Report) {
-        path.is_thin = report.is_thin;
-        let mut is_surprising = false;
-        let indexes = [report.first, report.last].map(|sample| {
-            let index = self.log.find_probe(path.id, sample?.sequence)?;
-            is_surprising |= self.record_observation(index, sample?, report.get_jitter());
-            Some(index)
-        });
-        if self.silent_update_count > 0 && indexes != [None; 2] {
-            self.end_silence(now, indexes);
-        } else if is_surprising && now >= self.last_fit_time + MIN_FIT_INTERVAL {
+        let outcome = self.observer.record_report(&mut self.log, path, report);
+        if outcome.indexes == [None; 2] {
+            return;
+        }
+        self.has_new_observation = true;
+        if let Some(silence_start) = self.silence_start.take() {
+            self.end_silence(now, now - silence_start, outcome.indexes);
+            self.apply_estimate(now);
+        } else if outcome.is_surprising && now >= self.estimator.get_fit_time() + MIN_FIT_INTERVAL {
             self.fit_log(now);
             self.apply_estimate(now);
         }
@@ -144,17 +129,7 @@ impl Uplink {
         priority: Priority,
         is_continuation: bool,
     ) -> Instant {
-        if priority == Priority::Control {
-            return now;
-        }
-        let mut send_time = self.pacer.get_send_time(now, is_continuation);
-        if !is_continuation && priority == Priority::Enhancement {
-            send_time = send_time.max(self.hold_end);
-        }
-        if !is_continuation && self.silent_update_count > 0 {
-            send_time = send_time.max(self.last_media_time + SILENT_BURST_INTERVAL);
-        }
-        send_time
+        self.pacer.get_send_time(now, priority, is_continuation)
     }
 
     pub fn poll_padding(&mut self, now: Instant) -> Option<usize> {
@@ -165,21 +140,19 @@ impl Uplink {
         if self.has_new_observation {
             self.fit_log(now);
         }
-        let (model, rate_error) = (self.estimator.get_model(), self.estimator.get_rate_error());
-        // A congested downlink delays the reports themselves.
-        let is_silent = !is_downlink_congested && feedback::is_silent(now, &self.log);
-        self.silent_update_count = if is_silent { self.silent_update_count + 1 } else { 0 };
-        self.log.trim(now, model, self.newest_observation_time);
-        let elapsed_ms =
-            convert_to_millis(now - std::mem::replace(&mut self.last_update_time, now));
-        let control_rate = std::mem::take(&mut self.control_bytes) as f32 / elapsed_ms.max(50.0);
-        self.policy.update(load, model.rate, control_rate);
-        self.schedule.set_rates(model.rate, model::convert_to_bytes_per_ms(load.granted));
-        self.padding.update(now, load, model, rate_error);
-        if load.is_in_demand && rate_error > HOLD_ERROR && now >= self.hold_end + HOLD_INTERVAL {
-            self.hold_end = now + HOLD_DURATION;
+        // A congested downlink delays and drops the reports themselves.
+        if is_downlink_congested {
+            self.silence_start = None;
+        } else {
+            self.check_missing_reports(now);
         }
+        let model = self.estimator.get_model();
+        self.log.trim(now, model, self.observer.newest_time);
+        self.policy.update(now, load, model.rate);
+        self.schedule.set_rates(model.rate, convert_to_bytes_per_ms(load.granted));
+        self.padding.update(now, load, model, self.estimator.get_rate_error());
         self.apply_estimate(now);
+        self.pacer.update(now, load);
     }
 
     pub fn get_capacity(&self) -> Bitrate {
@@ -191,87 +164,66 @@ impl Uplink {
     }
 
     pub fn get_queue_delay(&self) -> Duration {
-        self.queue_delay
+        self.observer.queue_delay
     }
 
     pub fn is_thin(&self) -> bool {
         self.get_capacity() < THIN_RATE
     }
 
-    /// Stores `sample` at the probe at `index`, and returns whether it contradicts the prediction.
-    fn record_observation(&mut self, index: usize, sample: DelaySample, jitter: Duration) -> bool {
-        let entry = &mut self.log.entries[index];
-        let Some(probe) = &mut entry.probe else {
-            return false;
-        };
-        let upper = sample.get_delay() - jitter;
-        let lower = upper - sample.get_downlink_delay();
-        let predicted = convert_to_duration(probe.predicted_ms);
-        let residual = (lower - predicted).max(predicted - upper);
-        let noise_ms =
-            MIN_NOISE_MS + 0.6 * convert_to_millis(jitter) + convert_to_millis(self.residual);
-        probe.observation = Some(Observation {
-            lower_ms: convert_to_millis(lower),
-            upper_ms: convert_to_millis(upper),
-            noise_ms,
-            is_consumed: false,
-        });
-        track_median(
-            &mut self.residual,
-            residual.min(Duration::from_millis(8)),
-            Duration::from_micros(100),
-        );
-        let step = Duration::from_millis(2) + self.queue_delay / 8;
-        track_median(&mut self.queue_delay, lower, step);
-        self.newest_observation_time = self.newest_observation_time.max(entry.time);
-        self.has_new_observation = true;
-        convert_to_millis(residual) > 3.0 * noise_ms
+    fn check_missing_reports(&mut self, now: Instant) {
+        self.silence_start =
+            loss::is_silent(now, &self.log).then(|| self.silence_start.unwrap_or(now));
+        let start = self.estimator.get_restart_time();
+        if let Some(overflow) =
+            loss::detect_overflow(now, &self.log, start, self.observer.newest_time)
+        {
+            self.pacer.handle_overflow();
+            self.restart_estimate(now, overflow.delivered_rate, 0.0);
+        }
     }
 
-    /// Handles the first report after a silence. A collapse overflows the queue, so the log no
-    /// longer says what the link carried, and the estimate restarts from the report alone.
-    fn end_silence(&mut self, now: Instant, indexes: [Option<usize>; 2]) {
-        let silence_ms = 100.0 * std::mem::take(&mut self.silent_update_count) as f32;
-        let [first, last] = indexes.map(|index| {
-            let entry = &self.log.entries[index?];
-            Some((index?, entry.time, entry.get_observation()?.lower_ms))
-        });
-        let model = self.estimator.get_model();
-        if let Some((_, _, delay_ms)) = last.or(first)
-            && delay_ms > COLLAPSE_DELAY_MS
+    /// Handles the first report after a silence, whose probes are at `indexes`.
+    fn end_silence(&mut self, now: Instant, duration: Duration, indexes: [Option<usize>; 2]) {
+        let [first, last] = indexes;
+        let observation =
+            last.or(first).and_then(|index| self.log.entries[index].get_observation());
+        if let Some(observation) =
+            observation.filter(|observation| observation.lower_ms > COLLAPSE_DELAY_MS)
         {
-            let rate = match first.zip(last) {
-                Some(((start, start_time, start_ms), (end, end_time, end_ms))) if start < end => {
-                    let bytes: f32 = self
-                        .log
-                        .entries
-                        .range(start + 1..=end)
-                        .map(|entry| entry.bytes as f32)
-                        .sum();
-                    bytes / (convert_to_millis(end_time - start_time) + end_ms - start_ms).max(1.0)
-                }
-                _ => model.rate / 8.0,
-            };
-            let queue =
-                InitialQueue { bytes: model.depth, delay_ms: (delay_ms - silence_ms).max(0.0) };
-            let entry_count = self.log.entries.len();
-            self.estimator.restart(now, &mut self.log, entry_count, queue, rate.min(model.rate));
-            self.log.record_packet(now, 0, None);
+            let rate = (first.zip(last))
+                .and_then(|(first, last)| loss::measure_dispersion(&self.log, first, last))
+                .unwrap_or(COLLAPSE_FACTOR * self.estimator.get_model().rate);
+            self.restart_estimate(
+                now,
+                rate,
+                (observation.lower_ms - convert_to_millis(duration)).max(0.0),
+            );
         }
-        self.apply_estimate(now);
+    }
+
+    /// Restarts from at most `rate` with an empty log, which after an overflow no longer says
+    /// what the link carried.
+    fn restart_estimate(&mut self, now: Instant, rate: f32, delay_ms: f32) {
+        let model = self.estimator.get_model();
+        let queue = InitialQueue { bytes: model.depth.max(0.0), delay_ms };
+        let entry_count = self.log.entries.len();
+        self.estimator.restart(now, &mut self.log, entry_count, queue, rate.min(model.rate));
+        self.log.record_packet(now, 0, None);
     }
 
     fn fit_log(&mut self, now: Instant) {
         self.estimator.fit_log(now, &mut self.log);
         self.has_new_observation = false;
-        self.last_fit_time = now;
     }
 
     fn apply_estimate(&mut self, now: Instant) {
-        let model = self.estimator.get_model();
+        let (model, rate_error) = (self.estimator.get_model(), self.estimator.get_rate_error());
         let backlog = self.log.replay_backlog(model, self.log.entries.len(), now);
-        self.pacer.set_state(now, model, backlog.min(model.depth + 1_000.0 * model.rate), 1.0);
-        let rate = model.rate * 0.5f32.powi((self.silent_update_count - 1).clamp(0, 5));
-        self.budget = self.policy.compute_budget(rate, self.estimator.get_rate_error());
+        self.pacer.set_model(now, model, backlog, rate_error, self.estimator.get_depth_error());
+        self.pacer.is_silent = self.silence_start.is_some();
+        let silence_ms = self.silence_start.map_or(0.0, |start| convert_to_millis(now - start));
+        let rate = model.rate / (silence_ms / SILENT_HALVING_MS).min(MAX_HALVING_COUNT).exp2();
+        self.budget = self.policy.compute_budget(rate, rate_error);
     }
 }

@@ -2,7 +2,7 @@
 
 use super::super::LinkLoad;
 use super::super::stamp::Request;
-use super::model::Model;
+use super::model::{Model, convert_to_bitrate};
 use crate::{Bitrate, Duration, Instant};
 
 pub const PACKET_BYTES: usize = 1_200;
@@ -15,10 +15,10 @@ const FIRST_INTERVAL: Duration = Duration::from_millis(200);
 const SUFFICIENT_ERROR: f32 = 0.15;
 /// No train is longer than the bucket plus this time at the estimated rate.
 const MAX_DELAY_MS: f32 = 60.0;
-const IDLE_INTERVAL: Duration = Duration::from_secs(8);
-const MAX_IDLE_PACKET_COUNT: u32 = 6;
+const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_IDLE_PACKET_COUNT: u32 = 4;
 /// Above this estimate an idle relay can admit children, whose media then measures the link.
-const MAX_IDLE_RATE: Bitrate = Bitrate::from_kbps(700);
+const MAX_IDLE_RATE: Bitrate = Bitrate::from_kbps(500);
 /// The number of packets of a train that ask for a report.
 const PROBE_COUNT: u32 = 6;
 
@@ -27,7 +27,9 @@ const PROBE_COUNT: u32 = 6;
 pub struct Padding {
     train_count: usize,
     last_train_time: Instant,
+    /// Packets of the current train that have not been polled, and not been sent.
     remaining_count: u32,
+    unsent_count: u32,
     probe_spacing: u32,
 }
 
@@ -47,7 +49,7 @@ impl Padding {
             }
             _ if load.granted == Bitrate::ZERO
                 && elapsed >= IDLE_INTERVAL
-                && super::model::convert_to_bitrate(model.rate) < MAX_IDLE_RATE =>
+                && convert_to_bitrate(model.rate) < MAX_IDLE_RATE =>
             {
                 MAX_IDLE_PACKET_COUNT
             }
@@ -56,6 +58,7 @@ impl Padding {
         let fitting_bytes = model.depth.max(0.0) + MAX_DELAY_MS * model.rate;
         self.remaining_count = ((fitting_bytes / PACKET_BYTES as f32) as u32).clamp(3, max_count);
         self.probe_spacing = self.remaining_count.div_ceil(PROBE_COUNT);
+        self.unsent_count = self.remaining_count;
         self.train_count += 1;
         self.last_train_time = now;
     }
@@ -67,9 +70,10 @@ impl Padding {
         is_due
     }
 
-    /// Returns the request for the packet that was polled last.
-    pub fn get_request(&self) -> Request {
-        if self.remaining_count.is_multiple_of(self.probe_spacing) {
+    /// Returns the request for the next packet of the train that is sent.
+    pub fn take_request(&mut self) -> Request {
+        self.unsent_count = self.unsent_count.saturating_sub(1);
+        if self.unsent_count.is_multiple_of(self.probe_spacing) {
             Request::Report
         } else {
             Request::None
