@@ -1,0 +1,43 @@
+//! The session tests of `tollbridge-proto` with the simulated suite, and a stampede.
+
+#[path = "../../tollbridge-proto/tests/sessions/common/mod.rs"]
+mod common;
+
+use common::network::{create_address, create_config, create_sessions};
+use tollbridge_proto::session::{Contact, SessionConfig, SessionLimits};
+use tollbridge_proto::{Duration, Instant};
+
+type TestSuite = tollbridge_sim::suite::SimulatedSuite;
+
+/// Returns the round trips that each of `viewer_count` joins in one second needs.
+fn count_round_trips(viewer_count: usize) -> Vec<usize> {
+    let config = SessionConfig { limits: SessionLimits::ORIGIN, ..create_config(0) };
+    let mut origin = create_sessions(config, Instant::ZERO);
+    let contact = Contact { key: origin.get_local_key(), address: create_address(0) };
+    let join_viewer = |number| {
+        let now = Instant::ZERO + Duration::from_secs(1) * number as u64 / viewer_count as u64;
+        let mut viewer = create_sessions(create_config(number), now);
+        let id = viewer.connect(now, contact).expect("the table is empty");
+        let mut round_trip_count = 0;
+        while !viewer.is_established(id) {
+            let (mut request, mut reply) = (Vec::new(), Vec::new());
+            assert_eq!(viewer.poll_transmit(now, &mut request), Some(contact.address));
+            assert_eq!(origin.handle_datagram(now, create_address(number), &mut request), Ok(None));
+            assert_eq!(origin.poll_transmit(now, &mut reply), Some(create_address(number)));
+            assert_eq!(viewer.handle_datagram(now, contact.address, &mut reply), Ok(None));
+            round_trip_count += 1;
+        }
+        round_trip_count
+    };
+    (1..=viewer_count).map(join_viewer).collect()
+}
+
+#[test]
+fn origin_admits_1000_joins_a_second_without_cookies() {
+    assert_eq!(count_round_trips(1_000).into_iter().max(), Some(1));
+}
+
+#[test]
+fn origin_admits_15000_joins_a_second_with_one_more_round_trip() {
+    assert_eq!(count_round_trips(15_000).into_iter().max(), Some(2));
+}
