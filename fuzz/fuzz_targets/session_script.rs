@@ -5,6 +5,6 @@
 mod script;
 
 /// Far faster than real cryptography, and it lets mutated control messages reach their parser.
-type TestSuite = tollbridge_sim::suite::SimulatedSuite;
+type TestSuite = tollbridge_sim::SimulatedSuite;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| script::run_script(bytes));

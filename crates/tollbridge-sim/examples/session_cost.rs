@@ -13,7 +13,7 @@ use tollbridge_proto::session::{
 };
 use tollbridge_proto::stream::VerifyingKey;
 use tollbridge_proto::{Instant, MAX_DATAGRAM_BYTES, StandardSuite, Suite};
-use tollbridge_sim::suite::SimulatedSuite;
+use tollbridge_sim::SimulatedSuite;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -55,7 +55,8 @@ fn measure_suite<S: Suite>(node_count: usize) -> Result<()> {
         let start = time::Instant::now();
         for _ in 0..PACKET_COUNT {
             let (ends, id) = links[random.usize(..link_count)];
-            buffer.truncate(HEADER_BYTES + (MAX_DATAGRAM_BYTES - OVERHEAD_BYTES) / S::PAYLOAD_SCALE);
+            buffer
+                .truncate(HEADER_BYTES + (MAX_DATAGRAM_BYTES - OVERHEAD_BYTES) / S::PAYLOAD_SCALE);
             send_packet(&mut nodes, ends, id, &mut buffer)?;
         }
         println!("seal and open, {link_count} links: {:?}", start.elapsed() / PACKET_COUNT as u32);

@@ -7,7 +7,7 @@ use common::network::{create_address, create_config, create_sessions};
 use tollbridge_proto::session::{Contact, SessionConfig, SessionLimits};
 use tollbridge_proto::{Duration, Instant};
 
-type TestSuite = tollbridge_sim::suite::SimulatedSuite;
+type TestSuite = tollbridge_sim::SimulatedSuite;
 
 /// Returns the round trips that each of `viewer_count` joins in one second needs.
 fn count_round_trips(viewer_count: usize) -> Vec<usize> {

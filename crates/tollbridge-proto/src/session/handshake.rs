@@ -14,8 +14,8 @@ use super::table::{
     CompletedHandshake, Epoch, IncomingHandshake, OutgoingHandshake, Phase, PreviousEpoch,
 };
 use super::timers::{
-    HANDSHAKE_TIMEOUT, INITIATOR_REKEY_AGE, PREVIOUS_EPOCH_RETENTION, REKEY_JITTER,
-    RESPONDER_REKEY_AGE, get_handshake_deadline,
+    CONFIRMATION_TIMEOUT, HANDSHAKE_TIMEOUT, INITIATOR_REKEY_AGE, PREVIOUS_EPOCH_RETENTION,
+    REKEY_CONFIRMATION_TIMEOUT, REKEY_JITTER, RESPONDER_REKEY_AGE, get_handshake_deadline,
 };
 use super::{
     CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES,
@@ -188,9 +188,11 @@ impl<S: Suite> Sessions<S> {
         let capacity = self.capacity - self.capacity / RESERVE_DIVISOR;
         let id = self.find_or_insert_session(contact, capacity).ok_or(DropReason::Overloaded)?;
         let state = &self.table[id].state;
-        if state.is_same_session(&remote) && remote.sequence <= state.remote_sequence {
+        let is_rekey = state.is_same_session(&remote);
+        if is_rekey && remote.sequence <= state.remote_sequence {
             return Err(DropReason::Replayed);
         }
+        let timeout = if is_rekey { REKEY_CONFIRMATION_TIMEOUT } else { CONFIRMATION_TIMEOUT };
         let excess_count = (state.incoming.len() + 1).saturating_sub(MAX_INCOMING_COUNT);
         let (local_index, local_payload) = self.create_payload(id, source);
         let (keys, response) = write_response::<S>(responder, reference, &local_payload)?;
@@ -201,6 +203,7 @@ impl<S: Suite> Sessions<S> {
             source,
             response: response.clone(),
             received_at: now,
+            expires_at: now + timeout,
         };
         self.table.remove_oldest_incoming(id, excess_count);
         self.table.add_incoming(id, handshake);

@@ -113,6 +113,7 @@ pub(super) struct IncomingHandshake<S: SessionCrypto> {
     /// Sent again when the initiation is retransmitted.
     pub response: Vec<u8>,
     pub received_at: Instant,
+    pub expires_at: Instant,
 }
 
 /// An epoch that only receives, until the remote peer is known to send with the current one.

@@ -13,7 +13,10 @@ const RETRANSMIT_OFFSETS: [Duration; 3] =
 /// Time after the first initiation at which a handshake fails.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Time for which a responder waits for the first transport packet.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a rekey. The initiator already sends with the new keys, so discarding them during
+/// an outage would reset the session. This covers the remaining life of the old keys.
+pub(super) const REKEY_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Key age at which the last initiator rekeys (WireGuard's `REKEY_AFTER_TIME`), before jitter.
 pub(super) const INITIATOR_REKEY_AGE: Duration = Duration::from_secs(120);
 /// Key age at which the last responder rekeys if the initiator has not, before jitter.
@@ -85,7 +88,7 @@ impl<S: Suite> Sessions<S> {
         let is_established = state.phase == Phase::Established;
         let deadlines = [
             state.outgoing.as_ref().map(|handshake| handshake.deadline),
-            state.incoming.first().map(|handshake| handshake.received_at + CONFIRMATION_TIMEOUT),
+            state.incoming.iter().map(|handshake| handshake.expires_at).min(),
             state.previous.as_ref().map(|previous| previous.next_check_at),
             (is_established && state.outgoing.is_none()).then_some(state.rekey_at),
             is_established.then_some(state.installed_at + MAX_KEY_AGE),
@@ -102,8 +105,7 @@ impl<S: Suite> Sessions<S> {
         if let Some(event) = self.find_terminal_timeout(now, id) {
             return self.terminate_session(event);
         }
-        self.table
-            .remove_incoming(id, |handshake| now >= handshake.received_at + CONFIRMATION_TIMEOUT);
+        self.table.remove_incoming(id, |handshake| now >= handshake.expires_at);
         let state = &self.table[id].state;
         if state.phase == Phase::Accepting && state.incoming.is_empty() {
             return self.close(id);

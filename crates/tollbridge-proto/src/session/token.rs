@@ -155,3 +155,32 @@ fn decode_token(encoded: &str) -> Option<ViewerToken> {
         issuer_signature: take_array(&mut rest)?,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StandardSuite;
+    use crate::session::access::CREDENTIAL_BYTES;
+
+    #[test]
+    fn credential_is_valid_only_unaltered_and_with_its_session_key() {
+        let (issuer_key, stream_key) = (SigningKey([1; 32]), VerifyingKey([2; 32]));
+        let token_key = StandardSuite::derive_verifying_key(&issuer_key);
+        let expiry = Duration::from_secs(1_800_000_000);
+        let token = ViewerToken::issue::<StandardSuite>(&issuer_key, &stream_key, expiry, [3; 32]);
+        let session_key = PublicKey([4; 32]);
+        let credential = token.create_credential::<StandardSuite>(&session_key);
+        let verify_for_key = |credential: &[u8], key| {
+            verify_credential::<StandardSuite>(credential, &token_key, &stream_key, &key)
+        };
+
+        assert_eq!(credential.len(), CREDENTIAL_BYTES);
+        assert_eq!(verify_for_key(&credential, session_key), Some(expiry));
+        assert_eq!(verify_for_key(&credential, PublicKey([5; 32])), None);
+        for offset in 0..CREDENTIAL_BYTES {
+            let mut altered = credential.clone();
+            altered[offset] ^= 1;
+            assert_eq!(verify_for_key(&altered, session_key), None, "offset {offset}");
+        }
+    }
+}

@@ -23,12 +23,13 @@ fn issue_valid_token(lifetime_seconds: u64) -> Option<ViewerToken> {
 }
 
 fn create_network(tokens: [Option<ViewerToken>; 2], synchronized_nodes: &[usize]) -> Network {
-    let configs = [None].into_iter().chain(tokens).enumerate().map(|(number, token)| SessionConfig {
-        token_key: Some(TestSuite::derive_verifying_key(&ISSUER_KEY)),
-        token,
-        exempt_keys: vec![TestSuite::derive_public_key(&create_config(0).secret_key)],
-        ..create_config(number)
-    });
+    let configs =
+        [None].into_iter().chain(tokens).enumerate().map(|(number, token)| SessionConfig {
+            token_key: Some(TestSuite::derive_verifying_key(&ISSUER_KEY)),
+            token,
+            exempt_keys: vec![TestSuite::derive_public_key(&create_config(0).secret_key)],
+            ..create_config(number)
+        });
     let mut network = Network::new(configs);
     for &number in synchronized_nodes {
         let sessions = &mut network.nodes[number].sessions;
@@ -45,7 +46,7 @@ fn list_invalid_tokens() -> [Option<ViewerToken>; 5] {
         issue_valid_token(0),
         Some(issue_token(&SigningKey([9; 32]), &STREAM_KEY, 60)),
         Some(issue_token(&ISSUER_KEY, &VerifyingKey([9; 32]), 60)),
-        Some(other_holder.parse().unwrap()),
+        Some(other_holder.parse().expect("the text is valid base64url")),
     ]
 }
 

@@ -234,7 +234,7 @@ impl Network {
             if self.random.f64() >= self.loss_ratio {
                 let arrival = self.now + self.delay + self.jitter.scale_by(self.random.f64());
                 self.sequence += 1;
- self.in_flight.insert((arrival, self.sequence), datagram.clone());
+                self.in_flight.insert((arrival, self.sequence), datagram.clone());
             }
         }
         self.log.push(datagram);

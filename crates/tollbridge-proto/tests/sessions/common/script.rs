@@ -81,7 +81,8 @@ impl World {
     fn create_node(&self, number: usize) -> Node {
         let (issuer_key, stream_key) = (SigningKey([3; 32]), VerifyingKey([7; 32]));
         let expiry = Duration::from_secs(400 << (2 * number));
-        let issue_token = || ViewerToken::issue::<TestSuite>(&issuer_key, &stream_key, expiry, [4; 32]);
+        let issue_token =
+            || ViewerToken::issue::<TestSuite>(&issuer_key, &stream_key, expiry, [4; 32]);
         let config = SessionConfig {
             secret_key: SecretKey([number as u8 + 1; 32]),
             stream_key,
@@ -115,7 +116,8 @@ impl World {
             (12, _) => _ = self.in_flight.remove(position),
             (13..18, _) => self.deliver_copy(opcode % 32, position, second, value),
             _ => {
-                if let Some(datagram) = self.in_flight.remove(if value < 64 { position } else { 0 }) {
+                if let Some(datagram) = self.in_flight.remove(if value < 64 { position } else { 0 })
+                {
                     self.deliver(datagram);
                 }
             }
@@ -181,7 +183,9 @@ impl World {
             self.handle_event(number, event);
         }
         let mut bytes = Vec::new();
-        while let Some(destination) = self.nodes[number].sessions.poll_transmit(self.now, &mut bytes) {
+        while let Some(destination) =
+            self.nodes[number].sessions.poll_transmit(self.now, &mut bytes)
+        {
             self.transmit(number, destination, std::mem::take(&mut bytes));
         }
         let node = &self.nodes[number];
