@@ -231,11 +231,31 @@ impl Dh for X25519 {
 
     fn dh(&self, public_key: &[u8], output: &mut [u8]) -> Result<(), snow::Error> {
         let point = MontgomeryPoint(*public_key.first_chunk().ok_or(snow::Error::Dh)?);
-        let shared_secret = Zeroizing::new(point.mul_clamped(self.secret_key.0).0);
+        // The Edwards form has a vectorized constant-time multiplication, which is faster than the
+        // Montgomery ladder. The conversion fails only for points that no secret key yields.
+        let point = point.to_edwards(0).ok_or(snow::Error::Dh)?;
+        let shared_secret = Zeroizing::new(point.mul_clamped(self.secret_key.0).to_montgomery().0);
         if shared_secret.ct_eq(&[0; KEY_BYTES]).into() {
             return Err(snow::Error::Dh);
         }
         output[..KEY_BYTES].copy_from_slice(&*shared_secret);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn shared_secret_matches_montgomery_ladder(local: [u8; 32], remote: [u8; 32]) {
+            let remote_key = StandardSuite::derive_public_key(&SecretKey(remote));
+            let mut shared_secret = [0; KEY_BYTES];
+            X25519::new(SecretKey(local)).dh(&remote_key.0, &mut shared_secret).unwrap();
+            prop_assert_eq!(shared_secret, MontgomeryPoint(remote_key.0).mul_clamped(local).0);
+        }
     }
 }
