@@ -24,6 +24,7 @@
 mod broadcast;
 mod engine;
 mod peer;
+pub mod search;
 mod simulation;
 mod suite;
 

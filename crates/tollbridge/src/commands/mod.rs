@@ -10,13 +10,14 @@ mod keygen;
 mod origin;
 mod publish;
 mod report;
+mod search;
+mod simulate;
 mod swarm;
 mod swarm_peer;
 mod token;
 mod view;
 
 pub use publish::SOURCE_KEYWORDS;
-mod simulate;
 
 /// A subcommand and its arguments. The doc comment of each `Arguments` type is its help text.
 #[derive(Debug, clap::Subcommand)]
@@ -30,10 +31,11 @@ pub enum Command {
     Demo(demo::Arguments),
     Swarm(swarm::Arguments),
     SwarmPeer(swarm_peer::Arguments),
+    Simulate(simulate::Arguments),
+    Search(search::Arguments),
     Check(check::Arguments),
     Report(report::Arguments),
     Completions(completions::Arguments),
-    Simulate(simulate::Arguments),
 }
 
 /// Runs `command` to its end.
@@ -51,6 +53,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => check::run_command(arguments),
         Command::Report(arguments) => report::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
+        Command::Search(arguments) => search::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),
     }
 }

@@ -1,0 +1,85 @@
+//! `tollbridge search`.
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use rayon::prelude::*;
+use tollbridge_netem::Scenario;
+use tollbridge_sim::Options;
+use tollbridge_sim::search::{generate_schedule, run_with_invariants};
+use tollbridge_testbed::check::check_run;
+
+const EXAMPLES: &str = "\
+Examples:
+  tollbridge search --count 1000 --output runs/search
+  tollbridge search --first-seed 417 --count 1 --output runs/search
+  tollbridge simulate runs/search/schedule-417.toml --output runs/417";
+
+/// Promise 4 needs a steady period, which the schedules lack.
+const CHECKED_PROMISES: std::ops::RangeInclusive<u8> = 1..=3;
+
+/// Simulate random fault schedules on small overlays, and report broken promises and invariants
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Directory for the scenario files of the schedules that fail
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// Number of schedules
+    #[arg(long, value_name = "N", default_value = "100")]
+    count: NonZero<u32>,
+    /// Seed of the first schedule; the others follow consecutively
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    first_seed: u32,
+    /// Number of schedules to run at once [default: all cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+}
+
+/// Prints each failure as it is found. The exit status is 1 if there is any.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    std::fs::create_dir_all(&arguments.output)
+        .with_context(|| format!("cannot create --output {}", arguments.output.display()))?;
+    let thread_count = arguments.threads.map_or(0, NonZero::get);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    let first_seed = u64::from(arguments.first_seed);
+    let seeds = first_seed..first_seed + u64::from(arguments.count.get());
+    let failure_count = pool.install(|| {
+        let results = seeds.par_bridge().map(|seed| run_schedule(seed, &arguments.output));
+        results.map(|has_failed| has_failed.map(u32::from)).sum::<anyhow::Result<u32>>()
+    })?;
+    println!("{failure_count} of {} schedules failed", arguments.count);
+    Ok(if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Returns whether the schedule failed, and in that case saves and reports it.
+fn run_schedule(seed: u64, output_directory: &Path) -> anyhow::Result<bool> {
+    let text = generate_schedule(seed);
+    let failures = std::panic::catch_unwind(|| list_failures(&text))
+        .unwrap_or_else(|_| Ok(vec!["the run panicked".to_owned()]))
+        .with_context(|| format!("cannot run schedule {seed}"))?;
+    if !failures.is_empty() {
+        let path = output_directory.join(format!("schedule-{seed}.toml"));
+        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        println!("{}:\n  {}", path.display(), failures.join("\n  "));
+    }
+    Ok(!failures.is_empty())
+}
+
+fn list_failures(text: &str) -> anyhow::Result<Vec<String>> {
+    let options = Options { thread_count: 1, ..Options::default() };
+    let (records, breaches) = run_with_invariants(&Scenario::parse_text(text)?, options)?;
+    let mut failures = Vec::new();
+    if let Some(first) = breaches.first() {
+        failures.push(format!("{} breaches of invariants; {first}", breaches.len()));
+    }
+    for (promise, verdict) in check_run(&records)?.verdicts.range(CHECKED_PROMISES) {
+        if let Some(first) = verdict.offenders.first() {
+            let (peer, time_s, violation) = (first.peer, first.time_s, first.violation);
+            failures.push(format!("promise {promise}: peer {peer} at {time_s} s: {violation}"));
+        }
+    }
+    Ok(failures)
+}
