@@ -1,0 +1,58 @@
+// The viewer's local HTTP interface.
+
+/**
+ * @typedef {object} Limits
+ * @property {boolean} relay
+ * @property {number} max_layer
+ * @property {number | null} max_upload_kbps
+ * @property {number | null} upload_quota_bytes
+ */
+
+/** @typedef {{ layer: number, parent: string, depth: number, lag_ms: number }} Stripe */
+
+/**
+ * The fields of `/status` that the page reads.
+ * @typedef {object} Status
+ * @property {string} phase
+ * @property {string | null} skip_reason
+ * @property {number} playout_delay_ms
+ * @property {number[]} layer_kbps
+ * @property {number} played_layer_count
+ * @property {number} target_layer_count
+ * @property {number} uplink_estimate_kbps
+ * @property {number} downlink_estimate_kbps
+ * @property {number} child_count
+ * @property {Stripe[]} stripes
+ * @property {Limits} limits
+ * @property {{ sent: Record<string, number>, received_bytes: number, skipped_chunk_count: number }} counters
+ */
+
+const REQUEST_TIMEOUT_MS = 3000;
+
+/** @returns {Promise<Status>} */
+export function fetchStatus() {
+  return fetchJson("./status", {});
+}
+
+/**
+ * @param {Partial<Limits>} changes
+ * @returns {Promise<Limits>} All limits after the change.
+ */
+export function patchLimits(changes) {
+  const headers = { "Content-Type": "application/json" };
+  return fetchJson("./limits", { method: "PATCH", headers, body: JSON.stringify(changes) });
+}
+
+/**
+ * Rejects with the server's reason unless the response is successful.
+ * @param {string} url
+ * @param {RequestInit} options
+ */
+async function fetchJson(url, options) {
+  const response = await fetch(url, {
+    ...options,
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}

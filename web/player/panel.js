@@ -1,0 +1,102 @@
+// The figures in the details panel.
+
+import { createElement, getElement, setText } from "./dom.js";
+
+/** @typedef {import("./api.js").Status} Status */
+
+const CHUNK_SECONDS = 0.2;
+/** Transfer rates are averaged over this many status samples. */
+const RATE_SAMPLE_COUNT = 8;
+const NO_VALUE = "–";
+
+export class DetailsPanel {
+  /** @type {{ timeMs: number, sentBytes: number, receivedBytes: number }[]} */
+  #samples = [];
+
+  /**
+   * @param {Status} status
+   * @param {{ height: number, bufferSeconds: number } | null} playback `null` unless video plays.
+   */
+  showStatus(status, playback) {
+    showQuality(status, playback);
+    showParents(status.stripes);
+    setText("downlink", formatEstimate(status.downlink_estimate_kbps));
+    setText("uplink", formatEstimate(status.uplink_estimate_kbps));
+    setText("child-count", String(status.child_count));
+    this.#showTransfer(status);
+  }
+
+  /** @param {Status} status */
+  #showTransfer({ counters, limits }) {
+    const sentBytes = Object.values(counters.sent).reduce((sum, bytes) => sum + bytes, 0);
+    const newest = { timeMs: performance.now(), sentBytes, receivedBytes: counters.received_bytes };
+    // Higher totals belong to an earlier run of the viewer.
+    const earlier = this.#samples.filter((sample) => sample.sentBytes <= sentBytes);
+    this.#samples = [...earlier, newest].slice(-RATE_SAMPLE_COUNT);
+    const [oldest] = this.#samples;
+    const kbpsPerByte = 8 / Math.max(newest.timeMs - oldest.timeMs, 1);
+    setText("upload-rate", formatRate((sentBytes - oldest.sentBytes) * kbpsPerByte));
+    setText(
+      "download-rate",
+      formatRate((newest.receivedBytes - oldest.receivedBytes) * kbpsPerByte),
+    );
+
+    const quota = limits.upload_quota_bytes;
+    const amounts = quota === null ? [sentBytes] : [sentBytes, quota];
+    setText("upload-total", amounts.map(formatBytes).join(" of "));
+  }
+}
+
+/**
+ * @param {Status} status
+ * @param {{ height: number, bufferSeconds: number } | null} playback
+ */
+function showQuality(status, playback) {
+  const items = status.layer_kbps.map((kbps, layer) => {
+    const item = createElement("li", String(layer));
+    item.append(createElement("small", formatEstimate(kbps)));
+    item.classList.toggle("played", layer < status.played_layer_count);
+    item.classList.toggle("requested", layer < status.target_layer_count);
+    return item;
+  });
+  getElement("layers", HTMLElement).replaceChildren(...items);
+
+  const layer = status.played_layer_count - 1;
+  const rate = formatRate(status.layer_kbps[layer] ?? 0);
+  setText("played-layer", layer >= 0 ? `Layer ${layer}, ${rate}` : NO_VALUE);
+  setText("layer-label", playback && layer >= 0 ? `Layer ${layer} · ${playback.height}p` : "");
+  const delaySeconds = playback && status.playout_delay_ms / 1000 + playback.bufferSeconds;
+  setText("delay", delaySeconds ? `${delaySeconds.toFixed(1)} s` : NO_VALUE);
+  setText("skipped", `${(status.counters.skipped_chunk_count * CHUNK_SECONDS).toFixed(1)} s`);
+}
+
+/** @param {import("./api.js").Stripe[]} stripes */
+function showParents(stripes) {
+  const rows = [...new Set(stripes.map((stripe) => stripe.parent))].map((parent) => {
+    const served = stripes.filter((stripe) => stripe.parent === parent);
+    const cells = [
+      parent,
+      [...new Set(served.map((stripe) => stripe.layer))].join(" "),
+      String(Math.max(...served.map((stripe) => stripe.depth))),
+      `${Math.max(...served.map((stripe) => stripe.lag_ms))} ms`,
+    ];
+    return createElement("tr", ...cells.map((text) => createElement("td", text)));
+  });
+  const emptyRow = createElement("tr", createElement("td", "None"));
+  getElement("parents", HTMLElement).replaceChildren(...(rows.length > 0 ? rows : [emptyRow]));
+}
+
+/** @param {number} kbps */
+function formatRate(kbps) {
+  return kbps < 1000 ? `${Math.round(kbps)} kbit/s` : `${(kbps / 1000).toFixed(1)} Mbit/s`;
+}
+
+/** @param {number} kbps 0 if there is no value yet. */
+function formatEstimate(kbps) {
+  return kbps > 0 ? formatRate(kbps) : NO_VALUE;
+}
+
+/** @param {number} bytes */
+function formatBytes(bytes) {
+  return bytes < 1e9 ? `${(bytes / 1e6).toFixed(1)} MB` : `${(bytes / 1e9).toFixed(2)} GB`;
+}
