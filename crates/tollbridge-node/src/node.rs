@@ -115,6 +115,12 @@ impl<S: DatagramSocket> Node<S> {
         self.peer.get_status(self.now)
     }
 
+    /// Starts to hand children over. The node finishes within 3 s.
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
+        self.peer.start_drain(self.now);
+    }
+
     /// Returns the socket, for a caller that drives the node with [`run_once`](Self::run_once).
     pub fn get_socket_mut(&mut self) -> &mut S {
         &mut self.socket
@@ -199,11 +205,7 @@ impl<S: DatagramSocket> Node<S> {
                 let _ = reply.send(self.limits);
             }
             Command::PublishChunk(segments) => self.peer.publish_chunk(self.now, segments),
-            Command::Drain if self.is_draining => {}
-            Command::Drain => {
-                self.is_draining = true;
-                self.peer.start_drain(self.now);
-            }
+            Command::Drain => self.start_drain(),
         }
     }
 }

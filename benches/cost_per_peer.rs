@@ -1,0 +1,235 @@
+//! CPU and memory of real node processes on loopback:
+//! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin]`.
+//!
+//! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
+#![allow(clippy::unwrap_used)]
+
+#[allow(dead_code)]
+#[path = "../crates/tollbridge/tests/cli/harness.rs"]
+mod harness;
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use harness::{NodeProcess, Stream};
+use tollbridge_node::files::Descriptor;
+use tollbridge_node::{Node, UdpSocket, create_viewer_config};
+use tollbridge_proto::{StreamDescriptor, ViewerLimits};
+
+const WARM_UP_TIME: Duration = Duration::from_secs(30);
+const MEASUREMENT_TIME: Duration = Duration::from_secs(20);
+const JOINS_PER_SECOND: u32 = 1_000;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The totals of one process at one moment.
+struct Sample {
+    taken_at: Instant,
+    cpu_ns: u64,
+    wake_count: u64,
+    sent_bytes: u64,
+    received_bytes: u64,
+    skip_count: u64,
+}
+
+/// What one process used between two samples.
+struct Usage {
+    cpu_percent: f64,
+    wakes_per_second: f64,
+    sent_mbps: f64,
+    received_mbps: f64,
+    skip_count: f64,
+    peak_resident_mib: f64,
+    anonymous_mib: f64,
+}
+
+fn main() {
+    let (flags, names): (Vec<_>, Vec<_>) =
+        std::env::args().skip(1).partition(|a| a.starts_with('-'));
+    // `cargo test --all-targets` also runs this program, without the flag.
+    if !flags.iter().any(|flag| flag == "--bench") {
+        return;
+    }
+    println!(
+        "case                    nodes  in Mbit/s out Mbit/s  CPU %  wakes/s  peak MiB  anon MiB  skips"
+    );
+    let cases: [(&str, fn()); 3] =
+        [("viewer", measure_viewers), ("relay", measure_relay), ("origin", measure_origin)];
+    for (name, measure_case) in cases {
+        if names.is_empty() || names.iter().any(|selected| selected == name) {
+            measure_case();
+        }
+    }
+}
+
+/// Each viewer has uplink for a little more than one copy, and a player that reads every byte.
+fn measure_viewers() {
+    let (stream, _origin, _publisher) = start_broadcast("--max-upload 25Mbit");
+    let viewers = start_viewers(&stream, 24, "--max-upload 6.5Mbit");
+    for viewer in &viewers {
+        let response = viewer.send_request("GET", "/chunks", &[], "");
+        let mut reader = response.into_body().into_reader();
+        std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    }
+    std::thread::sleep(WARM_UP_TIME);
+    let mut usages = measure_nodes(&viewers, wait_for_measurement);
+    print_mean("all viewers", &usages);
+    usages.retain(|usage| usage.sent_mbps >= 4.5 && usage.received_mbps >= 4.5);
+    print_mean("4.5 Mbit/s in and out", &usages);
+}
+
+/// The origin has uplink for little more than the relay, which therefore serves the other viewers.
+fn measure_relay() {
+    let (stream, _origin, _publisher) = start_broadcast("--max-upload 9Mbit");
+    let relay = start_viewers(&stream, 1, "");
+    relay[0].wait_for_status("the relay plays all layers", |status| status.played_layer_count == 5);
+    let leaves = start_viewers(&stream, 11, "--no-relay");
+    std::thread::sleep(WARM_UP_TIME);
+    let nodes: Vec<_> = relay.into_iter().chain(leaves).collect();
+    let usages = measure_nodes(&nodes, wait_for_measurement);
+    print_mean("relay", &usages[..1]);
+    print_mean("its children", &usages[1..]);
+}
+
+/// No viewer relays, so the origin sends every copy; then short-lived viewers join as well.
+fn measure_origin() {
+    let (stream, origin, _publisher) = start_broadcast("");
+    let viewers = start_viewers(&stream, 205, "--no-relay");
+    std::thread::sleep(WARM_UP_TIME);
+    let nodes: Vec<_> = [origin].into_iter().chain(viewers).collect();
+    let usages = measure_nodes(&nodes, wait_for_measurement);
+    print_mean("origin", &usages[..1]);
+    print_mean("its children", &usages[1..]);
+
+    let descriptor = Descriptor::load(stream.get_path("stream.toml").to_str().unwrap()).unwrap();
+    let descriptor = descriptor.resolve_origins().unwrap();
+    let mut join_times = Vec::new();
+    let usages = measure_nodes(&nodes, || join_times = run_joins(&descriptor));
+    print_mean("origin during joins", &usages[..1]);
+    print_mean("its children", &usages[1..]);
+    join_times.sort();
+    let offered_count = JOINS_PER_SECOND * MEASUREMENT_TIME.as_secs() as u32;
+    let get_percentile = |percent| join_times.get(join_times.len() * percent / 100);
+    println!(
+        "{} of {offered_count} joins admitted, at {JOINS_PER_SECOND} a second: p50 {:.0?}, p99 {:.0?}",
+        join_times.len(),
+        get_percentile(50).unwrap(),
+        get_percentile(99).unwrap(),
+    );
+}
+
+/// Starts viewers in this process at a fixed rate, and returns the time of each successful join.
+fn run_joins(descriptor: &StreamDescriptor) -> Vec<Duration> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let started_at = Instant::now();
+    for index in 0..JOINS_PER_SECOND * MEASUREMENT_TIME.as_secs() as u32 {
+        let due_at = started_at + Duration::from_secs(1) * index / JOINS_PER_SECOND;
+        std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
+        let (sender, descriptor) = (sender.clone(), descriptor.clone());
+        let ip = Ipv4Addr::from(u32::from(Ipv4Addr::new(127, 1, 0, 1)) + index);
+        std::thread::spawn(move || {
+            sender.send(join_stream(descriptor, ip).then(|| due_at.elapsed()))
+        });
+    }
+    drop(sender);
+    receiver.into_iter().flatten().collect()
+}
+
+/// Completes the handshake, the query for relays and the clock exchange, and then leaves.
+fn join_stream(descriptor: StreamDescriptor, ip: Ipv4Addr) -> bool {
+    let mut config = create_viewer_config(descriptor).unwrap();
+    config.limits = ViewerLimits { relay: false, max_layer_count: 1, ..config.limits };
+    let mut node = Node::new(config, UdpSocket::bind((ip, 0).into()).unwrap()).unwrap();
+    let deadline = Instant::now() + JOIN_TIMEOUT;
+    while node.get_status().stream_time_ms.is_none() {
+        if Instant::now() > deadline {
+            return false;
+        }
+        node.run_once().unwrap();
+    }
+    node.start_drain();
+    std::thread::spawn(|| node.run());
+    true
+}
+
+fn start_broadcast(origin_flags: &str) -> (Stream, NodeProcess, NodeProcess) {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let (origin, publisher) = (stream.start_origin(0, origin_flags), stream.start_publisher(""));
+    (stream, origin, publisher)
+}
+
+/// Gives each viewer its own loopback address, as each household has.
+fn start_viewers(stream: &Stream, count: u8, flags: &str) -> Vec<NodeProcess> {
+    let start_viewer =
+        |host| stream.start_viewer(&format!("--listen 127.0.{count}.{host}:0 {flags}"));
+    (1..=count).map(start_viewer).collect()
+}
+
+fn wait_for_measurement() {
+    std::thread::sleep(MEASUREMENT_TIME);
+}
+
+fn measure_nodes(nodes: &[NodeProcess], run_load: impl FnOnce()) -> Vec<Usage> {
+    let first_samples: Vec<_> = nodes.iter().map(take_sample).collect();
+    run_load();
+    (nodes.iter().zip(first_samples))
+        .map(|(node, first)| {
+            let last = take_sample(node);
+            let seconds = (last.taken_at - first.taken_at).as_secs_f64();
+            let compute_rate =
+                |get: fn(&Sample) -> u64| (get(&last) - get(&first)) as f64 / seconds;
+            Usage {
+                cpu_percent: compute_rate(|sample| sample.cpu_ns) / 1e7,
+                wakes_per_second: compute_rate(|sample| sample.wake_count),
+                sent_mbps: compute_rate(|sample| sample.sent_bytes) * 8e-6,
+                received_mbps: compute_rate(|sample| sample.received_bytes) * 8e-6,
+                skip_count: (last.skip_count - first.skip_count) as f64,
+                peak_resident_mib: read_memory_mib(node, "VmHWM:"),
+                anonymous_mib: read_memory_mib(node, "RssAnon:"),
+            }
+        })
+        .collect()
+}
+
+fn take_sample(node: &NodeProcess) -> Sample {
+    let counters = node.get_status().counters;
+    let (mut cpu_ns, mut wake_count) = (0, 0);
+    for task in fs::read_dir(format!("/proc/{}/task", node.get_process_id())).unwrap() {
+        // Time on a CPU, in user and kernel mode; time in the run queue; number of time slices.
+        let text = fs::read_to_string(task.unwrap().path().join("schedstat")).unwrap();
+        let fields: Vec<u64> =
+            text.split_whitespace().map(|field| field.parse().unwrap()).collect();
+        cpu_ns += fields[0];
+        wake_count += fields[2];
+    }
+    let sent = counters.sent;
+    Sample {
+        taken_at: Instant::now(),
+        cpu_ns,
+        wake_count,
+        sent_bytes: sent.media + sent.repair + sent.control + sent.probe,
+        received_bytes: counters.received_bytes,
+        skip_count: counters.skipped_chunk_count,
+    }
+}
+
+fn read_memory_mib(node: &NodeProcess, key: &str) -> f64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.get_process_id())).unwrap();
+    let value = status.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+    value.trim_end_matches("kB").trim().parse::<f64>().unwrap() / 1024.0
+}
+
+fn print_mean(name: &str, usages: &[Usage]) {
+    let mean = |get: fn(&Usage) -> f64| usages.iter().map(get).sum::<f64>() / usages.len() as f64;
+    println!(
+        "{name:23} {:5} {:10.2} {:10.2} {:6.2} {:8.0} {:9.1} {:9.1} {:6.2}",
+        usages.len(),
+        mean(|usage| usage.received_mbps),
+        mean(|usage| usage.sent_mbps),
+        mean(|usage| usage.cpu_percent),
+        mean(|usage| usage.wakes_per_second),
+        mean(|usage| usage.peak_resident_mib),
+        mean(|usage| usage.anonymous_mib),
+        mean(|usage| usage.skip_count),
+    );
+}

@@ -1,0 +1,117 @@
+//! Key files, the configuration file, and errors in files and flags.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::json;
+
+use crate::harness::{NodeProcess, Stream};
+use crate::http::get_limits;
+
+#[test]
+fn keygen_writes_private_keys_and_never_replaces_or_adds_to_a_stream() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    for name in ["signing.key", "feed.key", "token.key", "origin-0.key", "publisher.state"] {
+        assert_eq!(stream.get_path(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    fs::remove_file(stream.get_path("origin-0.key")).unwrap();
+    let key = fs::read(stream.get_path("signing.key")).unwrap();
+    assert_error(&stream, "keygen -o . --origin 127.0.0.1:7400", &["already exists"]);
+    assert_eq!(fs::read(stream.get_path("signing.key")).unwrap(), key);
+    assert!(!stream.get_path("origin-0.key").exists());
+}
+
+#[test]
+fn bad_flags_and_files_are_named() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    fs::write(stream.get_path("short.key"), "abcd\n").unwrap();
+    fs::write(stream.get_path("large.toml"), vec![b'#'; 1 << 20]).unwrap();
+    let publish = "publish stream.toml --source synthetic";
+    for (arguments, expected) in [
+        ("keygen -o new --origin 127.0.0.1", &["--origin", "HOST:PORT"][..]),
+        ("keygen -o new --origin [::1]:7 --origin [::1]:7", &["--origin", "twice"]),
+        ("keygen -o new --origin [::1]:7 --playout-delay-ms 5", &["playout_delay_ms", "1000"]),
+        ("view absent.toml", &["absent.toml", "No such file"]),
+        ("view large.toml", &["large.toml", "larger than"]),
+        ("view tollbridge://AQID", &["incomplete or mistyped"]),
+        ("view stream.toml", &["requires a viewer token"]),
+        ("view stream.toml --token-file short.key", &["short.key", "viewer token"]),
+        ("view stream.toml --max-layer 5", &["--max-layer", "0..=4"]),
+        ("view stream.toml --max-upload 2MB", &["--max-upload", "2.5Mbit"]),
+        ("origin stream.toml --key short.key", &["short.key", "64 hexadecimal digits"]),
+        ("origin stream.toml --key feed.key", &["feed.key", "does not match"]),
+        ("token stream.toml --token-key signing.key", &["signing.key", "token_key"]),
+        (&format!("{publish} --signing-key feed.key"), &["feed.key", "verifying_key"]),
+        (&format!("{publish} --state absent.state"), &["absent.state", "missing"]),
+        (&format!("{publish} --layer-kbps 1,2,3"), &["--layer-kbps", "expected 5 rates"]),
+        (&format!("{publish} --layer-kbps 5,4,3,2,1"), &["--layer-kbps", "increasing"]),
+    ] {
+        assert_error(&stream, arguments, expected);
+    }
+    assert!(!stream.get_path("new").exists());
+}
+
+#[test]
+fn occupied_port_is_named() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = stream.start_origin(0, "");
+    assert_error(&stream, "origin stream.toml --key origin-0.key", &["--listen", "in use"]);
+    let arguments = format!("view stream.toml --http {}", origin.http_address);
+    assert_error(&stream, &arguments, &["--http", &origin.http_address, "in use"]);
+}
+
+#[test]
+fn flag_overrides_environment_which_overrides_the_configuration_file() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    fs::create_dir(stream.get_path("etc")).unwrap();
+    let config = "\u{feff}stream = '../stream.toml'\nlog_format = 'json'\n\
+        [publish]\nsource = 'synthetic'\nlayer_kbps = [100, 200, 300, 400, 500]\n\
+        [origin]\nkey = '../origin-0.key'\nhttp_host = ['a.example', 'b.example']\n\
+        [view]\nno_relay = true\nmax_layer = 1\nmax_upload = 100\nupload_quota = '1 MB'\n";
+    fs::write(stream.get_path("etc/node.toml"), config.replace('\n', " \r\n")).unwrap();
+
+    let mut command = stream.build_command("view --config etc/node.toml --max-layer 3");
+    command.env("TOLLBRIDGE_MAX_LAYER", "2").env("TOLLBRIDGE_MAX_UPLOAD", "200");
+    let expected = json!({
+        "relay": false, "max_upload_kbps": 200, "max_layer": 3, "upload_quota_bytes": 1_000_000,
+    });
+    assert_eq!(get_limits(&NodeProcess::start(command)), expected);
+
+    let mut command = stream.build_command("origin");
+    command.env("TOLLBRIDGE_CONFIG", "etc/node.toml");
+    let origin = NodeProcess::start(command);
+    assert_eq!(origin.send_request("GET", "/status", &[("host", "b.example")], "").status(), 200);
+    let publisher = stream.start_node("publish --config etc/node.toml");
+    publisher.wait_for_status("a chunk is published", |status| status.layer_kbps[4] == 500);
+}
+
+#[test]
+fn configuration_errors_name_the_file_and_the_key() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    for (config, expected) in [
+        ("[view]\nmax_layer = 9", "view.max_layer: invalid value \"9\""),
+        ("[view]\nno_relay = 'maybe'", "view.no_relay: invalid value"),
+        ("[view]\nmax_uplaod = 5", "view.max_uplaod: unknown key"),
+        ("[origin]\nhttp = 'localhost'", "origin.http: invalid value"),
+        ("log_format = 'xml'", "log_format: invalid value \"xml\": expected one of text, json"),
+        ("[viewer]", "viewer: unknown key"),
+        ("view = 3", "view: expected a section"),
+        ("\n[view", "line 2"),
+    ] {
+        fs::write(stream.get_path("node.toml"), config).unwrap();
+        assert_error(&stream, "view stream.toml --config node.toml", &["node.toml", expected]);
+    }
+}
+
+#[test]
+fn completions_cover_the_subcommands_flags() {
+    let output = Stream::create(&["127.0.0.1"], "").run_command("completions bash");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("--max-upload"));
+}
+
+fn assert_error(stream: &Stream, arguments: &str, expected_parts: &[&str]) {
+    let output = stream.run_command(arguments);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(2), "{arguments}: {message}");
+    assert!(expected_parts.iter().all(|part| message.contains(part)), "{arguments}: {message}");
+}

@@ -1,0 +1,133 @@
+//! The HTTP interface of nodes that carry no stream.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{NodeProcess, Stream, TIMEOUT};
+use crate::player::Player;
+
+const JSON: (&str, &str) = ("content-type", "application/json");
+
+#[test]
+fn other_sites_can_neither_read_nor_control_a_node() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let (viewer, publisher) = (stream.start_viewer(""), stream.start_publisher(""));
+    for header in [
+        ("host", "other.example"),
+        ("origin", "https://other.example"),
+        ("origin", "null"),
+        ("sec-fetch-site", "cross-site"),
+        ("sec-fetch-site", "same-site"),
+    ] {
+        for path in ["/", "/status", "/chunks", "/live.webm", "/metrics", "/limits", "/absent"] {
+            assert_eq!(viewer.send_request("GET", path, &[header], "").status(), 403, "{path}");
+        }
+        let patch = viewer.send_request("PATCH", "/limits", &[JSON, header], r#"{"relay":false}"#);
+        assert_eq!(patch.status(), 403, "{header:?}");
+        assert_eq!(publisher.send_request("POST", "/end", &[header], "").status(), 403);
+    }
+    assert_eq!(get_limits(&viewer)["relay"], true);
+
+    let response = viewer.send_request("GET", "/status", &[], "");
+    assert_eq!(response.headers()["cross-origin-resource-policy"], "same-origin");
+    let policy = response.headers()["content-security-policy"].to_str().unwrap();
+    assert!(policy.contains("frame-ancestors 'none'"));
+}
+
+#[test]
+fn patch_changes_only_the_named_limits_and_a_bad_one_changes_nothing() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let viewer = stream.start_viewer("--max-upload 2Mbit --max-layer 3 --upload-quota 5GB");
+    let patch_limits = |body: &str| {
+        let mut response = viewer.send_request("PATCH", "/limits", &[JSON], body);
+        (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    };
+    assert_eq!(patch_limits(r#"{"relay": false, "max_upload_kbps": null}"#).0, 200);
+    for (body, field) in [
+        (r#"{"relay": true, "max_layer": 5}"#, "max_layer"),
+        (r#"{"max_upload_kbps": 0}"#, "max_upload_kbps"),
+        (r#"{"upload_quota_bytes": -1}"#, "upload_quota_bytes"),
+        (r#"{"relay": null}"#, "relay"),
+        (r#"{"layer": 1}"#, "layer"),
+    ] {
+        let (status, message) = patch_limits(body);
+        assert!(status == 422 && message.contains(field), "{body}: {status} {message}");
+    }
+    assert_eq!(patch_limits("{").0, 400);
+    assert_eq!(patch_limits(&format!("{:2000}", "{}")).0, 413);
+    let expected = json!({
+        "relay": false, "max_upload_kbps": null, "max_layer": 3, "upload_quota_bytes": 5e9 as u64,
+    });
+    assert_eq!(get_limits(&viewer), expected);
+}
+
+#[test]
+fn each_role_serves_its_page_and_only_its_own_routes() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let (viewer, origin) = (stream.start_viewer(""), stream.start_origin(0, ""));
+    assert!(viewer.get_text("/").1.contains("<video"));
+    assert!(origin.get_text("/").1.contains("dashboard.js"));
+    let script = origin.send_request("GET", "/dashboard.js", &[], "");
+    assert_eq!(script.headers()["content-type"], "text/javascript; charset=utf-8");
+    for path in ["/chunks", "/limits", "/../player/index.html"] {
+        assert_eq!(origin.get_text(path).0, 404, "{path}");
+    }
+    assert_eq!(viewer.get_text("/chunks?payload=md5").0, 400);
+}
+
+#[test]
+fn metrics_pass_promtool() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    for node in [stream.start_viewer(""), stream.start_origin(0, ""), stream.start_publisher("")] {
+        let (status, metrics) = node.get_text("/metrics");
+        assert!(status == 200 && metrics.contains("tollbridge_sent_bytes_total{kind=\"media\"}"));
+        let mut command = Command::new("promtool");
+        let Ok(mut promtool) = command.args(["check", "metrics"]).stdin(Stdio::piped()).spawn()
+        else {
+            eprintln!("promtool is not installed, so the metrics were not linted");
+            continue;
+        };
+        promtool.stdin.take().unwrap().write_all(metrics.as_bytes()).unwrap();
+        assert!(promtool.wait().unwrap().success(), "{metrics}");
+    }
+}
+
+#[test]
+fn idle_connections_and_oversized_requests_are_closed() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let viewer = stream.start_viewer("");
+    let connect = || {
+        let connection = TcpStream::connect(&viewer.http_address).unwrap();
+        connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+        connection
+    };
+    let mut oversized = connect();
+    let request = format!("GET /status HTTP/1.1\r\nhost: localhost\r\nx: {:x<40000}", "");
+    oversized.write_all(request.as_bytes()).unwrap();
+    let mut status_line = [0; 12];
+    oversized.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 431");
+
+    // These exceed the connection limit, so the request waits for their timeout.
+    let mut idle: Vec<_> = (0..70).map(|_| connect()).collect();
+    assert_eq!(viewer.get_text("/status").0, 200);
+    idle[0].read_to_end(&mut Vec::new()).unwrap();
+}
+
+#[test]
+fn sigterm_ends_open_responses_cleanly() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let mut viewer = stream.start_viewer("");
+    let mut player = Player::read_digests(&viewer);
+    viewer.send_signal(Signal::TERM);
+    assert!(player.read_to_end().is_empty());
+    assert!(viewer.wait_for_exit().success());
+}
+
+pub fn get_limits(viewer: &NodeProcess) -> Value {
+    serde_json::from_str(&viewer.get_text("/limits").1).unwrap()
+}

@@ -1,0 +1,9 @@
+//! Tests of the `tollbridge` binary, through its command line and HTTP interface alone.
+#![allow(clippy::unwrap_used)]
+
+mod broadcast;
+mod faults;
+mod files;
+mod harness;
+mod http;
+mod player;
