@@ -11,7 +11,7 @@ const SUMMARY_INTERVAL: Duration = Duration::from_secs(2);
 /// Summaries that span the 10 s of [`AudienceSummary::recent_skip_count`].
 const SKIP_HISTORY_LENGTH: usize = 5;
 /// A viewer's summary counts for at most this many viewers, which bounds a false one.
-const MAX_SUBTREE_SIZE: u32 = 4_096;
+const MAX_SUBTREE_SIZE: u32 = 2_048;
 
 #[derive(Debug, Default)]
 pub(super) struct Aggregation {
@@ -63,8 +63,10 @@ impl<S: Suite> Peer<S> {
         history.rotate_left(1);
         history[SKIP_HISTORY_LENGTH - 1] = self.counters.skipped_chunk_count;
         let max_layer_count = self.config.limits.max_layer_count.clamp(1, LAYER_COUNT);
-        let user_limit =
-            self.layout.map_or(Bitrate::MAX, |l| l.get_cumulative_rate(max_layer_count));
+        let user_limit = self
+            .layout
+            .filter(|_| max_layer_count < LAYER_COUNT)
+            .map_or(Bitrate::MAX, |l| l.get_cumulative_rate(max_layer_count));
         let payload_downlink = self.link.get_downlink_capacity().scale_by(0.9).min(user_limit);
         AudienceSummary::for_viewer(
             self.aggregation.played_layer_count,

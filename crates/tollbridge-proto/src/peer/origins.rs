@@ -173,6 +173,7 @@ impl<S: Suite> Peer<S> {
                 .filter(|_| self.config.descriptor.token_key.is_some())
                 .map(|(read_at, unix_time)| unix_time + (now - read_at)),
             is_feed_stalled: self.is_base_silent(now),
+            has_ended: self.store.get_newest_header().is_some_and(|header| header.is_last),
             newest_chunk,
             keyframe_mask: (0..u32::BITS).filter(is_keyframe).fold(0, |mask, age| mask | 1 << age),
         };
@@ -221,6 +222,9 @@ impl<S: Suite> Peer<S> {
         if let Some(stream_time) = pong.stream_time {
             self.clock.record_sample(now, sent_at, stream_time);
             self.advance_window(now);
+            if pong.has_ended {
+                self.playout.set_last_chunk(pong.newest_chunk);
+            }
             self.play_due_chunks(now);
         }
         if self.origins.home == Some(id) {

@@ -21,6 +21,8 @@ pub struct Playout {
     next_chunk: u32,
     /// Number of layers that are unbroken since their switch points.
     decodable_layer_count: usize,
+    /// The end of the broadcast, as an origin announced it.
+    last_chunk: Option<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,12 +43,18 @@ impl Playout {
             state: State::WaitingForKeyframe,
             next_chunk: 0,
             decodable_layer_count: 0,
+            last_chunk: None,
         }
     }
 
     /// Limits the layers of later chunks. The base layer is always played.
     pub fn set_max_layer_count(&mut self, max_layer_count: usize) {
         self.max_layer_count = max_layer_count.clamp(1, LAYER_COUNT);
+    }
+
+    /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk.
+    pub fn set_last_chunk(&mut self, chunk: u32) {
+        self.last_chunk = Some(chunk);
     }
 
     /// Returns the next chunk to report, once the first has been played.
@@ -74,7 +82,7 @@ impl Playout {
     pub fn poll_timeout<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<Duration> {
         match self.state {
             State::WaitingForKeyframe => {
-                let chunk = self.find_keyframe(store).or_else(|| get_last_chunk(store))?;
+                let chunk = self.find_keyframe(store).or_else(|| self.get_last_chunk(store))?;
                 Some(self.get_due_time(chunk))
             }
             State::Playing => Some(self.get_due_time(self.next_chunk)),
@@ -92,7 +100,7 @@ impl Playout {
         stream_time: Duration,
         skip_reason: SkipReason,
     ) -> Option<Event> {
-        let last_chunk = get_last_chunk(store);
+        let last_chunk = self.get_last_chunk(store);
         match self.state {
             State::WaitingForKeyframe => self.start_if_due(store, stream_time),
             // The header of the last chunk can arrive after that chunk was skipped.
@@ -176,9 +184,11 @@ impl Playout {
         // Between a skip and the next keyframe, the base layer still carries usable audio.
         layer_count.max(1)
     }
-}
 
-/// Returns the chunk that ends the broadcast, if `store` has seen its header.
-fn get_last_chunk<S: StreamCrypto>(store: &SegmentStore<S>) -> Option<u32> {
-    store.get_newest_header().filter(|header| header.is_last).map(|header| header.chunk)
+    /// Returns the chunk that ends the broadcast, if its header or an origin has announced it.
+    fn get_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
+        let newest = store.get_newest_header();
+        let announced = self.last_chunk.filter(|&last| newest.is_none_or(|h| h.chunk <= last));
+        newest.filter(|header| header.is_last).map(|header| header.chunk).or(announced)
+    }
 }

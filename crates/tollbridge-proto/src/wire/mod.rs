@@ -125,7 +125,9 @@ pub struct Pong {
     pub unix_time: Option<Duration>,
     /// Whether the sender has stopped receiving chunks from the publisher.
     pub is_feed_stalled: bool,
-    /// The newest chunk whose base layer the sender holds.
+    /// Whether the broadcast ends with `newest_chunk`.
+    pub has_ended: bool,
+    /// The newest chunk that the sender holds.
     pub newest_chunk: u32,
     /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.
     pub keyframe_mask: u32,
