@@ -171,6 +171,11 @@ impl<T> Link<T> {
         self.rate.get_transfer_time(self.queued_bytes.saturating_sub(self.tokens / TOKENS_PER_BYTE))
     }
 
+    /// Returns the packets that are queued or delayed, in order.
+    pub fn iter_packets(&self) -> impl Iterator<Item = &T> {
+        self.entries.iter().filter_map(|entry| entry.packet.as_ref())
+    }
+
     /// Returns the totals since the link was created.
     pub fn get_counters(&self) -> LinkCounters {
         self.counters

@@ -177,7 +177,7 @@ impl<P: SimulatedPeer> Simulation<P> {
     /// Returns the totals of the uplink and the downlink of `link`.
     pub fn get_link_counters(&self, link: LinkId) -> Option<[LinkCounters; 2]> {
         self.engine
-            .inspect_node(link, |node| [&node.uplink, &node.downlink].map(|l| l.get_counters()))
+            .inspect_node(link, |node| [node.uplink.get_counters(), node.downlink.get_counters()])
     }
 
     /// Applies `operation` to the origins and viewers on `links` now, as an event would.

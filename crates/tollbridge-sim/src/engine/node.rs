@@ -1,7 +1,6 @@
 //! One access link with its NAT and the process behind it.
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
@@ -12,13 +11,15 @@ use tollbridge_netem::{
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{Duration, Instant, ViewerLimits};
 
-use super::packet::{Envelope, Packet, Router};
+use super::packet::{Envelope, Packet, PacketHeader, Router, prefetch_bytes};
 use super::process::{Process, SocketBuffer};
 use crate::SimulatedPeer;
 use crate::broadcast::PeerSetup;
 
 /// The resolution of time. An event at `end - TICK` is the last one before `end`.
 pub const TICK: Duration = Duration::from_micros(1);
+
+const MAX_PREFETCHED_PACKETS: usize = 8;
 
 /// Something that happens to a node from outside.
 pub enum Command {
@@ -44,7 +45,8 @@ pub struct Node<P> {
     /// it adds to the lookahead.
     pub delay: Duration,
     commands: VecDeque<(Instant, Command)>,
-    pub uplink: Link<Box<Packet>>,
+    /// Each packet is queued with its destination, so that routing it does not load it again.
+    pub uplink: Link<(LinkId, Box<Packet>)>,
     pub downlink: Link<Box<Packet>>,
     nat: Nat,
     pub process: Option<Box<Process<P>>>,
@@ -58,9 +60,7 @@ pub struct Context<'a> {
 
 impl<P: SimulatedPeer> Node<P> {
     pub fn new(created_at: Instant, link: LinkId, profile: &LinkProfile, seed: u64) -> Self {
-        let create_link = |settings: LinkSettings, purpose| {
-            Link::new(settings, settings.nominal_rate, derive_seed(seed, purpose, link.0.into()))
-        };
+        let derive_link_seed = |purpose| derive_seed(seed, purpose, link.0.into());
         let downlink_settings = LinkSettings { delay: Duration::ZERO, ..profile.downlink };
         let address = link.get_address(0);
         Self {
@@ -71,8 +71,16 @@ impl<P: SimulatedPeer> Node<P> {
             nat_kind: profile.nat_kind,
             delay: profile.downlink.delay,
             commands: VecDeque::new(),
-            uplink: create_link(profile.uplink, SeedPurpose::Uplink),
-            downlink: create_link(downlink_settings, SeedPurpose::Downlink),
+            uplink: Link::new(
+                profile.uplink,
+                profile.uplink.nominal_rate,
+                derive_link_seed(SeedPurpose::Uplink),
+            ),
+            downlink: Link::new(
+                downlink_settings,
+                profile.downlink.nominal_rate,
+                derive_link_seed(SeedPurpose::Downlink),
+            ),
             nat: Nat::new(profile.nat_kind, *address.ip()),
             process: None,
         }
@@ -81,6 +89,14 @@ impl<P: SimulatedPeer> Node<P> {
     pub fn push_command(&mut self, time: Instant, command: Command) {
         let index = self.commands.partition_point(|&(other_time, _)| other_time <= time);
         self.commands.insert(index, (time, command));
+    }
+
+    /// Starts to load the state that the next run will use first.
+    pub fn prefetch_state(&self) {
+        if let Some(process) = &self.process {
+            prefetch_bytes(&**process, size_of::<Process<P>>());
+        }
+        self.downlink.iter_packets().take(MAX_PREFETCHED_PACKETS).for_each(|p| p.prefetch_start());
     }
 
     /// Runs all events before `end`, and returns the time of the next one.
@@ -92,10 +108,6 @@ impl<P: SimulatedPeer> Node<P> {
         inbox: &mut Vec<Envelope>,
         context: &mut Context<'_>,
     ) -> Instant {
-        // These loads do not depend on each other, so their cache misses overlap.
-        for envelope in inbox.iter() {
-            black_box(envelope.packet.bytes.last().copied());
-        }
         // The sort is stable and each source's packets are in order, so the result does not depend
         // on the order in which threads delivered them.
         inbox.sort_by_key(|envelope| (envelope.time, envelope.source));
@@ -120,12 +132,14 @@ impl<P: SimulatedPeer> Node<P> {
     fn run_traffic(&mut self, end: Instant, inbox: &mut Vec<Envelope>, context: &mut Context<'_>) {
         let arrival_count = inbox.partition_point(|envelope| envelope.time < end);
         for Envelope { time, source, packet, .. } in inbox.drain(..arrival_count) {
-            let is_connected = packet.side == self.side
+            packet.prefetch_all();
+            let header = packet.header;
+            let is_connected = header.side == self.side
                 || source == LinkId::PUBLISHER
                 || self.link == LinkId::PUBLISHER;
-            let is_addressed = packet.destination.ip() == self.address.ip();
-            if is_connected && is_addressed && packet.sent_at >= self.created_at {
-                self.downlink.push_packet(time, packet.wire_bytes, packet);
+            let is_addressed = header.destination.ip() == self.address.ip();
+            if is_connected && is_addressed && header.sent_at >= self.created_at {
+                self.downlink.push_packet(time, header.wire_bytes, packet);
             }
         }
         while let now = self.get_next_input()
@@ -133,8 +147,8 @@ impl<P: SimulatedPeer> Node<P> {
         {
             self.run_input(now, context);
         }
-        while let Some((time, packet)) = self.uplink.poll_departed(end - TICK) {
-            context.router.route_packet(time, self.link, packet);
+        while let Some((time, (destination, packet))) = self.uplink.poll_departed(end - TICK) {
+            context.router.route_packet(time, self.link, destination, packet);
         }
     }
 
@@ -149,7 +163,7 @@ impl<P: SimulatedPeer> Node<P> {
         let local_time = process.clock.convert_to_local(now);
         let mut has_input = false;
         while let Some((_, mut packet)) = self.downlink.poll_packet(now) {
-            if self.nat.accepts_inbound(now, packet.source, packet.destination) {
+            if self.nat.accepts_inbound(now, packet.header.source, packet.header.destination) {
                 process.receive_packet(local_time, &mut packet);
                 has_input = true;
             }
@@ -175,14 +189,17 @@ impl<P: SimulatedPeer> Node<P> {
         let router = &mut *context.router;
         while let Some(transmit) = process.peer.poll_transmit(local_time, &mut router.datagram) {
             process.sent_bytes += transmit.wire_bytes as u64;
-            if let SocketAddr::V4(destination) = transmit.destination {
-                let mut packet = router.allocate_packet();
-                packet.source = self.nat.translate_outbound(now, destination);
-                packet.destination = destination;
-                packet.side = self.side;
-                packet.sent_at = now;
-                packet.wire_bytes = transmit.wire_bytes;
-                self.uplink.push_packet(now, transmit.wire_bytes, packet);
+            if let SocketAddr::V4(destination) = transmit.destination
+                && let Some(destination_link) = LinkId::from_ip(*destination.ip())
+            {
+                let source = self.nat.translate_outbound(now, destination);
+                let (side, wire_bytes) = (self.side, transmit.wire_bytes);
+                let header = PacketHeader { source, destination, side, sent_at: now, wire_bytes };
+                self.uplink.push_packet(
+                    now,
+                    wire_bytes,
+                    (destination_link, router.take_packet(header)),
+                );
             }
             router.datagram.clear();
         }

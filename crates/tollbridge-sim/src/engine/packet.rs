@@ -1,27 +1,68 @@
 //! Packets in flight, and the per-thread buffers that carry them.
 
+use std::mem::offset_of;
 use std::net::SocketAddrV4;
 
-use smallvec::SmallVec;
-use tollbridge_netem::{CoreNetwork, LinkId, PEER_PORT};
+use tollbridge_netem::{CoreNetwork, LinkId};
 use tollbridge_proto::{Duration, Instant};
 
 /// A block with elided payload fits, its manifest included. Larger datagrams spill to the heap.
-const INLINE_BYTES: usize = 288;
+const INLINE_BYTES: usize = 260;
+const CACHE_LINE_BYTES: usize = 64;
 /// A thread that receives more than it sends frees the packets beyond this number.
-const MAX_POOLED_PACKETS: usize = 4096;
+const MAX_POOLED_PACKETS: usize = 32_768;
 
-/// One datagram. The bytes come last, so a short packet touches only its first cache lines.
-#[derive(Debug)]
-#[repr(C)]
+/// One datagram. With its header, an ordinary block fills the first two cache lines.
+#[derive(Debug, Clone)]
+#[repr(C, align(64))]
 pub struct Packet {
+    pub header: PacketHeader,
+    byte_count: u32,
+    inline_bytes: [u8; INLINE_BYTES],
+    /// Holds the datagram if it exceeds [`INLINE_BYTES`].
+    spilled_bytes: Vec<u8>,
+}
+
+/// What the network knows about a packet.
+#[derive(Debug, Clone, Copy)]
+pub struct PacketHeader {
     pub source: SocketAddrV4,
     pub destination: SocketAddrV4,
     /// The sender's side of a partition.
     pub side: u32,
     pub sent_at: Instant,
     pub wire_bytes: usize,
-    pub bytes: SmallVec<[u8; INLINE_BYTES]>,
+}
+
+impl Packet {
+    #[inline]
+    pub fn get_bytes(&mut self) -> &mut [u8] {
+        self.inline_bytes.get_mut(..self.byte_count as usize).unwrap_or(&mut self.spilled_bytes)
+    }
+
+    /// Starts to load the header and the bytes of an ordinary block.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        prefetch_bytes(self, 2 * CACHE_LINE_BYTES);
+    }
+
+    /// Starts to load all inline bytes. It reads the header, which should be in cache.
+    #[inline]
+    pub fn prefetch_all(&self) {
+        let end = offset_of!(Self, inline_bytes) + self.byte_count as usize;
+        if end > 2 * CACHE_LINE_BYTES {
+            prefetch_bytes(self, size_of::<Self>());
+        }
+    }
+}
+
+/// Starts to load the first `byte_count` bytes of `value` into the cache.
+#[inline]
+pub fn prefetch_bytes<T>(value: &T, byte_count: usize) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES) {
+        branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    }
 }
 
 /// A packet between two access links.
@@ -71,40 +112,40 @@ impl Router {
         Self { core, extra_delay, shard_map, outboxes, datagram: Vec::new(), pool: Vec::new() }
     }
 
-    /// Returns a packet that holds [`datagram`](Self::datagram). The caller sets the other fields.
+    /// Moves the content of [`datagram`](Self::datagram) into a packet.
     #[inline]
-    pub fn allocate_packet(&mut self) -> Box<Packet> {
+    pub fn take_packet(&mut self, header: PacketHeader) -> Box<Packet> {
         let mut packet = self.pool.pop().unwrap_or_else(|| {
-            let address = SocketAddrV4::new(0.into(), PEER_PORT);
-            let bytes = SmallVec::new();
-            Box::new(Packet {
-                source: address,
-                destination: address,
-                side: 0,
-                sent_at: Instant::ZERO,
-                wire_bytes: 0,
-                bytes,
-            })
+            let (inline_bytes, spilled_bytes) = ([0; INLINE_BYTES], Vec::new());
+            Box::new(Packet { header, byte_count: 0, inline_bytes, spilled_bytes })
         });
-        packet.bytes.clear();
-        packet.bytes.extend_from_slice(&self.datagram);
+        packet.header = header;
+        packet.byte_count = self.datagram.len() as u32;
+        match packet.inline_bytes.get_mut(..self.datagram.len()) {
+            Some(bytes) => bytes.copy_from_slice(&self.datagram),
+            None => packet.spilled_bytes = self.datagram.clone(),
+        }
         packet
     }
 
     #[inline]
     pub fn recycle_packet(&mut self, packet: Box<Packet>) {
-        if self.pool.len() < MAX_POOLED_PACKETS && !packet.bytes.spilled() {
+        if self.pool.len() < MAX_POOLED_PACKETS && packet.byte_count as usize <= INLINE_BYTES {
             self.pool.push(packet);
         }
     }
 
-    /// Sends a packet that enters the core at `time`. An unassigned address is a black hole.
+    /// Sends a packet that enters the core at `time`.
     #[inline]
-    pub fn route_packet(&mut self, time: Instant, source: LinkId, packet: Box<Packet>) {
-        if let Some(destination) = LinkId::from_ip(*packet.destination.ip()) {
-            let time = time + self.core.get_delay(source, destination) + self.extra_delay;
-            let (shard_index, _) = self.shard_map.locate_link(destination);
-            self.outboxes[shard_index].push(Envelope { time, source, destination, packet });
-        }
+    pub fn route_packet(
+        &mut self,
+        time: Instant,
+        source: LinkId,
+        destination: LinkId,
+        packet: Box<Packet>,
+    ) {
+        let time = time + self.core.get_delay(source, destination) + self.extra_delay;
+        let (shard_index, _) = self.shard_map.locate_link(destination);
+        self.outboxes[shard_index].push(Envelope { time, source, destination, packet });
     }
 }

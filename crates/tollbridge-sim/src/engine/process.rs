@@ -20,6 +20,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer that leaves its deadline in the past this often in a row would spin on a real socket.
 const MAX_EXPIRED_DEADLINES: u32 = 1000;
 
+#[repr(C)]
 pub struct Process<P> {
     pub clock: Clock,
     /// The true time of the peer's next timeout.
@@ -80,12 +81,12 @@ impl<P: SimulatedPeer> Process<P> {
     pub fn receive_packet(&mut self, local_time: Instant, packet: &mut Packet) {
         match &mut self.socket_buffer {
             None => {
-                let source = SocketAddr::V4(packet.source);
-                self.peer.handle_datagram(local_time, source, &mut packet.bytes);
+                let source = SocketAddr::V4(packet.header.source);
+                self.peer.handle_datagram(local_time, source, packet.get_bytes());
             }
-            Some(buffer) if buffer.byte_count + packet.wire_bytes <= SOCKET_BUFFER_BYTES => {
-                buffer.byte_count += packet.wire_bytes;
-                buffer.packets.push(Packet { bytes: packet.bytes.clone(), ..*packet });
+            Some(buffer) if buffer.byte_count + packet.header.wire_bytes <= SOCKET_BUFFER_BYTES => {
+                buffer.byte_count += packet.header.wire_bytes;
+                buffer.packets.push(packet.clone());
             }
             Some(_) => {}
         }

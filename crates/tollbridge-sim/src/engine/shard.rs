@@ -4,7 +4,7 @@ use tollbridge_netem::records::RunRecords;
 use tollbridge_proto::{Duration, Instant};
 
 use super::node::{Command, Context, Node};
-use super::packet::{Envelope, Router, ShardMap};
+use super::packet::{Envelope, Router, ShardMap, prefetch_bytes};
 use crate::SimulatedPeer;
 
 /// One step of all shards.
@@ -26,6 +26,8 @@ pub struct Shard<P> {
     min_delay: Duration,
     /// What each window scans, apart from the nodes so that the scan stays in cache.
     schedules: Vec<Schedule>,
+    /// Scratch space for the nodes that run in one window.
+    due_indices: Vec<usize>,
     pub nodes: Vec<Option<Node<P>>>,
     /// Swapped with the shard's mailbox, so that both keep their allocations.
     pub arrivals: Vec<Envelope>,
@@ -41,7 +43,7 @@ struct Schedule {
 impl<P: SimulatedPeer> Shard<P> {
     pub fn new(shard_map: ShardMap, min_delay: Duration, records: RunRecords) -> Self {
         let (schedules, nodes, arrivals) = (Vec::new(), Vec::new(), Vec::new());
-        Self { shard_map, min_delay, schedules, nodes, arrivals, records }
+        Self { shard_map, min_delay, schedules, due_indices: Vec::new(), nodes, arrivals, records }
     }
 
     /// Queues `command` for the node at `index`, which `create_node` makes if it is absent.
@@ -74,20 +76,39 @@ impl<P: SimulatedPeer> Shard<P> {
             }
         }
         let is_last = window.frontier >= window.end;
-        let mut context = Context { router, records: &mut self.records };
-        for (schedule, node) in self.schedules.iter_mut().zip(&mut self.nodes) {
+        let mut due_indices = std::mem::take(&mut self.due_indices);
+        due_indices.extend(self.schedules.iter().enumerate().filter_map(|(index, schedule)| {
             let threshold = if is_last { window.end } else { window.frontier - schedule.slack };
-            if schedule.next_event >= threshold {
-                continue;
+            (schedule.next_event < threshold).then_some(index)
+        }));
+        // A software pipeline: each node is loaded in two stages while those before it run.
+        for position in 0..due_indices.len() + 2 {
+            let get_index = |lag| due_indices.get(position.checked_sub(lag)?).copied();
+            if let Some(index) = get_index(0) {
+                prefetch_bytes(&self.nodes[index], size_of::<Node<P>>());
             }
-            let end = window.end.min(window.frontier + schedule.slack);
-            schedule.next_event = match node {
-                Some(node) => node.run_until(end, &mut schedule.inbox, &mut context),
-                None => {
-                    schedule.inbox.clear();
-                    Instant::NEVER
-                }
-            };
+            if let Some(index) = get_index(1) {
+                self.schedules[index].inbox.iter().for_each(|entry| entry.packet.prefetch_start());
+                self.nodes[index].iter().for_each(Node::prefetch_state);
+            }
+            if let Some(index) = get_index(2) {
+                self.run_node(index, window, router);
+            }
         }
+        due_indices.clear();
+        self.due_indices = due_indices;
+    }
+
+    fn run_node(&mut self, index: usize, window: Window, router: &mut Router) {
+        let schedule = &mut self.schedules[index];
+        let end = window.end.min(window.frontier + schedule.slack);
+        let mut context = Context { router, records: &mut self.records };
+        schedule.next_event = match &mut self.nodes[index] {
+            Some(node) => node.run_until(end, &mut schedule.inbox, &mut context),
+            None => {
+                schedule.inbox.clear();
+                Instant::NEVER
+            }
+        };
     }
 }
