@@ -26,6 +26,7 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 struct Sample {
     taken_at: Instant,
     cpu_ns: u64,
+    run_queue_ns: u64,
     wake_count: u64,
     sent_bytes: u64,
     received_bytes: u64,
@@ -35,6 +36,8 @@ struct Sample {
 /// What one process used between two samples.
 struct Usage {
     cpu_percent: f64,
+    /// Time spent waiting for a core. Unless it is small, the host was the limit.
+    run_queue_percent: f64,
     wakes_per_second: f64,
     sent_mbps: f64,
     received_mbps: f64,
@@ -51,7 +54,7 @@ fn main() {
         return;
     }
     println!(
-        "case                    nodes  in Mbit/s out Mbit/s  CPU %  wakes/s  peak MiB  anon MiB  skips"
+        "case                    nodes  in Mbit/s out Mbit/s  CPU %  wait %  wakes/s  peak MiB  anon MiB  skips"
     );
     let cases: [(&str, fn()); 3] =
         [("viewer", measure_viewers), ("relay", measure_relay), ("origin", measure_origin)];
@@ -180,6 +183,7 @@ fn measure_nodes(nodes: &[NodeProcess], run_load: impl FnOnce()) -> Vec<Usage> {
                 |get: fn(&Sample) -> u64| (get(&last) - get(&first)) as f64 / seconds;
             Usage {
                 cpu_percent: compute_rate(|sample| sample.cpu_ns) / 1e7,
+                run_queue_percent: compute_rate(|sample| sample.run_queue_ns) / 1e7,
                 wakes_per_second: compute_rate(|sample| sample.wake_count),
                 sent_mbps: compute_rate(|sample| sample.sent_bytes) * 8e-6,
                 received_mbps: compute_rate(|sample| sample.received_bytes) * 8e-6,
@@ -193,19 +197,21 @@ fn measure_nodes(nodes: &[NodeProcess], run_load: impl FnOnce()) -> Vec<Usage> {
 
 fn take_sample(node: &NodeProcess) -> Sample {
     let counters = node.get_status().counters;
-    let (mut cpu_ns, mut wake_count) = (0, 0);
+    let (mut cpu_ns, mut run_queue_ns, mut wake_count) = (0, 0, 0);
     for task in fs::read_dir(format!("/proc/{}/task", node.get_process_id())).unwrap() {
         // Time on a CPU, in user and kernel mode; time in the run queue; number of time slices.
         let text = fs::read_to_string(task.unwrap().path().join("schedstat")).unwrap();
         let fields: Vec<u64> =
             text.split_whitespace().map(|field| field.parse().unwrap()).collect();
         cpu_ns += fields[0];
+        run_queue_ns += fields[1];
         wake_count += fields[2];
     }
     let sent = counters.sent;
     Sample {
         taken_at: Instant::now(),
         cpu_ns,
+        run_queue_ns,
         wake_count,
         sent_bytes: sent.media + sent.repair + sent.control + sent.probe,
         received_bytes: counters.received_bytes,
@@ -222,11 +228,12 @@ fn read_memory_mib(node: &NodeProcess, key: &str) -> f64 {
 fn print_mean(name: &str, usages: &[Usage]) {
     let mean = |get: fn(&Usage) -> f64| usages.iter().map(get).sum::<f64>() / usages.len() as f64;
     println!(
-        "{name:23} {:5} {:10.2} {:10.2} {:6.2} {:8.0} {:9.1} {:9.1} {:6.2}",
+        "{name:23} {:5} {:10.2} {:10.2} {:6.2} {:7.1} {:8.0} {:9.1} {:9.1} {:6.2}",
         usages.len(),
         mean(|usage| usage.received_mbps),
         mean(|usage| usage.sent_mbps),
         mean(|usage| usage.cpu_percent),
+        mean(|usage| usage.run_queue_percent),
         mean(|usage| usage.wakes_per_second),
         mean(|usage| usage.peak_resident_mib),
         mean(|usage| usage.anonymous_mib),

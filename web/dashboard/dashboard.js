@@ -102,13 +102,18 @@ function renderTile(name, value, formatValue, detail) {
   histories.set(name, history);
   const peak = Math.max(...history);
   const line = history
-    .map((sample, index) => `${computeRatio(index, history.length - 1)},${1 - computeRatio(sample, peak)}`)
+    .map(
+      (sample, index) =>
+        `${computeRatio(index, history.length - 1)},${1 - computeRatio(sample, peak)}`,
+    )
     .join(" ");
-  const shapes = Object.entries({ polygon: `0,1 ${line} 1,1`, polyline: line }).map(([tag, points]) => {
-    const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
-    shape.setAttribute("points", points);
-    return shape;
-  });
+  const shapes = Object.entries({ polygon: `0,1 ${line} 1,1`, polyline: line }).map(
+    ([tag, points]) => {
+      const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+      shape.setAttribute("points", points);
+      return shape;
+    },
+  );
   const chart = getElement(`${name}-chart`);
   chart.setAttribute("viewBox", "0 0 1 1");
   chart.setAttribute("preserveAspectRatio", "none");
@@ -134,13 +139,23 @@ function renderTiles({ audience, layer_kbps }, viewerCount) {
   renderTile("skips", skipRatio, (ratio) => formatPercent(ratio, 2), skipDetail);
 
   const { origin_granted_kbps: originKbps, viewer_granted_kbps: viewerKbps } = audience;
-  renderTile("traffic", originKbps, formatRate, `of ${formatRate(audience.origin_budget_kbps)} at all origins`);
+  renderTile(
+    "traffic",
+    originKbps,
+    formatRate,
+    `of ${formatRate(audience.origin_budget_kbps)} at all origins`,
+  );
   const offload = computeRatio(viewerKbps, viewerKbps + originKbps);
   renderTile("offload", offload, formatPercent, `viewers relay ${formatRate(viewerKbps)}`);
 
   const viewerSpare = Math.max(0, audience.viewer_budget_kbps - viewerKbps);
   const originSpare = Math.max(0, audience.origin_budget_kbps - originKbps);
-  renderTile("spare", viewerSpare + originSpare, formatRate, `${formatRate(viewerSpare)} of it at viewers`);
+  renderTile(
+    "spare",
+    viewerSpare + originSpare,
+    formatRate,
+    `${formatRate(viewerSpare)} of it at viewers`,
+  );
 }
 
 /**
@@ -156,7 +171,11 @@ function renderLayers({ audience, layer_kbps }, viewerCount) {
     bar.style.width = `${100 * share}%`;
     const name = ["No picture", "0 (base)"][layerCount] ?? String(layerCount - 1);
     const cells = [kbps ? formatRate(kbps) : "–", formatCount(count), formatPercent(share), bar];
-    return createElement("tr", createElement("th", name), ...cells.map((cell) => createElement("td", cell)));
+    return createElement(
+      "tr",
+      createElement("th", name),
+      ...cells.map((cell) => createElement("td", cell)),
+    );
   });
   getElement("layer-rows").replaceChildren(...rows.reverse());
 }
@@ -164,7 +183,8 @@ function renderLayers({ audience, layer_kbps }, viewerCount) {
 /** @param {Status} status */
 function renderNode(status) {
   const fields = Object.entries({
-    "Newest chunk": status.base_age_ms === null ? "none" : `${(status.base_age_ms / 1000).toFixed(1)} s ago`,
+    "Newest chunk":
+      status.base_age_ms === null ? "none" : `${(status.base_age_ms / 1000).toFixed(1)} s ago`,
     "Uplink granted": formatRate(status.granted_kbps),
     "Uplink budget": formatRate(status.budget_kbps),
     "Uplink queue": `${status.uplink_queue_ms} ms`,

@@ -67,7 +67,7 @@ impl NodeHandle {
     }
 
     /// Returns a reader of the chunks that a viewer plays. It starts with the next chunk, or with
-    /// the viewer's first one if that was played in the last 5 s.
+    /// the viewer's first one if that was played in the last 4 s.
     pub fn read_chunks(&self) -> ChunkReader {
         ChunkReader::start_at_next_chunk(self.0.playout.clone())
     }

@@ -9,8 +9,10 @@ use tokio::sync::watch;
 use tollbridge_proto::stream::join_layer;
 use tollbridge_proto::{Event, PlayedChunk, SkipReason};
 
-/// Played chunks kept at the start, for a reader that connects in the first 5 s.
-const STARTUP_CHUNK_COUNT: usize = 25;
+/// Played chunks kept at the start, for a reader that connects in the first 4 s.
+const STARTUP_CHUNK_COUNT: usize = 20;
+/// Further chunks for which they are kept, so that a reader that connects last can catch up.
+const CATCH_UP_CHUNK_COUNT: usize = 3;
 /// Played chunks kept afterwards: 2.2 s, which covers a keyframe interval of 2 s.
 const RETAINED_CHUNK_COUNT: usize = 11;
 /// Entries kept, skips included. A viewer that wakes reports all the chunks it missed at once.
@@ -82,9 +84,8 @@ impl PlayoutLog {
         self.played_count += usize::from(matches!(report, ChunkReport::Played(_)));
         self.reports.push_back(report);
 
-        // Twice the start-up period, so that a reader that connects at its end can catch up.
-        let is_starting = self.total_count <= 2 * STARTUP_CHUNK_COUNT;
-        let limit = if is_starting { 2 * STARTUP_CHUNK_COUNT } else { RETAINED_CHUNK_COUNT };
+        let is_starting = self.total_count <= STARTUP_CHUNK_COUNT + CATCH_UP_CHUNK_COUNT;
+        let limit = if is_starting { self.total_count } else { RETAINED_CHUNK_COUNT };
         while self.played_count > limit || self.reports.len() > MAX_ENTRY_COUNT {
             let evicted = self.reports.pop_front();
             self.played_count -= usize::from(matches!(evicted, Some(ChunkReport::Played(_))));
@@ -164,14 +165,14 @@ mod tests {
     #[test]
     fn reader_starts_at_the_first_chunk_only_in_the_first_seconds() {
         let (log, receiver) = watch::channel(PlayoutLog::default());
-        play_chunks(&log, 100..125);
+        play_chunks(&log, 100..120);
         let early = ChunkReader::start_at_next_chunk(receiver.clone());
-        play_chunks(&log, 125..130);
+        play_chunks(&log, 120..121);
         let late = ChunkReader::start_at_next_chunk(receiver);
-        play_chunks(&log, 130..132);
+        play_chunks(&log, 121..123);
         log.send_modify(|log| log.push_event(Event::Ended));
-        assert_eq!(read_all(early), (100..132).map(|chunk| (chunk, true)).collect::<Vec<_>>());
-        assert_eq!(read_all(late), [(130, true), (131, true)]);
+        assert_eq!(read_all(early), (100..123).map(|chunk| (chunk, true)).collect::<Vec<_>>());
+        assert_eq!(read_all(late), [(121, true), (122, true)]);
     }
 
     #[test]

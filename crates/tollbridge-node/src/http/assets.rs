@@ -12,7 +12,6 @@ macro_rules! embed_page {
     ($name:ident, $directory:tt) => {
         #[derive(Embed)]
         #[folder = $directory]
-        #[allow_missing = true]
         #[include = "*.{html,js,css,svg}"]
         #[exclude = "*/*"]
         #[exclude = "*.config.js"]
