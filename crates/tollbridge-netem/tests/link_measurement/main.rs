@@ -31,6 +31,7 @@ fn list_relay_cases() -> Vec<(String, RelayCase)> {
     let special_cases = [
         ("64 kB bucket", RelayCase::new(Class { burst_bytes: 64_000, ..CABLE }, Redrawn)),
         ("8 kB bucket", RelayCase::new(Class { burst_bytes: 8_000, ..CABLE }, Redrawn)),
+        ("25 ms queue", RelayCase::new(Class { queue_ms: 25, ..FIBER }, Redrawn)),
         ("10 ms queue", RelayCase::new(Class { queue_ms: 10, ..FIBER }, Redrawn)),
         ("fiber to 4 %", RelayCase::new(FIBER, Alternating(0.04))),
         (

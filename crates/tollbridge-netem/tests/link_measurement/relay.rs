@@ -183,7 +183,7 @@ impl RelayCase {
         shed_count
     }
 
-    /// Adds a child. If its downlink is slow, two other parents fill it.
+    /// Adds a child. Two other parents send it a stripe each, or fill its downlink if that is slow.
     fn add_child(&self, network: &mut Network) -> usize {
         let child_index = network.nodes[RELAY].flows.len();
         let is_congested = self.has_congested_children && child_index % 3 == 2;
@@ -198,7 +198,10 @@ impl RelayCase {
         if child_index % 4 == 3 {
             network.nodes[child].fault = self.child_fault;
         }
-        if downlink.nominal_rate < Bitrate::from_kbps(10_000) && child_index < 150 {
+        if downlink.nominal_rate > Bitrate::from_kbps(10_000) {
+            stripe_count = 3;
+        }
+        if child_index < 150 {
             for first_stripe in [1, 2] {
                 let (uplink, downlink) = FIBER.draw_links(&mut network.rng);
                 let parent = network.add_node(uplink, downlink);

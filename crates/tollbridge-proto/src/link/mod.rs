@@ -127,6 +127,9 @@ impl Link {
     pub fn take_report(&mut self, now: Instant, path: &mut LinkPath) -> Option<Report> {
         let mut report = path.take_report(now)?;
         report.set_receiver_state(self.downlink.get_jitter(), self.uplink.is_thin());
+        if self.downlink.is_congested(now) {
+            report.counts.lost = 0;
+        }
         Some(report)
     }
 

@@ -1,6 +1,6 @@
 //! Per-neighbour state: the delay baseline, sequence numbers and the pending report.
 
-use super::report::{DelaySample, Report};
+use super::report::{DelaySample, PacketCounts, Report};
 use super::stamp::{Request, SEQUENCE_MODULUS, Stamp, TICK, convert_to_ticks};
 use crate::{Duration, Instant};
 
@@ -12,6 +12,8 @@ const DRIFT_TICKS: u16 = 4;
 const CLOCK_JUMP_TICKS: u16 = 8_000;
 /// A sequence gap from this size on is a reordered packet.
 const REORDERING_GAP: u8 = 96;
+/// Packets are counted in windows of at least this length.
+const COUNT_WINDOW: Duration = Duration::from_millis(180);
 /// The wait for the last packet of a burst before its first is reported alone.
 const BURST_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -33,6 +35,9 @@ pub struct LinkPath {
     distrust: u8,
     baseline: Option<Baseline>,
     receive_sequence: u8,
+    /// The counts of the current window and of the one before.
+    counts: [PacketCounts; 2],
+    count_window_end: Instant,
     report: Report,
     report_deadline: Option<Instant>,
 }
@@ -103,6 +108,7 @@ impl LinkPath {
         if is_in_order || self.baseline.is_none() {
             self.receive_sequence = stamp.get_sequence() + 1;
         }
+        self.count_packet(now, lost_count, is_in_order);
         let baseline = self.baseline.get_or_insert(Baseline {
             minimum_ticks: one_way_ticks,
             sender_ticks,
@@ -147,7 +153,23 @@ impl LinkPath {
 
     pub(super) fn take_report(&mut self, now: Instant) -> Option<Report> {
         self.report_deadline.take_if(|deadline| *deadline <= now)?;
-        Some(std::mem::take(&mut self.report))
+        let [current, previous] = self.counts;
+        let mut report = std::mem::take(&mut self.report);
+        report.counts = PacketCounts {
+            received: current.received.saturating_add(previous.received),
+            lost: current.lost.saturating_add(previous.lost),
+        };
+        Some(report)
+    }
+
+    fn count_packet(&mut self, now: Instant, lost_count: u8, is_in_order: bool) {
+        if now >= self.count_window_end {
+            self.counts = [PacketCounts::default(), self.counts[0]];
+            self.count_window_end = now + COUNT_WINDOW;
+        }
+        let counts = &mut self.counts[0];
+        counts.received = counts.received.saturating_add(1);
+        counts.lost = counts.lost.saturating_add(lost_count).saturating_sub((!is_in_order).into());
     }
 }
 

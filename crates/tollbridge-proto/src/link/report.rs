@@ -10,10 +10,19 @@ use crate::Duration;
 pub struct Report {
     pub(super) first: Option<DelaySample>,
     pub(super) last: Option<DelaySample>,
+    /// The path's packets in about the last two chunks.
+    pub(super) counts: PacketCounts,
     /// The receiver's median delay outside any queue.
     jitter_ticks: u8,
     /// The receiver's uplink is so slow that it should be asked less often.
     pub(super) is_thin: bool,
+}
+
+/// Numbers of packets, which saturate.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PacketCounts {
+    pub received: u8,
+    pub lost: u8,
 }
 
 /// The queueing delay of one packet.

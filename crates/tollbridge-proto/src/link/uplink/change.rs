@@ -94,7 +94,9 @@ fn fit_changes(log: &SendLog, model: Model, tested: &[Score]) -> impl Iterator<I
     // An observation that sets the queue fits by construction, so its cost is no gain.
     let observed = entry
         .get_observation()
-        .filter(|observation| observation.lower_ms > 2.0 * observation.noise_ms)
+        .filter(|observation| {
+            observation.lower_ms > (2.0 * observation.noise_ms).max(0.7 * observation.upper_ms)
+        })
         .map(|observation| {
             (
                 InitialQueue { bytes: model.depth - bytes, delay_ms: observation.lower_ms },

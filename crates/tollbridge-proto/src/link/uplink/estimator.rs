@@ -18,16 +18,19 @@ const INITIAL_BELIEF: Belief = Belief {
 const LOG_RATE_RANGE: (f32, f32) = (2.1, 15.4);
 /// The random walk of the logarithmic rate, per square root of a second.
 const RATE_DRIFT: f32 = 0.015;
-/// The same for the depth: a part in bytes and a part in time at the current rate.
+/// The same for the depth: parts in bytes, in time at the current rate, and relative.
 const DEPTH_DRIFT_BYTES: f32 = 150.0;
 const DEPTH_DRIFT_MS: f32 = 0.3;
+const DEPTH_DRIFT_SHARE: f32 = 0.02;
 /// The deviation of the logarithmic rate just after a change.
 const CHANGE_DEVIATION: f32 = 0.35;
+/// The least relative deviation of the depth after a change, or while the rate only has lower bounds.
+const CHANGE_DEPTH_SHARE: f32 = 0.15;
 /// After this long without a fit, the rate may have changed unseen, at this rate of random walk.
 const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
 const UNOBSERVED_DRIFT: f32 = 0.12;
-/// The least deviation of a rate that only has lower bounds.
-const UNBOUNDED_DEVIATION: f32 = 0.6;
+/// The range in which the deviation doubles each time that a predicted queue is missing.
+const UNBOUNDED_DEVIATIONS: (f32, f32) = (0.2, 0.8);
 /// Observations are refitted for this long before they become part of the prior.
 const BLOCK_DURATION: Duration = Duration::from_millis(700);
 
@@ -79,6 +82,7 @@ impl Estimator {
     pub fn fit_log(&mut self, now: Instant, log: &mut SendLog) {
         let gap = now - std::mem::replace(&mut self.fit_time, now);
         if gap > MAX_OBSERVATION_GAP {
+            self.prior = self.posterior;
             let deviation =
                 (UNOBSERVED_DRIFT * (gap.as_secs_f64() as f32).sqrt()).min(CHANGE_DEVIATION);
             self.prior = self.prior.add_noise(
@@ -92,9 +96,7 @@ impl Estimator {
             self.restart(now, log, change.index, change.initial_queue, change.rate);
             self.update_posterior(log);
         }
-        let has_risen =
-            self.posterior.log_rate > self.prior.log_rate + 0.5 * self.prior.log_rate_deviation;
-        if has_risen && !log.has_saturated_observation() {
+        if log.lacks_predicted_queue() {
             self.start_block(now, log);
             self.widen_upward();
         } else if now >= self.block_start + BLOCK_DURATION {
@@ -113,9 +115,14 @@ impl Estimator {
     ) {
         log.truncate_front(index, initial_queue);
         set_consumed(log, false);
-        let depth_deviation = self.prior.add_noise(1.0, 0.0).depth_deviation;
+        // A wrong depth looks like a change, so the depth is reopened too.
+        let depth_deviation = self
+            .prior
+            .add_noise(1.0, 0.0)
+            .depth_deviation
+            .max(CHANGE_DEPTH_SHARE * self.prior.depth.abs());
         self.prior = Belief {
-            log_rate: rate.ln().clamp(LOG_RATE_RANGE.0, LOG_RATE_RANGE.1),
+            log_rate: clamp_log_rate(rate.ln()),
             log_rate_deviation: CHANGE_DEVIATION.max(self.prior.log_rate_deviation),
             depth: self.prior.depth,
             depth_slope: 0.0,
@@ -129,20 +136,26 @@ impl Estimator {
     /// Restores the upper tail that a Gaussian loses when lower bounds alone push it upward.
     fn widen_upward(&mut self) {
         let deviation = self.prior.log_rate_deviation;
-        let widened = (2.0 * deviation).min(UNBOUNDED_DEVIATION).max(deviation);
+        let widened =
+            (2.0 * deviation).clamp(UNBOUNDED_DEVIATIONS.0, UNBOUNDED_DEVIATIONS.1).max(deviation);
         self.prior = self.prior.add_noise(widened.powi(2) - deviation.powi(2), 0.0);
-        self.prior.log_rate += widened - deviation;
+        self.prior.log_rate = clamp_log_rate(self.prior.log_rate + widened - deviation);
+        self.prior.depth_deviation =
+            self.prior.depth_deviation.max(CHANGE_DEPTH_SHARE * self.prior.depth.abs());
         self.posterior = self.prior;
     }
 
     fn update_posterior(&mut self, log: &SendLog) {
         self.posterior = self.prior.compute_posterior(log, self.posterior);
-        self.posterior.log_rate = self.posterior.log_rate.clamp(LOG_RATE_RANGE.0, LOG_RATE_RANGE.1);
+        self.posterior.log_rate = clamp_log_rate(self.posterior.log_rate);
     }
 
     fn start_block(&mut self, now: Instant, log: &mut SendLog) {
         let elapsed_s = convert_to_millis(now - self.block_start) / 1e3;
-        let depth_drift = DEPTH_DRIFT_BYTES + DEPTH_DRIFT_MS * self.get_model().rate;
+
+        let model = self.get_model();
+        let depth_drift =
+            DEPTH_DRIFT_BYTES + DEPTH_DRIFT_MS * model.rate + DEPTH_DRIFT_SHARE * model.depth.abs();
         self.prior = self
             .posterior
             .add_noise(RATE_DRIFT.powi(2) * elapsed_s, depth_drift.powi(2) * elapsed_s);
@@ -157,4 +170,8 @@ fn set_consumed(log: &mut SendLog, is_consumed: bool) {
     for observation in probes.filter_map(|probe| probe.observation.as_mut()) {
         observation.is_consumed = is_consumed;
     }
+}
+
+fn clamp_log_rate(log_rate: f32) -> f32 {
+    log_rate.clamp(LOG_RATE_RANGE.0, LOG_RATE_RANGE.1)
 }

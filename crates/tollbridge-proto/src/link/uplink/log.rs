@@ -93,11 +93,23 @@ impl SendLog {
         })
     }
 
-    /// Returns whether an unconsumed observation shows a queue, and so bounds the rate from above.
-    pub fn has_saturated_observation(&self) -> bool {
-        (self.entries.iter().filter_map(Entry::get_observation)).any(|observation| {
-            !observation.is_consumed && observation.lower_ms > 3.0 * observation.noise_ms
-        })
+    /// Returns whether the unconsumed observations show no queue, although several should.
+    pub fn lacks_predicted_queue(&self) -> bool {
+        let (mut present_count, mut missing_count) = (0, 0);
+        for probe in self.entries.iter().filter_map(|entry| entry.probe) {
+            let Some(observation) =
+                probe.observation.filter(|observation| !observation.is_consumed)
+            else {
+                continue;
+            };
+            let margin_ms = 2.5 * observation.noise_ms;
+            if observation.lower_ms > margin_ms {
+                present_count += 1;
+            } else if probe.predicted_ms > observation.upper_ms + margin_ms {
+                missing_count += 1;
+            }
+        }
+        missing_count >= 3 + 4 * present_count
     }
 
     /// Returns the bytes that `model` holds at `time`, before the entries from `end_index` on.

@@ -1,7 +1,6 @@
-//! Reads missing reports: the collapse of an uplink, and the overflow of a short queue.
+//! What delays cannot show: the collapse of an uplink, and the overflow of a short queue.
 
-use smallvec::SmallVec;
-
+use super::super::report::PacketCounts;
 use super::log::{Entry, Probe, SendLog};
 use super::model::{convert_to_duration, convert_to_millis};
 use crate::{Duration, Instant};
@@ -10,17 +9,59 @@ use crate::{Duration, Instant};
 const REPORT_TIMEOUT: Duration = Duration::from_millis(220);
 /// The number of overdue probes, on at least two paths, that shows a collapse.
 const SILENT_PROBE_COUNT: usize = 8;
-/// A probe is lost if it is unanswered this long after it was sent, and a later one is answered.
-const LOSS_TIMEOUT: Duration = Duration::from_millis(450);
-/// An overflow loses at least this share of the probes, on this number of paths.
-const OVERFLOW_SHARE: f32 = 0.15;
-const OVERFLOW_PATH_COUNT: usize = 4;
+/// No report counts for more packets than this.
+const MAX_COUNT: u8 = 32;
+/// Reported losses are judged once they cover this number of packets, or this time.
+const WINDOW_PACKET_COUNT: u32 = 200;
+const WINDOW_DURATION: Duration = Duration::from_secs(1);
+/// An overflow loses this share of the packets, and shows in this share and number of the reports.
+const MIN_LOST_SHARE: f32 = 0.06;
+const MIN_LOSSY_REPORT_SHARE: f32 = 0.3;
+const MIN_LOSSY_REPORT_COUNT: u32 = 4;
+/// Reports still count the losses from before a correction of the rate for this long.
+const REPORTED_LOSS_AGE: Duration = Duration::from_millis(650);
 
-/// The finding that the uplink drops packets at a delay which the pacer aims for.
-#[derive(Debug, Clone, Copy)]
-pub struct Overflow {
-    /// Bytes per millisecond.
-    pub delivered_rate: f32,
+/// The losses that children have reported in the current window.
+///
+/// A full queue adds a constant delay, which looks like a correctly paced link. Only loss tells
+/// the two apart.
+#[derive(Debug, Clone, Default)]
+pub struct OverflowDetector {
+    window_start: Instant,
+    packet_count: u32,
+    lost_count: u32,
+    report_count: u32,
+    lossy_report_count: u32,
+}
+
+impl OverflowDetector {
+    pub fn record_report(&mut self, now: Instant, counts: PacketCounts) {
+        if now >= self.window_start {
+            let lost_count = u32::from(counts.lost.min(MAX_COUNT));
+            self.packet_count += lost_count + u32::from(counts.received.min(MAX_COUNT));
+            self.lost_count += lost_count;
+            self.report_count += 1;
+            self.lossy_report_count += u32::from(lost_count > 0);
+        }
+    }
+
+    /// Ignores the losses that preceded a reduction of the rate.
+    pub fn handle_rate_reduction(&mut self, now: Instant) {
+        *self = Self { window_start: now + REPORTED_LOSS_AGE, ..Self::default() };
+    }
+
+    /// At the end of a window, returns the share of lost packets if the uplink overflowed.
+    pub fn detect_overflow(&mut self, now: Instant) -> Option<f32> {
+        if self.packet_count < WINDOW_PACKET_COUNT && now < self.window_start + WINDOW_DURATION {
+            return None;
+        }
+        let window = std::mem::replace(self, Self { window_start: now, ..Self::default() });
+        let lost_share = window.lost_count as f32 / window.packet_count.max(1) as f32;
+        let is_widespread = window.lossy_report_count >= MIN_LOSSY_REPORT_COUNT
+            && window.lossy_report_count as f32
+                >= MIN_LOSSY_REPORT_SHARE * window.report_count as f32;
+        (is_widespread && lost_share >= MIN_LOST_SHARE).then_some(lost_share)
+    }
 }
 
 fn iter_probes(log: &SendLog) -> impl DoubleEndedIterator<Item = (&Entry, Probe)> + Clone {
@@ -41,41 +82,6 @@ pub fn is_silent(now: Instant, log: &SendLog) -> bool {
     };
     overdue_paths.clone().count() + 1 >= SILENT_PROBE_COUNT
         && overdue_paths.any(|path| path != first_path)
-}
-
-/// Looks for an overflow among the probes that were sent from `start` to `newest_answered_time`.
-pub fn detect_overflow(
-    now: Instant,
-    log: &SendLog,
-    start: Instant,
-    newest_answered_time: Instant,
-) -> Option<Overflow> {
-    let window = start..newest_answered_time.min(now - LOSS_TIMEOUT);
-    let probes = iter_probes(log).filter(|(entry, _)| window.contains(&entry.time));
-    let mut lossy_paths: SmallVec<[u16; 16]> = probes
-        .clone()
-        .filter(|(_, probe)| probe.observation.is_none())
-        .map(|(_, probe)| probe.path_id)
-        .collect();
-    if lossy_paths.len() < OVERFLOW_PATH_COUNT {
-        return None;
-    }
-    let lost_share = lossy_paths.len() as f32 / probes.count() as f32;
-    lossy_paths.sort_unstable();
-    lossy_paths.dedup();
-    let duration = window.end - log.entries.front()?.time.max(start);
-    let bytes: f32 = log
-        .entries
-        .iter()
-        .filter(|entry| window.contains(&entry.time))
-        .map(|entry| entry.bytes as f32)
-        .sum();
-    (lost_share >= OVERFLOW_SHARE
-        && lossy_paths.len() >= OVERFLOW_PATH_COUNT
-        && duration >= LOSS_TIMEOUT)
-        .then(|| Overflow {
-            delivered_rate: bytes * (1.0 - lost_share) / convert_to_millis(duration),
-        })
 }
 
 /// Returns the rate at which the link sent the entries after `start_index` up to `end_index`,

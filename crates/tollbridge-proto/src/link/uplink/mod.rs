@@ -17,6 +17,7 @@ use budget::BudgetPolicy;
 use estimator::Estimator;
 use feedback::RequestSchedule;
 use log::{InitialQueue, Probe, SendLog};
+use loss::OverflowDetector;
 use model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_duration, convert_to_millis};
 use observer::Observer;
 use pacer::Pacer;
@@ -39,6 +40,8 @@ const MAX_HALVING_COUNT: f32 = 5.0;
 const COLLAPSE_DELAY_MS: f32 = 150.0;
 /// The rate that is assumed after a collapse without a measurement, relative to the old one.
 const COLLAPSE_FACTOR: f32 = 0.125;
+/// A fit that scales the rate by less than this has found a drop.
+const DROP_FACTOR: f32 = 0.9;
 
 /// The sending side of a link.
 #[derive(Debug, Clone)]
@@ -53,6 +56,7 @@ pub(super) struct Uplink {
     has_new_observation: bool,
     /// Since when no report has arrived although many are overdue.
     silence_start: Option<Instant>,
+    overflow: OverflowDetector,
     padding: Padding,
 }
 
@@ -69,6 +73,7 @@ impl Uplink {
             estimator,
             has_new_observation: false,
             silence_start: None,
+            overflow: OverflowDetector::default(),
             padding: Padding::default(),
         };
         uplink.apply_estimate(now);
@@ -114,6 +119,7 @@ impl Uplink {
             return;
         }
         self.has_new_observation = true;
+        self.overflow.record_report(now, report.counts);
         if let Some(silence_start) = self.silence_start.take() {
             self.end_silence(now, now - silence_start, outcome.indexes);
             self.apply_estimate(now);
@@ -144,15 +150,16 @@ impl Uplink {
         if is_downlink_congested {
             self.silence_start = None;
         } else {
-            self.check_missing_reports(now);
+            self.check_losses(now);
         }
         let model = self.estimator.get_model();
         self.log.trim(now, model, self.observer.newest_time);
         self.policy.update(now, load, model.rate);
         self.schedule.set_rates(model.rate, convert_to_bytes_per_ms(load.granted));
-        self.padding.update(now, load, model, self.estimator.get_rate_error());
         self.apply_estimate(now);
-        self.pacer.update(now, load);
+        let queue_time = self.observer.queue_time;
+        self.pacer.update(now, load, queue_time);
+        self.padding.update(now, load, &self.estimator, self.pacer.get_backlog(now), queue_time);
     }
 
     pub fn get_capacity(&self) -> Bitrate {
@@ -171,15 +178,12 @@ impl Uplink {
         self.get_capacity() < THIN_RATE
     }
 
-    fn check_missing_reports(&mut self, now: Instant) {
+    fn check_losses(&mut self, now: Instant) {
         self.silence_start =
             loss::is_silent(now, &self.log).then(|| self.silence_start.unwrap_or(now));
-        let start = self.estimator.get_restart_time();
-        if let Some(overflow) =
-            loss::detect_overflow(now, &self.log, start, self.observer.newest_time)
-        {
+        if let Some(lost_share) = self.overflow.detect_overflow(now) {
             self.pacer.handle_overflow();
-            self.restart_estimate(now, overflow.delivered_rate, 0.0);
+            self.restart_estimate(now, self.estimator.get_model().rate * (1.0 - lost_share), 0.0);
         }
     }
 
@@ -189,7 +193,7 @@ impl Uplink {
         let observation =
             last.or(first).and_then(|index| self.log.entries[index].get_observation());
         if let Some(observation) =
-            observation.filter(|observation| observation.lower_ms > COLLAPSE_DELAY_MS)
+            observation.filter(|observation| observation.upper_ms > COLLAPSE_DELAY_MS)
         {
             let rate = (first.zip(last))
                 .and_then(|(first, last)| loss::measure_dispersion(&self.log, first, last))
@@ -197,7 +201,7 @@ impl Uplink {
             self.restart_estimate(
                 now,
                 rate,
-                (observation.lower_ms - convert_to_millis(duration)).max(0.0),
+                (observation.upper_ms - convert_to_millis(duration)).max(0.0),
             );
         }
     }
@@ -210,10 +214,17 @@ impl Uplink {
         let entry_count = self.log.entries.len();
         self.estimator.restart(now, &mut self.log, entry_count, queue, rate.min(model.rate));
         self.log.record_packet(now, 0, None);
+        self.overflow.handle_rate_reduction(now);
     }
 
     fn fit_log(&mut self, now: Instant) {
+        let old_rate = self.estimator.get_model().rate;
         self.estimator.fit_log(now, &mut self.log);
+        if self.estimator.get_restart_time() == now
+            && self.estimator.get_model().rate < DROP_FACTOR * old_rate
+        {
+            self.overflow.handle_rate_reduction(now);
+        }
         self.has_new_observation = false;
     }
 

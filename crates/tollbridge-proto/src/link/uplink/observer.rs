@@ -12,6 +12,8 @@ const MIN_NOISE_MS: f32 = 1.0;
 const DISTRUSTED_NOISE_MS: f32 = 10_000.0;
 /// A delay below this many noise scales is no evidence of a queue.
 const MIN_QUEUE_NOISE_COUNT: f32 = 1.5;
+/// A delay of this plus one noise scale is clear evidence of a queue.
+const CLEAR_QUEUE_MS: f32 = 12.0;
 /// A residual above this many noise scales contradicts the prediction.
 const SURPRISE_NOISE_COUNT: f32 = 3.5;
 const MAX_RESIDUAL: Duration = Duration::from_millis(8);
@@ -26,6 +28,8 @@ pub struct Observer {
     pub queue_delay: Duration,
     /// The send time of the newest answered probe.
     pub newest_time: Instant,
+    /// The send time of the newest probe that clearly met a queue.
+    pub queue_time: Instant,
     /// The path of the last trusted report, if that agreed with the prediction.
     agreeing_path_id: Option<u16>,
 }
@@ -91,6 +95,9 @@ impl Observer {
         });
         self.newest_time = self.newest_time.max(entry.time);
         if !is_distrusted {
+            if lower_ms > CLEAR_QUEUE_MS + noise_ms {
+                self.queue_time = self.queue_time.max(entry.time);
+            }
             track_median(&mut self.residual, residual.min(MAX_RESIDUAL), RESIDUAL_STEP);
             let step = Duration::from_millis(2) + self.queue_delay / 8;
             track_median(&mut self.queue_delay, lower, step);

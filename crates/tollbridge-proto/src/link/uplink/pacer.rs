@@ -15,13 +15,15 @@ const START_DELAY_MS: f32 = 20.0;
 const CONTINUE_DELAY_MS: f32 = 34.0;
 /// The extra delay that is allowed per unit of the rate's relative error, to resolve that error.
 const EXPLORATION_MS: f32 = 50.0;
-/// The delay factor's least value, and its growth per update.
-const MIN_DELAY_FACTOR: f32 = 0.1;
+const MAX_EXPLORATION_BYTES: f32 = 30_000.0;
+/// The delay factor's least value, its reduction per overflow, and its growth per update.
+const MIN_DELAY_FACTOR: f32 = 0.2;
+const DELAY_FACTOR_REDUCTION: f32 = 0.7;
 const DELAY_FACTOR_RECOVERY: f32 = 1.002;
 /// A predicted delay above this makes a report informative.
 const VISIBLE_DELAY_MS: f32 = 15.0;
-/// After this long without such a delay, a relay in demand collects enhancements into one burst.
-const HOLD_INTERVAL: Duration = Duration::from_millis(600);
+/// After this long without a reported queue, a relay in demand collects enhancements into one burst.
+const HOLD_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_HOLD_MS: f32 = 250.0;
 /// While no report arrives, one burst is sent per this interval.
 const SILENT_BURST_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,8 +42,6 @@ pub struct Pacer {
     delay_factor: f32,
     /// No enhancement burst starts before this time.
     hold_end: Instant,
-    /// The last time at which a packet should have met a visible queue.
-    queue_time: Instant,
     last_media_time: Instant,
     pub is_silent: bool,
 }
@@ -55,7 +55,7 @@ impl Pacer {
             allowance: 0.0,
             delay_factor: 1.0,
             hold_end: now,
-            queue_time: now,
+
             last_media_time: now,
             is_silent: false,
         }
@@ -73,39 +73,36 @@ impl Pacer {
         self.model = model;
         self.backlog = backlog.min(model.depth + MAX_DELAY_MS * model.rate);
         self.backlog_time = now;
-        let exploration = EXPLORATION_MS * model.rate * rate_error.min(1.0)
-            + depth_error * (4.0 * rate_error).min(1.0);
-        self.allowance =
-            (model.depth.max(0.0) + exploration * self.delay_factor) * self.delay_factor.sqrt();
+        let exploration = (EXPLORATION_MS * model.rate).min(MAX_EXPLORATION_BYTES)
+            * rate_error.min(1.0)
+            + depth_error.min(MAX_EXPLORATION_BYTES) * (4.0 * rate_error).min(1.0);
+        self.allowance = model.depth.max(0.0) + exploration * self.delay_factor;
     }
 
-    pub fn update(&mut self, now: Instant, load: &LinkLoad) {
+    /// `queue_time` is the send time of the last packet that was reported to have met a queue.
+    pub fn update(&mut self, now: Instant, load: &LinkLoad, queue_time: Instant) {
         self.delay_factor = (self.delay_factor * DELAY_FACTOR_RECOVERY).min(1.0);
-        let is_hold_due = now >= self.queue_time.max(self.hold_end) + HOLD_INTERVAL;
-        if load.is_in_demand && is_hold_due && self.delay_factor == 1.0 {
+        let is_hold_due = now >= queue_time.max(self.hold_end) + HOLD_INTERVAL;
+        if load.is_in_demand && is_hold_due && self.delay_factor > DELAY_FACTOR_REDUCTION.powi(2) {
             let burst_bytes = self.allowance + 2.0 * CONTINUE_DELAY_MS * self.model.rate;
             let hold_ms = burst_bytes / convert_to_bytes_per_ms(load.granted).max(1.0);
             self.hold_end = now + convert_to_duration(hold_ms.min(MAX_HOLD_MS));
         }
     }
 
-    /// Halves the queue that the gate aims for.
+    /// Shortens the queue that the gate aims for.
     pub fn handle_overflow(&mut self) {
-        self.delay_factor = (self.delay_factor / 2.0).max(MIN_DELAY_FACTOR);
+        self.delay_factor = (self.delay_factor * DELAY_FACTOR_REDUCTION).max(MIN_DELAY_FACTOR);
     }
 
     /// Adds a packet to the backlog, and returns its predicted delay in milliseconds.
     pub fn record_packet(&mut self, now: Instant, bytes: u32, is_media: bool) -> f32 {
         self.backlog = self.get_backlog(now) + bytes as f32;
         self.backlog_time = now;
-        let delay_ms = self.model.predict_delay_ms(self.backlog);
         if is_media {
             self.last_media_time = now;
-            if delay_ms > VISIBLE_DELAY_MS {
-                self.queue_time = now;
-            }
         }
-        delay_ms
+        self.model.predict_delay_ms(self.backlog)
     }
 
     /// Returns whether `bytes` more would meet a queue.
@@ -138,7 +135,7 @@ impl Pacer {
         send_time
     }
 
-    fn get_backlog(&self, now: Instant) -> f32 {
+    pub fn get_backlog(&self, now: Instant) -> f32 {
         self.model.drain(self.backlog, convert_to_millis(now - self.backlog_time))
     }
 }

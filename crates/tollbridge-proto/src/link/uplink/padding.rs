@@ -1,23 +1,27 @@
-//! Padding trains, which measure an uplink that carries too little media to measure itself.
+//! Padding trains, which measure an uplink that carries too little media to build a queue.
 
 use super::super::LinkLoad;
 use super::super::stamp::Request;
-use super::model::{Model, convert_to_bitrate};
+use super::estimator::Estimator;
+use super::model::convert_to_bitrate;
 use crate::{Bitrate, Duration, Instant};
 
 pub const PACKET_BYTES: usize = 1_200;
 
-/// The packet counts of the first trains. Each is sent only if the previous one met no long queue.
-const FIRST_PACKET_COUNTS: [u32; 3] = [5, 16, 48];
+/// The packet counts of the first trains, which end early once the error is `SUFFICIENT_ERROR`.
+const FIRST_PACKET_COUNTS: [u32; 3] = [5, 16, 56];
+const SUFFICIENT_ERROR: f32 = 0.15;
 /// The wait for the reports of one of the first trains.
 const FIRST_INTERVAL: Duration = Duration::from_millis(200);
-/// The first trains end once the rate's relative error is below this.
-const SUFFICIENT_ERROR: f32 = 0.15;
-/// No train is longer than the bucket plus this time at the estimated rate.
-const MAX_DELAY_MS: f32 = 60.0;
-const IDLE_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_IDLE_PACKET_COUNT: u32 = 4;
-/// Above this estimate an idle relay can admit children, whose media then measures the link.
+/// A train aims for a queue of this delay, and of at least this number of packets.
+const QUEUE_DELAY_MS: f32 = 60.0;
+const MIN_QUEUED_COUNT: u32 = 4;
+/// A later train is not sent if it needs more packets than this.
+const MAX_PACKET_COUNT: u32 = 72;
+/// Later trains follow this long without a reported queue. The time doubles while the rate holds.
+const MIN_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_INTERVAL: Duration = Duration::from_secs(16);
+/// Below this estimate a relay may attract no bid, so it sends trains without demand.
 const MAX_IDLE_RATE: Bitrate = Bitrate::from_kbps(500);
 /// The number of packets of a train that ask for a report.
 const PROBE_COUNT: u32 = 6;
@@ -26,57 +30,75 @@ const PROBE_COUNT: u32 = 6;
 #[derive(Debug, Clone, Default)]
 pub struct Padding {
     train_count: usize,
-    last_train_time: Instant,
+    train_time: Instant,
+    /// The number of later trains since the rate last changed.
+    repeat_count: u32,
     /// Packets of the current train that have not been polled, and not been sent.
-    remaining_count: u32,
+    unpolled_count: u32,
     unsent_count: u32,
     probe_spacing: u32,
 }
 
 impl Padding {
-    pub fn update(&mut self, now: Instant, load: &LinkLoad, model: Model, rate_error: f32) {
-        self.remaining_count = 0;
-        if !load.may_relay {
+    /// Starts a train if one is due. `backlog` is the model's, and `queue_time` the send time of
+    /// the last packet that was reported to have met a queue.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        load: &LinkLoad,
+        estimator: &Estimator,
+        backlog: f32,
+        queue_time: Instant,
+    ) {
+        self.unpolled_count = 0;
+        if !load.may_relay || (self.train_count > 0 && now < self.train_time + FIRST_INTERVAL) {
             return;
         }
-        let elapsed = now - self.last_train_time;
-        let max_count = match FIRST_PACKET_COUNTS.get(self.train_count) {
-            Some(&count) if rate_error > SUFFICIENT_ERROR => {
-                if self.train_count > 0 && elapsed < FIRST_INTERVAL {
-                    return;
-                }
-                count
-            }
-            _ if load.granted == Bitrate::ZERO
-                && elapsed >= IDLE_INTERVAL
-                && convert_to_bitrate(model.rate) < MAX_IDLE_RATE =>
-            {
-                MAX_IDLE_PACKET_COUNT
-            }
-            _ => return,
-        };
-        let fitting_bytes = model.depth.max(0.0) + MAX_DELAY_MS * model.rate;
-        self.remaining_count = ((fitting_bytes / PACKET_BYTES as f32) as u32).clamp(3, max_count);
-        self.probe_spacing = self.remaining_count.div_ceil(PROBE_COUNT);
-        self.unsent_count = self.remaining_count;
-        self.train_count += 1;
-        self.last_train_time = now;
+        if estimator.get_restart_time() > self.train_time {
+            self.repeat_count = 0;
+        }
+        let model = estimator.get_model();
+        let count_packets = |bytes: f32| (bytes / PACKET_BYTES as f32) as u32;
+        let queued_count = count_packets(QUEUE_DELAY_MS * model.rate).max(MIN_QUEUED_COUNT);
+        let packet_count =
+            queued_count + count_packets(model.depth + estimator.get_depth_error() - backlog);
+        if let Some(&max_count) = FIRST_PACKET_COUNTS.get(self.train_count)
+            && estimator.get_rate_error() > SUFFICIENT_ERROR
+        {
+            self.start_train(now, packet_count.min(max_count), max_count);
+            return;
+        }
+        let interval = (MIN_INTERVAL * (1 << self.repeat_count.min(4))).min(MAX_INTERVAL);
+        let is_needed = load.is_in_demand || convert_to_bitrate(model.rate) < MAX_IDLE_RATE;
+        if is_needed
+            && packet_count <= MAX_PACKET_COUNT
+            && now >= queue_time.max(self.train_time) + interval
+        {
+            self.repeat_count += 1;
+            self.start_train(now, packet_count, queued_count);
+        }
     }
 
     /// Returns whether another packet of the current train is due.
     pub fn poll_packet(&mut self, now: Instant) -> bool {
-        let is_due = self.remaining_count > 0 && now - self.last_train_time < FIRST_INTERVAL;
-        self.remaining_count -= u32::from(is_due);
+        let is_due = self.unpolled_count > 0 && now < self.train_time + FIRST_INTERVAL;
+        self.unpolled_count -= u32::from(is_due);
         is_due
     }
 
     /// Returns the request for the next packet of the train that is sent.
     pub fn take_request(&mut self) -> Request {
         self.unsent_count = self.unsent_count.saturating_sub(1);
-        if self.unsent_count.is_multiple_of(self.probe_spacing) {
-            Request::Report
-        } else {
-            Request::None
-        }
+        let is_probe = self.unsent_count.is_multiple_of(self.probe_spacing)
+            && self.unsent_count < self.probe_spacing * PROBE_COUNT;
+        if is_probe { Request::Report } else { Request::None }
+    }
+
+    /// Starts a train whose probes are spread over its last `probed_count` packets.
+    fn start_train(&mut self, now: Instant, packet_count: u32, probed_count: u32) {
+        (self.unpolled_count, self.unsent_count) = (packet_count, packet_count);
+        self.probe_spacing = probed_count.min(packet_count).div_ceil(PROBE_COUNT);
+        self.train_count += 1;
+        self.train_time = now;
     }
 }
