@@ -135,7 +135,7 @@ impl<S: DatagramSocket> Node<S> {
     /// While datagrams keep arriving, sleeps to the next tick and ignores the socket, so that one
     /// wake-up serves all of them. Otherwise waits for the socket or the peer's next timer.
     fn wait_for_work(&mut self) -> io::Result<()> {
-        let next_tick = self.woke_at + TICK;
+        let next_tick = self.woke_at + self.socket.get_tick().unwrap_or(TICK);
         let socket_fd = self.socket.get_readiness_fd();
         let (peer_deadline, socket_fd) = match socket_fd {
             _ if self.has_unsent_datagrams => (Instant::ZERO, None),

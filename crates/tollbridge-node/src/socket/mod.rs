@@ -6,7 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
-use tollbridge_proto::Instant;
+use tollbridge_proto::{Duration, Instant};
 
 pub use udp::UdpSocket;
 
@@ -36,6 +36,11 @@ pub trait DatagramSocket {
     /// Returns when the loop must run at the latest. It is not rounded to the node's tick.
     fn poll_timeout(&self) -> Instant {
         Instant::NEVER
+    }
+
+    /// Returns the least time between two wake-ups for the peer's timers, if not the node's own.
+    fn get_tick(&self) -> Option<Duration> {
+        None
     }
 }
 

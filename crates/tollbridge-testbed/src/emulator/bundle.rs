@@ -4,15 +4,13 @@
 
 use std::net::SocketAddrV4;
 
-use bytes::{Buf, BufMut, TryGetError};
-use tollbridge_proto::Instant;
+use bytes::{Buf, BufMut, BytesMut, TryGetError};
+use tollbridge_proto::{Instant, MAX_DATAGRAM_BYTES};
 
-/// A bundle is sent once it has this size.
-const FULL_BUNDLE_BYTES: usize = 48_000;
-/// No bundle exceeds this size, the largest UDP payload.
-pub const MAX_BUNDLE_BYTES: usize = 65_507;
-/// Holds one segment without growing.
-const INITIAL_CAPACITY: usize = 8_192;
+/// The number of packets in a bundle at most.
+pub const MAX_PACKET_COUNT: usize = 40;
+/// The size of a bundle at most: its header, and a time and a length with each packet.
+pub const MAX_BUNDLE_BYTES: usize = 36 + MAX_PACKET_COUNT * (10 + MAX_DATAGRAM_BYTES);
 
 /// What the packets of one bundle have in common.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,9 +37,8 @@ pub struct Header {
 }
 
 impl Header {
-    const BYTES: usize = 36;
-
-    fn encode(&self, mut output: &mut [u8]) {
+    /// Appends the header to `output`.
+    pub fn encode(&self, output: &mut Vec<u8>) {
         output.put_u64(self.run_id);
         output.put_u64(self.sent_at.as_micros());
         output.put_u32(self.sequence);
@@ -65,49 +62,16 @@ impl Header {
     }
 }
 
+/// Appends `payload`, which is to leave the core of the network at `arrival`, to `output`.
+pub fn encode_packet(output: &mut Vec<u8>, arrival: Instant, payload: &[u8]) {
+    output.put_u64(arrival.as_micros());
+    output.put_u16(payload.len() as u16);
+    output.put_slice(payload);
+}
+
 /// Removes the next packet from `input`, and returns its arrival on the sender's clock with it.
-pub fn decode_packet<'a>(input: &mut &'a [u8]) -> Option<(Instant, &'a [u8])> {
+pub fn decode_packet(input: &mut BytesMut) -> Option<(Instant, BytesMut)> {
     let arrival = Instant::from_micros(input.try_get_u64().ok()?);
-    let length = input.try_get_u16().ok()?;
-    Some((arrival, input.split_off(..usize::from(length))?))
-}
-
-/// A bundle that has not been sent yet.
-#[derive(Debug)]
-pub struct Bundle {
-    bytes: Vec<u8>,
-    packet_count: u32,
-}
-
-impl Bundle {
-    /// Returns a bundle without packets.
-    pub fn new() -> Self {
-        let mut bytes = Vec::with_capacity(INITIAL_CAPACITY);
-        bytes.resize(Header::BYTES, 0);
-        Self { bytes, packet_count: 0 }
-    }
-
-    /// Appends `payload`, which is to leave the core of the network at `arrival`.
-    pub fn append_packet(&mut self, arrival: Instant, payload: &[u8]) {
-        self.bytes.put_u64(arrival.as_micros());
-        self.bytes.put_u16(payload.len() as u16);
-        self.bytes.put_slice(payload);
-        self.packet_count += 1;
-    }
-
-    /// Returns the number of packets.
-    pub fn get_packet_count(&self) -> u32 {
-        self.packet_count
-    }
-
-    /// Returns whether the bundle should take no more packets.
-    pub fn is_full(&self) -> bool {
-        self.bytes.len() >= FULL_BUNDLE_BYTES
-    }
-
-    /// Returns the datagram.
-    pub fn finish(mut self, header: &Header) -> Vec<u8> {
-        header.encode(&mut self.bytes);
-        self.bytes
-    }
+    let length = input.try_get_u16().ok()?.into();
+    (length <= input.len()).then(|| (arrival, input.split_to(length)))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
+use bytes::BytesMut;
 use tollbridge_netem::{Link, LinkId, LinkSettings, Nat, SeedPurpose, derive_seed};
 use tollbridge_node::read_clock;
 use tollbridge_proto::{Bitrate, Duration, Instant};
@@ -65,6 +66,12 @@ impl Inbound {
 
     pub fn take_health(&mut self) -> EmulatorHealth {
         std::mem::take(&mut self.health)
+    }
+
+    /// Returns when the next known packet may be due for delivery.
+    pub fn poll_timeout(&self) -> Instant {
+        let next_arrival = self.held.first_key_value().map_or(Instant::NEVER, |(key, _)| key.0);
+        next_arrival.min(self.downlink.get_next_exit())
     }
 
     /// Moves the bundles in `socket` to the held packets.
@@ -132,11 +139,12 @@ impl Inbound {
         // A lower number comes from a restarted sender.
         self.health.dropped_packet_count += u64::from(sequence.saturating_sub(*expected));
         *expected = sequence;
-        while let Some((arrival, payload)) = decode_packet(&mut input) {
+        let mut packets = BytesMut::from(input);
+        while let Some((arrival, payload)) = decode_packet(&mut packets) {
             let arrival = local_sent_at + (arrival - sent_at) - (sent_at - arrival)
                 + config.profile.downlink.delay;
             let (source, destination) = (route.source, route.destination);
-            let packet = Packet { source, destination, payload: payload.into() };
+            let packet = Packet { source, destination, payload };
             self.held.insert((arrival, self.received_count), HeldPacket { packet, side });
             self.received_count += 1;
             *expected = expected.wrapping_add(1);

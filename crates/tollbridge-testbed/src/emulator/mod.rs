@@ -19,6 +19,7 @@ use std::io;
 use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::BorrowedFd;
 
+use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 use tollbridge_netem::records::Histogram;
 use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Nat};
@@ -34,6 +35,8 @@ pub use shared::{LinkState, SharedMemory, Slot};
 const HEADER_BYTES: usize = 28;
 /// Requested size of the real socket's buffers. The kernel limits it to `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// The socket and the shared memory are read at least this often.
+const MAX_READ_INTERVAL: Duration = Duration::from_millis(25);
 /// After a pause, lateness and loss are the pause's doing for this long, not the host's.
 const RESUME_GRACE: Duration = Duration::from_secs(1);
 
@@ -52,7 +55,7 @@ pub struct EmulatorConfig {
     pub run_id: u64,
     /// Determines loss and jitter.
     pub seed: u64,
-    /// The longest time between two reads of the real socket.
+    /// The least time between two wake-ups.
     pub tick: Duration,
 }
 
@@ -70,7 +73,8 @@ pub struct EmulatorHealth {
 struct Packet {
     source: SocketAddrV4,
     destination: SocketAddrV4,
-    payload: Box<[u8]>,
+    /// A part of the allocation of a whole batch or bundle.
+    payload: BytesMut,
 }
 
 impl Packet {
@@ -92,7 +96,8 @@ pub struct EmulatedSocket {
     nat: Nat,
     outbound: Outbound,
     inbound: Inbound,
-    next_tick: Instant,
+    /// The time of the last [`receive`](DatagramSocket::receive).
+    woke_at: Instant,
 }
 
 impl EmulatedSocket {
@@ -114,7 +119,7 @@ impl EmulatedSocket {
             nat: Nat::new(config.profile.nat_kind, state.public_ip),
             outbound: Outbound::new(&config, state.uplink),
             inbound: Inbound::new(&config, state.downlink),
-            next_tick: Instant::ZERO,
+            woke_at: Instant::ZERO,
             config,
             socket,
             shared,
@@ -135,7 +140,7 @@ impl EmulatedSocket {
 
     /// Blocks until the uplink is empty, as a real one empties after its peer has exited.
     pub fn drain_uplink(&mut self) {
-        while !self.outbound.is_empty() {
+        while self.outbound.poll_timeout(&self.config) != Instant::NEVER {
             sleep_until(read_clock() + self.config.tick);
             self.flush(read_clock());
         }
@@ -162,7 +167,7 @@ impl DatagramSocket for EmulatedSocket {
         now: Instant,
         handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
     ) -> io::Result<()> {
-        self.next_tick = now + self.config.tick;
+        self.woke_at = now;
         self.apply_state(now);
         self.inbound.read_socket(&self.socket, &self.config, &self.shared)?;
         self.inbound.deliver_packets(now, self.state.side, &self.nat, handle_datagram);
@@ -176,8 +181,9 @@ impl DatagramSocket for EmulatedSocket {
         let SocketAddr::V4(destination) = batch.destination else { return };
         let source = self.nat.translate_outbound(now, destination);
         let mut sent_bytes = 0;
+        let mut contents = BytesMut::from(batch.contents);
         for datagram in batch.iter_datagrams() {
-            let packet = Packet { source, destination, payload: datagram.into() };
+            let packet = Packet { source, destination, payload: contents.split_to(datagram.len()) };
             sent_bytes += packet.get_wire_bytes();
             self.outbound.push_packet(now, packet);
         }
@@ -192,7 +198,16 @@ impl DatagramSocket for EmulatedSocket {
         None
     }
 
+    /// Skips the ticks at which no packet, known or still in the real socket, can be due.
     fn poll_timeout(&self) -> Instant {
-        self.next_tick
+        let EmulatorConfig { profile, core, tick, .. } = &self.config;
+        let next_read =
+            self.woke_at + (profile.downlink.delay + core.get_min_delay()).min(MAX_READ_INTERVAL);
+        let deadline = self.outbound.poll_timeout(&self.config).min(self.inbound.poll_timeout());
+        deadline.min(next_read).max(self.woke_at + *tick)
+    }
+
+    fn get_tick(&self) -> Option<Duration> {
+        Some(self.config.tick)
     }
 }

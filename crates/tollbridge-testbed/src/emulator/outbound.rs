@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
 
+use bytes::BytesMut;
 use tollbridge_netem::{Link, LinkId, SeedPurpose, derive_seed};
 use tollbridge_node::read_clock;
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
-use super::bundle::{Bundle, Header, Route};
+use super::bundle::{Header, MAX_PACKET_COUNT, Route, encode_packet};
 use super::{EmulatorConfig, Packet};
 
 /// A bundle waits for more packets until this long, plus one tick, before its first packet is to
 /// leave the core. The margin covers scheduling delay and real transit time.
-const TRANSIT_MARGIN: Duration = Duration::from_millis(8);
+const TRANSIT_MARGIN: Duration = Duration::from_millis(6);
 /// The longest wait for more packets, which bounds what a crash takes out of the network.
 const MAX_BUNDLING_TIME: Duration = Duration::from_millis(30);
 
@@ -23,16 +24,23 @@ pub struct Outbound {
     /// The latest time passed to `uplink`.
     now: Instant,
     /// At most one bundle per destination link.
-    pending: BTreeMap<LinkId, PendingBundle>,
-    /// Packets sent so far, by destination link.
-    sequences: BTreeMap<LinkId, u32>,
+    pending: BTreeMap<LinkId, Bundle>,
+    transmitter: Transmitter,
 }
 
 #[derive(Debug)]
-struct PendingBundle {
+struct Bundle {
     route: Route,
-    bundle: Bundle,
+    /// Each payload, with the time at which it is to leave the core.
+    packets: Vec<(Instant, BytesMut)>,
     deadline: Instant,
+}
+
+#[derive(Debug, Default)]
+struct Transmitter {
+    /// Packets sent so far, by destination link.
+    sequences: BTreeMap<LinkId, u32>,
+    buffer: Vec<u8>,
 }
 
 impl Outbound {
@@ -42,7 +50,7 @@ impl Outbound {
             uplink: Link::new(config.profile.uplink, rate, seed),
             now: Instant::ZERO,
             pending: BTreeMap::new(),
-            sequences: BTreeMap::new(),
+            transmitter: Transmitter::default(),
         }
     }
 
@@ -56,8 +64,12 @@ impl Outbound {
         self.uplink.push_packet(self.now, packet.get_wire_bytes(), packet);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.uplink.get_next_exit() == Instant::NEVER
+    /// Returns when [`send_departed`](Self::send_departed) is next due, or [`Instant::NEVER`].
+    pub fn poll_timeout(&self, config: &EmulatorConfig) -> Instant {
+        let min_delay = config.profile.uplink.delay + config.core.get_min_delay();
+        let slack = (min_delay - TRANSIT_MARGIN - config.tick).min(MAX_BUNDLING_TIME);
+        let deadlines = self.pending.values().map(|bundle| bundle.deadline);
+        deadlines.fold(self.uplink.get_next_departure() + slack, Instant::min)
     }
 
     /// Bundles the packets that have left the uplink's queue, and sends the bundles that are due.
@@ -69,41 +81,43 @@ impl Outbound {
         config: &EmulatorConfig,
     ) {
         self.now = self.now.max(now);
-        let mut send =
-            |link, pending| send_bundle(link, pending, &mut self.sequences, socket, config);
         while let Some((exit_time, packet)) = self.uplink.poll_departed(self.now) {
             let Some(link) = LinkId::from_ip(*packet.destination.ip()) else { continue };
             let route = Route { source: packet.source, destination: packet.destination, side };
             let arrival = exit_time + config.core.get_delay(config.link, link);
-            let create_pending = || PendingBundle {
-                route,
-                bundle: Bundle::new(),
-                deadline: (arrival - TRANSIT_MARGIN - config.tick).min(now + MAX_BUNDLING_TIME),
-            };
-            let pending = self.pending.entry(link).or_insert_with(create_pending);
-            if pending.route != route || pending.bundle.is_full() {
-                send(link, std::mem::replace(pending, create_pending()));
+            let deadline = (arrival - TRANSIT_MARGIN - config.tick).min(now + MAX_BUNDLING_TIME);
+            let create_bundle = || Bundle { route, packets: Vec::new(), deadline };
+            let bundle = self.pending.entry(link).or_insert_with(create_bundle);
+            if bundle.route != route || bundle.packets.len() == MAX_PACKET_COUNT {
+                let bundle = std::mem::replace(bundle, create_bundle());
+                self.transmitter.send_bundle(link, &bundle, socket, config);
             }
-            pending.bundle.append_packet(arrival, &packet.payload);
+            bundle.packets.push((arrival, packet.payload));
         }
-        for (link, pending) in self.pending.extract_if(.., |_, pending| pending.deadline <= now) {
-            send(link, pending);
+        for (link, bundle) in self.pending.extract_if(.., |_, bundle| bundle.deadline <= now) {
+            self.transmitter.send_bundle(link, &bundle, socket, config);
         }
     }
 }
 
-fn send_bundle(
-    link: LinkId,
-    PendingBundle { route, bundle, .. }: PendingBundle,
-    sequences: &mut BTreeMap<LinkId, u32>,
-    socket: &UdpSocket,
-    config: &EmulatorConfig,
-) {
-    let Some(address) = config.directory.get_real_address(link) else { return };
-    let sequence = sequences.entry(link).or_default();
-    let header =
-        Header { run_id: config.run_id, sent_at: read_clock(), sequence: *sequence, route };
-    *sequence = sequence.wrapping_add(bundle.get_packet_count());
-    // The receiver counts a failed send as a gap in the sequence.
-    let _ = socket.send_to(&bundle.finish(&header), address);
+impl Transmitter {
+    fn send_bundle(
+        &mut self,
+        link: LinkId,
+        bundle: &Bundle,
+        socket: &UdpSocket,
+        config: &EmulatorConfig,
+    ) {
+        let Some(address) = config.directory.get_real_address(link) else { return };
+        let next_sequence = self.sequences.entry(link).or_default();
+        let (run_id, sequence, route) = (config.run_id, *next_sequence, bundle.route);
+        *next_sequence = sequence.wrapping_add(bundle.packets.len() as u32);
+        self.buffer.clear();
+        Header { run_id, sent_at: read_clock(), sequence, route }.encode(&mut self.buffer);
+        for (arrival, payload) in &bundle.packets {
+            encode_packet(&mut self.buffer, *arrival, payload);
+        }
+        // The receiver counts a failed send as a gap in the sequence.
+        let _ = socket.send_to(&self.buffer, address);
+    }
 }

@@ -33,7 +33,7 @@ pub struct SwarmConfig {
     pub hosts: HostSet,
     /// The first UDP port on each host.
     pub base_port: u16,
-    /// The longest time between two reads of a peer's real socket.
+    /// The least time between two wake-ups of a peer.
     pub tick: Duration,
     /// A program that passes its last argument to [`run_peer`](super::run_peer).
     pub peer_program: PathBuf,

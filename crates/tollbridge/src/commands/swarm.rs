@@ -41,7 +41,7 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// The longest time between two reads of a peer's socket
+    /// The least time between two wake-ups of a peer; a longer one fits more viewers on a host
     #[arg(long, value_name = "N", default_value_t = DEFAULT_TICK.as_millis())]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=50))]
     tick_ms: u64,
@@ -119,7 +119,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 /// Returns the default settings, with this program as each peer's.
 pub fn build_config(scenario: Scenario, feed: Feed, hosts: HostSet) -> anyhow::Result<SwarmConfig> {
-    let log_level = std::env::var_os("TOLLBRIDGE_LOG_LEVEL").unwrap_or_else(|| "warn".into());
+    // Under a scenario's faults, thousands of peers would warn of the same thing.
+    let log_level = std::env::var_os("TOLLBRIDGE_LOG_LEVEL").unwrap_or_else(|| "error".into());
     Ok(SwarmConfig {
         scenario,
         feed,
