@@ -29,6 +29,7 @@ const CHUNKS_REQUEST: &[u8] = b"GET /chunks?payload=sha256 HTTP/1.0\r\nHost: loc
 #[derive(Debug)]
 pub enum Output {
     /// It serves HTTP at this address.
+    #[cfg_attr(not(feature = "encoder"), expect(dead_code, reason = "only the demo reads it"))]
     Ready(SocketAddr),
     /// Its periodic sample.
     Sample(Box<PeerSample>),

@@ -7,3 +7,4 @@ mod files;
 mod harness;
 mod http;
 mod player;
+mod swarm;

@@ -1,0 +1,152 @@
+//! `tollbridge swarm`, on one host and on several loopback addresses.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use procfs::process::{Process, all_processes};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tollbridge_netem::records::{Outcome, PeerRole, PeerState, RunRecords};
+use tollbridge_testbed::check::check_run;
+
+use crate::harness::wait_until;
+
+const SMOKE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
+const EVENTS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/every-event.toml");
+
+/// A runner, which is killed when this value is dropped.
+struct Runner(Child);
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn build_command(scenario_path: &str, output_directory: &Path, flags: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollbridge"));
+    command.args(["swarm", scenario_path, "--output"]).arg(output_directory);
+    command.args(flags.split_whitespace()).stdin(Stdio::null());
+    command
+}
+
+fn start_runner(scenario_path: &str, output_directory: &Path, flags: &str) -> Runner {
+    Runner(build_command(scenario_path, output_directory, flags).spawn().unwrap())
+}
+
+/// Reads the records, and asserts that they show promises 1 and 2 kept by viewers that played.
+fn assert_integrity(directory: &Path) -> RunRecords {
+    let records = RunRecords::read(directory).unwrap();
+    let result = check_run(&records).unwrap();
+    assert_eq!([result.promises[&1], result.promises[&2]], [Some(true); 2], "{result}");
+    assert!(records.playback.iter().any(|row| row.layers.contains(['2', '3', '4', '5'])));
+    records
+}
+
+#[test]
+fn invalid_settings_are_refused_before_any_peer_starts() {
+    let directory = TempDir::new().unwrap();
+    let two_hosts = "--hosts 127.0.0.2,127.0.0.3";
+    let cases = [
+        (two_hosts.to_owned(), "--host-index"),
+        (format!("{two_hosts} --host-index 2 --start-time 1"), "host index 2"),
+        (format!("{two_hosts} --host-index 0 --start-time 1"), "start time 1 has passed"),
+        (format!("{two_hosts} --host-index 0 --start-time 99999999999"), "more than a day"),
+        (format!("{two_hosts} --host-index 0 --start-time 1 --origin-hosts 2"), "leave none"),
+        ("--hosts 127.0.0.2,127.0.0.2 --host-index 0 --start-time 1".to_owned(), "twice"),
+        ("--base-port 65500".to_owned(), "more ports than follow 65500"),
+    ];
+    for (flags, expected) in cases {
+        let output = build_command(SMOKE_PATH, directory.path(), &flags).output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(2) && message.contains(expected), "{message}");
+    }
+}
+
+mod real_time {
+    use super::*;
+
+    #[test]
+    fn smoke_scenario_keeps_promises_1_and_2() {
+        let directory = TempDir::new().unwrap();
+        let core_count = std::thread::available_parallelism().unwrap().get();
+        let viewer_count = (core_count * 10).min(200);
+        let mut runner =
+            start_runner(SMOKE_PATH, directory.path(), &format!("--viewers {viewer_count}"));
+        assert!(runner.0.wait().unwrap().success());
+
+        let records = assert_integrity(directory.path());
+        assert_eq!(records.playback.len(), viewer_count);
+        let crash = records.timeline.iter().find(|row| row.state == PeerState::Stopped).unwrap();
+        let traffic = records.traffic.iter().find(|row| row.peer == crash.peer).unwrap();
+        let counters = records.counters.iter().find(|row| row.peer == crash.peer).unwrap();
+        assert!(counters.media_bytes > 0, "the busiest viewer relayed");
+        assert!(traffic.sent_bytes > counters.media_bytes, "its byte count outlived it");
+    }
+
+    #[test]
+    fn every_event_takes_effect_across_hosts() {
+        let directory = TempDir::new().unwrap();
+        // The process ID keeps these addresses apart from those of other test runs.
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let hosts = [1, 2, 3].map(|index| format!("127.{index}.{high}.{low}")).join(",");
+        let start_time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3;
+        let runners = [0, 1, 2].map(|index| {
+            let flags = format!(
+                "--hosts {hosts} --host-index {index} --origin-hosts 1 --start-time {start_time}"
+            );
+            start_runner(EVENTS_PATH, &directory.path().join(index.to_string()), &flags)
+        });
+        for mut runner in runners {
+            assert!(runner.0.wait().unwrap().success());
+        }
+
+        let records = assert_integrity(directory.path());
+        let has_skips = |peer| {
+            let delivery = records.deliveries.iter().find(|row| row.peer == peer).unwrap();
+            delivery.runs.iter().any(|run| run.outcome == Outcome::Skipped)
+        };
+        let rows = || records.timeline.iter().filter(|row| row.role == PeerRole::Viewer);
+        let paused = rows().find(|row| row.state == PeerState::Paused).unwrap();
+        let partitioned = rows().find(|row| row.side != 0).unwrap();
+        let throttled = rows().find(|row| row.downlink_kbps == 50.0).unwrap();
+        assert!([paused, partitioned, throttled].iter().all(|row| has_skips(row.peer)));
+        assert!(records.counters.iter().any(|row| row.corrupt_segment_count > 0));
+        let has_packets = |host| records.hosts.iter().any(|r| r.host == host && r.packet_count > 0);
+        assert!((0..3).all(has_packets));
+    }
+
+    #[test]
+    fn killed_runner_leaves_no_process_even_a_paused_one() {
+        let directory = TempDir::new().unwrap();
+        let mut runner = start_runner(EVENTS_PATH, directory.path(), "");
+        let runner_id = runner.0.id() as i32;
+        let get_state = |process: &Process| process.stat().map(|stat| stat.state).ok();
+        let mut children = Vec::new();
+        wait_until("a peer is paused", || {
+            let is_child = |process: &Process| process.stat().is_ok_and(|s| s.ppid == runner_id);
+            children = all_processes().unwrap().flatten().filter(is_child).collect();
+            children.iter().any(|child| get_state(child) == Some('T'))
+        });
+        assert!(children.len() > 10);
+        runner.0.kill().unwrap();
+        wait_until("no peer is left", || {
+            children.iter().all(|child| get_state(child).is_none_or(|state| state == 'Z'))
+        });
+    }
+
+    #[test]
+    fn interrupted_runner_writes_its_records() {
+        let directory = TempDir::new().unwrap();
+        let mut command = build_command(SMOKE_PATH, directory.path(), "--viewers 10");
+        let mut runner = Runner(command.stderr(Stdio::piped()).spawn().unwrap());
+        // The first line of progress.
+        std::io::Read::read_exact(runner.0.stderr.as_mut().unwrap(), &mut [0]).unwrap();
+        kill_process(Pid::from_child(&runner.0), Signal::INT).unwrap();
+        assert_eq!(runner.0.wait().unwrap().code(), Some(1));
+
+        let records = RunRecords::read(directory.path()).unwrap();
+        assert!(records.run.duration_s < 40.0 && !records.playback.is_empty());
+        assert_eq!(check_run(&records).unwrap().promises[&1], Some(true));
+    }
+}
