@@ -15,8 +15,8 @@ use crate::emulator::{HostDirectory, SharedMemory};
 
 /// The first UDP port on each host, below the range of ephemeral ports.
 pub const DEFAULT_BASE_PORT: u16 = 10_000;
-/// The emulator's tick, equal to a real node's.
-pub const DEFAULT_TICK: Duration = Duration::from_millis(4);
+/// Twice a real node's tick: a quarter less CPU at the same quality (`journal/swarm-emulator.md`).
+pub const DEFAULT_TICK: Duration = Duration::from_millis(8);
 /// Time from the start of a single host's runner to the publication of chunk 0.
 const START_DELAY: Duration = Duration::from_secs(1);
 /// A later start time is taken for a mistake, such as milliseconds in place of seconds.
