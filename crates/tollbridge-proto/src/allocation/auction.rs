@@ -10,26 +10,12 @@ use crate::wire::{Claim, StripeSet};
 
 /// Stripes differ in rate, so one bid may need the uplink of several children.
 const MAX_PREEMPTED_COUNT: usize = 3;
-/// Retention per doubling of a child's weight: a subtree of 8 equals a leaf one layer lower.
-const WEIGHT_RETENTION: u32 = 35;
-/// Keeps every base subscription above every enhancement subscription.
-const BASE_RETENTION: u32 = 10_000;
 
 /// One granted subscription.
 #[derive(Debug, Clone, Copy)]
 pub struct Child {
     pub id: SessionId,
     pub demand: Demand,
-}
-
-impl Child {
-    /// Returns how much it costs to revoke this child. A leaf finds another parent unnoticed,
-    /// whereas a relay delays its whole subtree.
-    fn get_retention(&self) -> u32 {
-        let base = if self.demand.layer == 0 { BASE_RETENTION } else { 0 };
-        base + u32::from(self.demand.get_value())
-            + WEIGHT_RETENTION * self.demand.get_weight().ilog2()
-    }
 }
 
 /// The outcome of a bid.
@@ -45,7 +31,7 @@ pub enum Decision {
 /// The subscriptions that a relay has granted.
 #[derive(Debug, Default)]
 pub struct Auction {
-    /// By stripe, in decreasing retention. Among equals the newest is last.
+    /// By stripe, in decreasing rank. Among equals the newest is last.
     children: Vec<Vec<Child>>,
     granted: Bitrate,
 }
@@ -69,9 +55,9 @@ impl Auction {
         (0..self.children.len()).filter(|&stripe| !self.children[stripe].is_empty()).collect()
     }
 
-    /// Returns the highest layer that a child holds, or 0 without children.
-    pub fn get_top_layer(&self) -> usize {
-        self.children.iter().rev().find_map(|list| list.last()).map_or(0, |c| c.demand.layer)
+    /// Returns the rank of the child that a bid would have to outbid.
+    pub fn get_lowest_rank(&self) -> Option<u16> {
+        self.children.iter().filter_map(|list| list.last()).map(|c| c.demand.get_rank()).min()
     }
 
     /// Returns the number of peers that receive `stripe` through this one, itself included.
@@ -152,14 +138,14 @@ impl Auction {
             self.children.resize_with(stripe + 1, Vec::new);
         }
         let list = &mut self.children[stripe];
-        let retention = child.get_retention();
-        list.insert(list.partition_point(|other| other.get_retention() >= retention), child);
+        let rank = child.demand.get_rank();
+        list.insert(list.partition_point(|other| other.demand.get_rank() >= rank), child);
         self.granted += child.demand.rate;
     }
 
     fn remove_lowest(&mut self, is_eligible: impl Fn(&Child) -> bool) -> Option<Child> {
         let lowest = self.children.iter().rev().filter_map(|list| list.last());
-        let child = *lowest.filter(|c| is_eligible(c)).min_by_key(|c| c.get_retention())?;
+        let child = *lowest.filter(|c| is_eligible(c)).min_by_key(|c| c.demand.get_rank())?;
         self.remove_child(child.id, child.demand.get_stripe())
     }
 }
@@ -197,7 +183,7 @@ mod tests {
     }
 
     #[test]
-    fn lower_layer_outbids_any_subtree_of_a_higher_layer() {
+    fn base_layer_outbids_any_subtree_of_a_higher_layer() {
         assert!(is_preempted(build_child(0, TOP_STRIPE, true, 5_000), build_child(1, 0, false, 1)));
         assert!(!is_preempted(
             build_child(0, 0, false, 1),
@@ -217,7 +203,7 @@ mod tests {
     fn larger_subtree_wins_only_by_a_margin() {
         let holder = build_child(0, TOP_STRIPE, true, 4);
         assert!(!is_preempted(holder, build_child(1, TOP_STRIPE, true, 8)));
-        assert!(is_preempted(holder, build_child(1, TOP_STRIPE, true, 9)));
+        assert!(is_preempted(holder, build_child(1, TOP_STRIPE, true, 12)));
     }
 
     #[test]

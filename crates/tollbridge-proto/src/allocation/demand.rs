@@ -8,6 +8,12 @@ use crate::{Bitrate, LAYER_COUNT};
 pub const LAYER_VALUE: u16 = 100;
 /// Value of playing a layer over upgrading to it.
 pub const PLAYING_VALUE: u16 = 50;
+/// Rank per factor of 1.41 in weight: a subtree of 8 equals a leaf one layer lower.
+const HALF_DOUBLING_RANK: u16 = 18;
+/// Keeps every base subscription above every enhancement subscription.
+const BASE_RANK: u16 = 1_000;
+/// A bid must exceed a child's rank by more than this, so that two cannot displace each other.
+const PREEMPTION_MARGIN: u16 = 40;
 /// A bidder that reaches only open peers counts as this many peers.
 const RESTRICTED_WEIGHT_FACTOR: u32 = 3;
 
@@ -79,13 +85,33 @@ impl Demand {
         u32::from(self.bid.claim.subtree_size.max(1)) + u32::from(self.bid.spare_slot_count)
     }
 
+    /// Returns the value of the subscription with its subtree, by which a relay orders its children.
+    /// A leaf finds another parent unnoticed, whereas a relay that loses one delays many peers.
+    pub fn get_rank(&self) -> u16 {
+        let base_rank = if self.layer == 0 { BASE_RANK } else { 0 };
+        // Squaring the weight resolves half doublings.
+        let half_doublings = u64::from(self.get_weight()).pow(2).ilog2() as u16;
+        base_rank + self.get_value() + half_doublings * HALF_DOUBLING_RANK
+    }
+
+    /// Returns whether this demand outbids a child of `rank`.
+    pub fn can_outbid(&self, rank: u16) -> bool {
+        // An upgrade has no subtree to protect, so it takes uplink only from a higher layer.
+        let own_rank = if self.bid.claim.is_playing || self.layer == 0 {
+            self.get_rank()
+        } else {
+            self.get_value()
+        };
+        own_rank > rank.saturating_add(PREEMPTION_MARGIN)
+    }
+
     /// Returns whether this demand may take the uplink of `other`, which then looks elsewhere.
     pub fn can_preempt(&self, other: &Self) -> bool {
-        let is_worth_more = self.get_value() > other.get_value() && !self.bid.is_voluntary;
-        let is_heavier = self.bid.claim.is_playing
-            && self.layer <= other.layer
-            && self.get_weight() > 2 * other.get_weight();
-        is_worth_more || is_heavier
+        let is_heavier = self.get_weight() > 2 * other.get_weight();
+        let is_base_exchange = self.layer == 0 && other.layer == 0;
+        self.can_outbid(other.get_rank())
+            && (is_heavier || !self.bid.is_voluntary)
+            && (self.bid.claim.is_playing || !is_base_exchange)
     }
 
     /// Returns whether this bidder may take the slot of the leaf `other` and become its parent.

@@ -96,21 +96,12 @@ impl Supplier<'_> {
     /// Estimates from the advertisement whether the supplier would revoke a child for `demand`.
     fn get_preemption_cost(&self, demand: &Demand, mechanisms: &Mechanisms) -> Option<f32> {
         let advertisement = self.advertisement;
-        if advertisement.budget_kbps.saturating_sub(advertisement.spare_kbps) == 0 {
-            return None;
-        }
-        let top_layer = usize::from(advertisement.top_granted_layer);
-        let outbids_layer = top_layer > demand.layer && !demand.bid.is_voluntary;
-        let outweighs_leaf =
-            top_layer >= demand.layer && demand.bid.claim.is_playing && demand.get_weight() > 2;
+        let outbids = demand.can_outbid(advertisement.lowest_rank?)
+            && (!demand.bid.is_voluntary || demand.get_weight() > 2);
         let adopts_leaf = demand.bid.spare_slot_count > u8::from(demand.bid.is_voluntary)
             && advertisement.preferred.contains(demand.get_stripe())
             && mechanisms.insertion;
-        if adopts_leaf {
-            Some(PREEMPTION_COST / 2.0)
-        } else {
-            (outbids_layer || outweighs_leaf).then_some(PREEMPTION_COST)
-        }
+        if adopts_leaf { Some(PREEMPTION_COST / 2.0) } else { outbids.then_some(PREEMPTION_COST) }
     }
 }
 

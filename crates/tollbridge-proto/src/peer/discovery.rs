@@ -145,10 +145,20 @@ impl<S: Suite> Peer<S> {
     ) {
         let Some(receiver) = self.sessions.get_contact(id) else { return };
         let slot_count = self.neighbours.get_slot_count();
+        // The parent and the largest children on the stripe are the way up its tree.
+        let stripe = demand.get_stripe();
+        let children = self.supply.auction.get_children(stripe).iter().take(SAMPLE_COUNT / 2);
+        let tree_neighbours =
+            children.map(|child| child.id).chain(self.subscriptions[stripe].get_parent_id());
         let first_index = self.random.usize(..slot_count);
         let sample = (0..SAMPLE_COUNT.min(slot_count)).map(|i| (first_index + i) % slot_count);
-        let indices =
-            self.discovery.directory.iter_suppliers().map(|id| id.get_index()).chain(sample);
+        let indices = self
+            .discovery
+            .directory
+            .iter_suppliers()
+            .chain(tree_neighbours)
+            .map(|id| id.get_index())
+            .chain(sample);
         let mut ranked: SmallVec<[(f32, SessionId); 32]> = SmallVec::new();
         for neighbour in indices.filter_map(|index| self.neighbours.get_slot(index)) {
             let is_eligible = now < neighbour.advertisement_expires_at
@@ -285,7 +295,11 @@ impl<S: Suite> Peer<S> {
             if self.random.bool() && !relayed.is_empty() { relayed } else { self.target.wanted };
         let needs_standby = self.discovery.standbys.len() < STANDBY_COUNT;
         let stripe = if needs_standby { 0 } else { stripes.pick_random(&mut self.random) };
-        self.query_neighbour(now, stripe);
+        let parent = self.subscriptions[stripe].get_working_parent();
+        match parent.filter(|parent| relayed.contains(stripe) && parent.path.get_depth() > 2) {
+            Some(parent) if self.random.bool() => self.send_query(now, parent.id, stripe),
+            _ => self.query_neighbour(now, stripe),
+        }
     }
 
     /// Keeps sessions to the strongest relays whose base paths are disjoint from this peer's.

@@ -168,7 +168,9 @@ impl<S: Suite> Peer<S> {
     /// Releases layers at once when the downlink no longer holds them.
     pub(super) fn enforce_downlink_limit(&mut self, now: Instant) {
         let limit = self.link.get_downlink_limit();
-        let Some(layout) = self.layout.filter(|_| self.target.wanted_rate > limit) else { return };
+        let is_exceeded =
+            self.target.wanted_rate > limit && self.target.wanted != self.get_layer_stripes(1);
+        let Some(layout) = self.layout.filter(|_| is_exceeded) else { return };
         let fitting_count = (2..=self.target.playing_count)
             .take_while(|&count| get_layers_wire_rate(&layout, count) <= limit)
             .last();
@@ -285,7 +287,8 @@ impl<S: Suite> Peer<S> {
             } else if supplier.has_slot_for(&demand, mechanisms) {
                 u64::from(advertisement.spare_kbps) / demand.rate.as_kbps().max(1)
             } else {
-                let is_outbid = usize::from(advertisement.top_granted_layer) > demand.layer;
+                let is_outbid =
+                    advertisement.lowest_rank.is_some_and(|rank| demand.can_outbid(rank));
                 u64::from(is_outbid || !mechanisms.admission)
             }
         };

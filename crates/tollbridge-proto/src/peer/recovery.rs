@@ -23,9 +23,17 @@ const STRIPE_FETCH_LIMIT: usize = 2;
 /// Whole segments of all stripes that may be requested at once, on a downlink with room.
 const FETCH_LIMIT: usize = 6;
 /// A request from a neighbour that is not a child counts as this many actions.
-const FOREIGN_REQUEST_COST: u64 = 3;
-/// A relay with a longer backlog serves enhancement requests of its children only.
-const FOREIGN_BACKLOG_LIMIT: Duration = Duration::from_millis(200);
+const FOREIGN_REQUEST_COST: u64 = 2;
+/// Beyond its spare uplink, a relay gives these shares to neighbours that are not its children.
+/// More would be a way around admission control.
+const FOREIGN_BASE_SHARE: f64 = 0.25;
+const FOREIGN_SHARE: f64 = 0.02;
+/// Such segments may run ahead of their rate by this much.
+const FOREIGN_BURST_DURATION: Duration = Duration::from_millis(700);
+/// Neighbours stand in for a parent for this long at most. Then the viewer has to be admitted.
+const FOREIGN_REPAIR_DURATION: Duration = Duration::from_secs(4);
+/// Requests for one enhancement segment to neighbours other than the parent.
+const FOREIGN_ATTEMPT_COUNT: u8 = 3;
 
 impl<S: Suite> Peer<S> {
     /// Arms the timer that requests the rest of a segment of which `id` has just sent a block.
@@ -139,6 +147,9 @@ impl<S: Suite> Peer<S> {
         repair.is_fetching = blocks == 0;
         tracing::debug!(stripe, chunk, blocks, source = ?self.get_address(id), is_parent = self.neighbours[id].subscribed.contains(stripe), "request");
         repair.was_fetched |= repair.is_fetching;
+        let is_foreign = !self.neighbours[id].subscribed.contains(stripe);
+        repair.foreign_request_count =
+            repair.foreign_request_count.saturating_add(is_foreign.into());
         repair.deadline = now + REQUEST_TIMEOUT + self.get_own_queue_delay(now);
         self.neighbours[id].keep_until(now + IDLE_TIMEOUT);
         self.neighbours.send_message(
@@ -162,11 +173,16 @@ impl<S: Suite> Peer<S> {
         let stream_time = self.clock.get_time(now)?;
         let is_urgent = repair.chunk <= self.get_last_urgent_chunk(stream_time)
             || self.is_base_stalled(now, stripe);
-        if !is_urgent || !self.is_viewer() || !self.config.mechanisms.neighbour_repair {
+        let is_base = self.get_layer(stripe) == 0;
+        let is_entitled = subscription.had_parent
+            && subscription
+                .searching_since
+                .is_none_or(|since| now - since < FOREIGN_REPAIR_DURATION)
+            && (is_base || repair.foreign_request_count < FOREIGN_ATTEMPT_COUNT);
+        if !is_urgent || !is_entitled || !self.config.mechanisms.neighbour_repair {
             return None;
         }
         let age = stream_time - get_chunk_time(repair.chunk);
-        let is_base = self.get_layer(stripe) == 0;
         let failure_count = repair.failed_sources.len();
         let get_rank = |neighbour: &Neighbour| {
             let is_live = now - neighbour.received_at < Duration::from_millis(400);
@@ -181,10 +197,15 @@ impl<S: Suite> Peer<S> {
                     }
                 }
                 NeighbourKind::Origin | NeighbourKind::Publisher => return None,
-                NeighbourKind::Viewer if distance.is_none() && !is_base => return None,
+                NeighbourKind::Viewer if !is_base && distance.is_none_or(|d| d > age) => {
+                    return None;
+                }
                 NeighbourKind::Viewer => {
                     u32::from(distance.is_some_and(|distance| distance < age))
-                        + u32::from(neighbour.advertisement.budget_kbps > 2_000)
+                        + u32::from(
+                            neighbour.advertisement.budget_kbps > 2_000 && is_base
+                                || neighbour.advertisement.spare_kbps > 200,
+                        )
                         + u32::from(is_live)
                         + 2 * u32::from(self.is_base_independent(neighbour) || !is_base)
                 }
@@ -230,35 +251,40 @@ impl<S: Suite> Peer<S> {
         if self.has_fault(Fault::Withhold) || self.has_fault(Fault::Replay) {
             return;
         }
-        let is_served = self.is_request_served(now, id, stripe.into(), blocks);
+        if self.send_queue.contains_transfer(id, stripe, chunk) {
+            return;
+        }
         let segment = self.store.get_segment(chunk, stripe.into());
-        match segment.filter(|_| is_served && chunk >= self.first_useful_chunk) {
-            Some(_) if self.send_queue.contains_transfer(id, stripe, chunk) => {}
-            Some(segment) => {
-                let blocks = if blocks == 0 { u64::MAX } else { blocks };
-                self.send_queue.push_transfer(Transfer::new(id, segment, blocks, true));
-            }
+        let transfer = segment.filter(|_| chunk >= self.first_useful_chunk).map(|segment| {
+            Transfer::new(id, segment, if blocks == 0 { u64::MAX } else { blocks }, true)
+        });
+        match transfer.filter(|transfer| self.is_request_served(now, transfer)) {
+            Some(transfer) => self.send_queue.push_transfer(transfer),
             None => self.neighbours.send_message(now, id, &Message::Unavailable { stripe, chunk }),
         }
     }
 
     /// Children are always served. Others are served as far as that does not delay the children.
-    fn is_request_served(
-        &mut self,
-        now: Instant,
-        id: SessionId,
-        stripe: usize,
-        blocks: u64,
-    ) -> bool {
+    fn is_request_served(&mut self, now: Instant, transfer: &Transfer) -> bool {
+        let (id, stripe) = (transfer.id, usize::from(transfer.stripe));
         let neighbour = &mut self.neighbours[id];
         neighbour.keep_until(now + IDLE_TIMEOUT);
         if neighbour.granted.contains(stripe) || neighbour.kind == NeighbourKind::Origin {
             return true;
         }
-        let is_within_rate = blocks != 0 || neighbour.charge_actions(now, FOREIGN_REQUEST_COST);
-        let backlog = self.get_backlog_duration();
-        let limit = FOREIGN_BACKLOG_LIMIT * if self.get_layer(stripe) == 0 { 3 } else { 1 };
-        is_within_rate && self.may_relay() && backlog < limit
+        if !neighbour.charge_actions(now, FOREIGN_REQUEST_COST) || !self.may_relay() {
+            return false;
+        }
+        let is_base = self.get_layer(stripe) == 0;
+        let share = if is_base { FOREIGN_BASE_SHARE } else { FOREIGN_SHARE };
+        let rate = self.supply.get_spare() + self.supply.budget.admission_limit.scale_by(share);
+        let time = &mut self.supply.foreign_repair_times[usize::from(!is_base)];
+        let end = (*time).max(now) + rate.get_transfer_time(transfer.get_backlog_bytes());
+        let is_served = end <= now + FOREIGN_BURST_DURATION;
+        if is_served {
+            *time = end;
+        }
+        is_served
     }
 
     pub(super) fn handle_advance(&mut self, id: SessionId, stripe: u8, first_chunk: u32) {

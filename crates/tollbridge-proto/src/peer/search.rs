@@ -36,6 +36,8 @@ const MOVE_MARGIN_PER_WEIGHT: f32 = 150.0;
 const MOVE_MARGIN: f32 = 350.0;
 /// Chance per tick that a leaf considers a move. It grows with the logarithm of the subtree.
 const MOVE_PROBABILITY: f32 = 0.02;
+/// The same when the stripe arrives late.
+const LATE_MOVE_PROBABILITY: f32 = 0.08;
 /// A subscription is not moved voluntarily before it is this old.
 const MOVE_HOLD: Duration = Duration::from_secs(2);
 
@@ -126,7 +128,8 @@ impl<S: Suite> Peer<S> {
         let Some(distance) = subscription.get_distance() else { return };
         let level =
             1 + self.supply.auction.get_children(stripe).len().checked_ilog2().map_or(0, |l| l + 1);
-        let probability = if is_late { 0.4 } else { MOVE_PROBABILITY * level as f32 };
+        let probability =
+            if is_late { LATE_MOVE_PROBABILITY } else { MOVE_PROBABILITY } * level as f32;
         if has_damping && self.random.f32() >= probability
             || !self.get_playing_stripes().contains(stripe)
         {

@@ -40,6 +40,9 @@ pub(super) struct Supply {
     preference_seed: u64,
     /// The advertisement, as of the last tick.
     advertisement: Advertisement,
+    /// The virtual times of the rate limits on segments for neighbours that are not children:
+    /// of the base layer, and of higher layers.
+    pub foreign_repair_times: [Instant; 2],
     /// Padding packets to send: the receiver and the size.
     pub padding: VecDeque<(SessionId, usize)>,
 }
@@ -55,6 +58,7 @@ impl Supply {
             backlog_history: [0; BACKLOG_TICK_COUNT],
             preference_seed: random.u64(..),
             advertisement: Advertisement::default(),
+            foreign_repair_times: [Instant::ZERO; 2],
             padding: VecDeque::new(),
         }
     }
@@ -417,7 +421,7 @@ impl<S: Suite> Peer<S> {
         advertisement.budget_kbps = budget.as_kbps() as u32;
         advertisement.spare_kbps = (budget - supply.auction.get_granted()).as_kbps() as u32;
         advertisement.price = supply.price.get_value();
-        advertisement.top_granted_layer = supply.auction.get_top_layer() as u8;
+        advertisement.lowest_rank = supply.auction.get_lowest_rank();
         advertisement
     }
 

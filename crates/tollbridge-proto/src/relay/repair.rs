@@ -23,6 +23,8 @@ pub struct Repair {
     pub is_fetching: bool,
     /// Whether the whole segment was ever requested.
     pub was_fetched: bool,
+    /// Requests so far to neighbours other than the parent.
+    pub foreign_request_count: u8,
     /// The last neighbours that were asked without success.
     pub failed_sources: SmallVec<[SessionId; 4]>,
 }
@@ -64,6 +66,7 @@ impl Repairs {
                 has_progress: false,
                 is_fetching: false,
                 was_fetched: false,
+                foreign_request_count: 0,
                 failed_sources: SmallVec::new(),
             });
             return self.0.last_mut();

@@ -41,6 +41,11 @@ impl Transfer {
             is_started: false,
         }
     }
+
+    /// Returns the approximate size of the remaining blocks on the wire.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        u64::from(self.blocks.count_ones()) * BLOCK_WIRE_BYTES
+    }
 }
 
 /// A transfer with its position: lowest layer, then earliest deadline, then arrival.

@@ -19,8 +19,8 @@ pub struct Advertisement {
     /// The part of it that is not granted.
     pub spare_kbps: u32,
     pub price: u16,
-    /// The highest layer that a child holds, and so the highest that a bid could preempt.
-    pub top_granted_layer: u8,
+    /// The rank of the child that a bid would have to outbid.
+    pub lowest_rank: Option<u16>,
     /// The layer that the peer needs and finds no uplink for.
     pub unmet_layer: Option<u8>,
     /// The stripes on which the peer concentrates its uplink.
