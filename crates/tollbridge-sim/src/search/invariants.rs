@@ -18,8 +18,9 @@ pub enum Invariant {
         /// The stripe whose tree is followed.
         stripe: usize,
     },
-    /// The peer has granted no more than its budget.
-    GrantWithinBudget,
+    /// The peer has granted no more than its measured uplink. `Status::budget_kbps` is not the
+    /// bound: it limits new grants, and existing ones are shed only above a higher limit.
+    GrantWithinUplink,
 }
 
 /// An invariant that a peer has violated for [`MAX_BREACH_TIME`].
@@ -41,7 +42,9 @@ impl fmt::Display for Breach {
             Invariant::NoLoop { stripe } => {
                 write!(formatter, "is its own ancestor on stripe {stripe}")
             }
-            Invariant::GrantWithinBudget => formatter.write_str("grants more than its budget"),
+            Invariant::GrantWithinUplink => {
+                formatter.write_str("grants more than its measured uplink")
+            }
         }
     }
 }
@@ -81,8 +84,8 @@ fn list_violations(
         let loops = (status.stripes.iter())
             .filter(move |stripe| is_own_ancestor(statuses, link, stripe.stripe))
             .map(|stripe| Invariant::NoLoop { stripe: stripe.stripe });
-        let excess =
-            (status.granted_kbps > status.budget_kbps).then_some(Invariant::GrantWithinBudget);
+        let excess = (status.granted_kbps > status.uplink_estimate_kbps)
+            .then_some(Invariant::GrantWithinUplink);
         loops.chain(excess).map(move |invariant| (link, invariant))
     })
 }
@@ -108,7 +111,12 @@ mod tests {
         let parent = LinkId(parent).get_address(0).into();
         let stripe =
             StripeStatus { stripe: 2, layer: 1, parent, depth: 1, subtree_size: 1, lag_ms: 0 };
-        Status { stripes: vec![stripe], budget_kbps: 1000, granted_kbps, ..Status::default() }
+        Status {
+            stripes: vec![stripe],
+            uplink_estimate_kbps: 1000,
+            granted_kbps,
+            ..Status::default()
+        }
     }
 
     #[test]
@@ -126,6 +134,6 @@ mod tests {
         let found: Vec<_> =
             breaches.iter().map(|breach| (breach.link.0, breach.invariant)).collect();
         let no_loop = Invariant::NoLoop { stripe: 2 };
-        assert_eq!(found, [(1, no_loop), (2, no_loop), (3, Invariant::GrantWithinBudget)]);
+        assert_eq!(found, [(1, no_loop), (2, no_loop), (3, Invariant::GrantWithinUplink)]);
     }
 }
