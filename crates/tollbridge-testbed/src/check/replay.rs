@@ -83,8 +83,19 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
         network.advance_to(now_s);
         let fair_rates = network.compute_fair_rates(&rates);
         let mut sums = replay.track_eligibility(roster, &network, &fair_rates, chunk_s);
-        for (peer, &layer_count) in roster.peers.iter().zip(&played[step]) {
-            sums[peer.class_index].payload_kbit += rates[usize::from(layer_count)] * chunk_s;
+        // Chunks that were played although they are due after the run count in its last step.
+        let end_chunk = if step + 1 == played.len() {
+            step + 1
+        } else {
+            (step + 1).saturating_sub(delay_steps)
+        };
+        for (chunk, by_peer) in
+            played.iter().enumerate().take(end_chunk).skip(step.saturating_sub(delay_steps))
+        {
+            let rates = get_rates(records, chunk);
+            for (peer, &layer_count) in roster.peers.iter().zip(by_peer) {
+                sums[peer.class_index].payload_kbit += rates[usize::from(layer_count)] * chunk_s;
+            }
         }
         fair_history.push_back(fair_rates);
         if let Some(chunk) = step.checked_sub(delay_steps)

@@ -29,9 +29,9 @@ pub struct QualitySums {
     pub gap_counts: [u64; 3],
     /// Running time of all peers of the class, whether or not they count.
     pub running_s: f64,
-    /// Payload that all viewers of the class played, of the chunks published in this second.
+    /// Payload that all viewers of the class played.
     pub payload_kbit: f64,
-    /// The wire cost of all their fair rates in this second.
+    /// The wire cost of all their fair rates.
     pub fair_cost_kbit: f64,
 }
 

@@ -101,10 +101,10 @@ impl Render for Chart<'_> {
             svg viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label=(self.title) {
                 @for value in (0..=tick_count as usize).map(|tick| tick as f64 * value_step) {
                     line.grid x1=(LEFT) x2=(RIGHT) y1=(get_y(value)) y2=(get_y(value)) {}
-                    text.value x=(LEFT - 6.0) y=(get_y(value) + 4.0) { (format_tick(value)) }
+                    text.value x=(LEFT - 6.0) y=(get_y(value) + 4.0) { (format_tick(value, value_step)) }
                 }
                 @for time_s in (0..=(self.run.duration_s / time_step) as usize).map(|tick| tick as f64 * time_step) {
-                    text x=(self.get_x(time_s)) y=(HEIGHT - 5.0) { (format_tick(time_s)) " s" }
+                    text x=(self.get_x(time_s)) y=(HEIGHT - 5.0) { (format_tick(time_s, time_step)) " s" }
                 }
                 @for series in &self.series {
                     @let outline = series.points.iter().chain(series.baseline.iter().flatten().rev());
@@ -134,8 +134,9 @@ fn round_coordinate(coordinate: f64) -> f64 {
     (coordinate * 10.0).round() / 10.0
 }
 
-fn format_tick(value: f64) -> String {
-    let (scaled, suffix) = if value >= 10_000.0 { (value / 1e3, "k") } else { (value, "") };
+fn format_tick(value: f64, step: f64) -> String {
+    let (scaled, suffix) =
+        if step >= 2_000.0 && value > 0.0 { (value / 1e3, "k") } else { (value, "") };
     format!("{}{suffix}", (scaled * 1e6).round() / 1e6)
 }
 

@@ -19,13 +19,15 @@ pub(super) fn render_estimates(timeline: &Timeline) -> Markup {
     let downlinks =
         timeline.create_chart("Downlinks below the top layer", "estimate in % of true capacity");
     html! {
-        p { "Estimates count from 2 s after a change. Below them is one traced viewer of each class: the one whose uplink was in demand longest." }
-        .charts {
-            (add_percentiles(timeline, uplinks, [5.0, 50.0, 95.0], |sums| &sums.uplink_estimate_percent))
-            (add_percentiles(timeline, downlinks, [5.0, 50.0, 95.0], |sums| &sums.downlink_estimate_percent))
-            @for (class, trace) in choose_traces(timeline) { (render_trace(timeline, class, &trace)) }
-        }
+           p { "Estimates are cut off at twice the true capacity. The percentiles count from 2 s after a change. "
+               "Below them, for each class, is the traced viewer whose uplink was in demand longest."
     }
+           .charts {
+               (add_percentiles(timeline, uplinks, [5.0, 50.0, 95.0], |sums| &sums.uplink_estimate_percent))
+               (add_percentiles(timeline, downlinks, [5.0, 50.0, 95.0], |sums| &sums.downlink_estimate_percent))
+               @for (class, trace) in choose_traces(timeline) { (render_trace(timeline, class, &trace)) }
+           }
+       }
 }
 
 fn add_percentiles<'a>(
@@ -90,7 +92,7 @@ fn render_trace(timeline: &Timeline, class: &str, trace: &[&TraceRow]) -> Markup
 }
 
 /// Returns the sum of a field over all relays, in demand or not.
-fn sum_uplinks(sums: &ClassSample, get_sum: fn(&UplinkSums) -> u64) -> f64 {
+pub(super) fn sum_uplinks(sums: &ClassSample, get_sum: fn(&UplinkSums) -> u64) -> f64 {
     (get_sum(&sums.uplinks_in_demand) + get_sum(&sums.uplinks_not_in_demand)) as f64
 }
 

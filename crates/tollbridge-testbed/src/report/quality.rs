@@ -4,7 +4,8 @@ use maud::{Markup, html};
 use tollbridge_proto::LAYER_COUNT;
 
 use super::chart::Chart;
-use super::timeline::Timeline;
+use super::overlay::sum_uplinks;
+use super::timeline::{Sums, Timeline};
 use crate::check::QualitySums;
 
 pub(super) fn render_rates(timeline: &Timeline) -> Markup {
@@ -30,8 +31,30 @@ pub(super) fn render_rates(timeline: &Timeline) -> Markup {
         .add_area("viewers", "color-0", running);
     html! {
         p { "The fair rate is the max-min share of the true uplinks. A viewer counts from 10 s after it has a live path." }
-        .charts { (rates) (efficiency) (audience) (plot_layouts(timeline)) }
+        .charts { (rates) (efficiency) (audience) (plot_supply(timeline)) (plot_layouts(timeline)) }
     }
+}
+
+fn plot_supply<'a>(timeline: &Timeline<'a>) -> Chart<'a> {
+    let plot_total = |get_kbit: fn(&Sums) -> f64| {
+        timeline.plot(|interval| {
+            let running = interval.classes.iter().filter(|sums| sums.quality.running_s > 0.0);
+            Some(running.map(get_kbit).sum::<f64>() / 1e3 / interval.seconds.len() as f64)
+        })
+    };
+    let capacity = plot_total(|Sums { quality, status }| {
+        quality.running_s * sum_uplinks(status, |sums| sums.capacity_kbps)
+            / status.sample_count as f64
+    });
+    timeline
+        .create_chart("Uplink supply and demand", "Mbit/s")
+        .add_line("true uplink", "truth", capacity)
+        .add_line(
+            "cost of the fair rates",
+            "color-1",
+            plot_total(|sums| sums.quality.fair_cost_kbit),
+        )
+        .add_line("played payload", "color-0", plot_total(|sums| sums.quality.payload_kbit))
 }
 
 fn plot_layouts<'a>(timeline: &Timeline<'a>) -> Chart<'a> {

@@ -4,7 +4,9 @@ use std::path::Path;
 use std::process::Command;
 
 use fastrand::Rng;
+use tollbridge_netem::Scenario;
 use tollbridge_netem::records::{NatKind, PeerState, RunInfo, RunRecords, TimelineRow, TrafficRow};
+use tollbridge_sim::{Options, Simulation};
 use tollbridge_testbed::check::{Metrics, check_run};
 
 use crate::fixtures::{Line, create_origin_row, create_records, create_viewer_row, record_lines};
@@ -104,6 +106,17 @@ fn metrics_equal_the_reference_on_generated_runs() {
         let metrics = assert_agreement(directory.path());
         assert!(metrics.steady_efficiency.is_some() && metrics.base_gap_violation_count > 0);
     }
+}
+
+#[test]
+fn metrics_equal_the_reference_on_a_simulation() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/matchday.toml");
+    let mut scenario = Scenario::load_file(path.as_ref()).unwrap();
+    scenario.rescale_viewers(30).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let simulation = Simulation::new(&scenario, Options::default()).unwrap();
+    simulation.run_to_end().unwrap().write(directory.path()).unwrap();
+    assert!(assert_agreement(directory.path()).steady_efficiency.is_some());
 }
 
 #[test]

@@ -7,4 +7,5 @@ mod files;
 mod harness;
 mod http;
 mod player;
+mod records;
 mod swarm;

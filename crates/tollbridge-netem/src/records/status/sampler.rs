@@ -68,9 +68,9 @@ impl StatusSampler {
         usage: Option<ProcessUsage>,
     ) {
         let is_viewer = self.state.role == PeerRole::Viewer;
-        // Fibonacci hashing keeps the choice independent of how peers are assigned to classes.
-        let hash = self.state.peer.wrapping_mul(0x9e37_79b9);
-        if !is_viewer || hash <= u32::MAX / series.trace_stride {
+        // A hash keeps the choice independent of how peers are assigned to classes and hosts.
+        let hash = fastrand::Rng::with_seed(self.state.peer.into()).u32(..);
+        if !is_viewer || hash.is_multiple_of(series.trace_stride) {
             series.traces.push(self.build_trace(now_s, status));
         }
         let sums = series.samples.entry((now_s as u32, self.state.class.clone())).or_default();
