@@ -21,6 +21,21 @@ const MIN_SAMPLE_COUNT: usize = 3;
 /// Samples up to the first age are used if there are enough, and otherwise those up to the second.
 const MAX_SAMPLE_AGES: [Duration; 2] = [Duration::from_millis(1_200), Duration::from_secs(3)];
 
+/// A packet that waited this long, plus noise, behind another path's shows that the queue is local.
+const SHARED_WAIT: Duration = Duration::from_millis(6);
+/// The time for which such a packet confirms the samples.
+const CONFIRMATION_DURATION: Duration = Duration::from_secs(3);
+/// Samples that reach this multiple of their median are not all from one link.
+const MAX_SPREAD: u64 = 2;
+
+/// An estimate of the downlink's capacity.
+#[derive(Debug, Clone, Copy)]
+pub struct Estimate {
+    pub rate: Bitrate,
+    /// The rate is known to be the downlink's, and not that of a parent's uplink.
+    pub is_confirmed: bool,
+}
+
 /// Recent samples of the rate at which the link delivered waiting packets.
 #[derive(Debug, Clone, Default)]
 pub struct Dispersion {
@@ -31,6 +46,7 @@ pub struct Dispersion {
     excess: Duration,
     bytes: u32,
     duration: Duration,
+    shared_wait_time: Option<Instant>,
     next_index: usize,
     samples: [(Instant, Bitrate); SAMPLE_COUNT],
 }
@@ -55,6 +71,9 @@ impl Dispersion {
         if timing.excess <= timing.gap + margin {
             return;
         }
+        if !is_same_path && timing.excess > timing.gap + margin + SHARED_WAIT {
+            self.shared_wait_time = Some(now);
+        }
         self.bytes = self.bytes.saturating_add(arrival.wire_bytes);
         self.duration += timing.gap;
         if self.bytes >= SAMPLE_BYTES
@@ -70,14 +89,19 @@ impl Dispersion {
     }
 
     /// Returns the median of the recent samples, unless there are too few.
-    pub fn compute_estimate(&self, now: Instant) -> Option<Bitrate> {
+    pub fn compute_estimate(&self, now: Instant) -> Option<Estimate> {
+        let is_shared =
+            self.shared_wait_time.is_some_and(|time| now < time + CONFIRMATION_DURATION);
         MAX_SAMPLE_AGES.into_iter().find_map(|max_age| {
             let mut rates: SmallVec<[Bitrate; SAMPLE_COUNT]> = (self.samples.iter())
                 .filter(|&&(time, rate)| rate > Bitrate::ZERO && now - time <= max_age)
                 .map(|&(_, rate)| rate)
                 .collect();
             rates.sort_unstable();
-            (rates.len() >= MIN_SAMPLE_COUNT).then(|| rates[rates.len() / 2])
+            (rates.len() >= MIN_SAMPLE_COUNT).then(|| {
+                let (rate, high_rate) = (rates[rates.len() / 2], rates[rates.len() * 9 / 10]);
+                Estimate { rate, is_confirmed: is_shared && high_rate < rate * MAX_SPREAD }
+            })
         })
     }
 }

@@ -1,6 +1,7 @@
 //! The rate that a viewer may subscribe to: upgrades, trials and their backoff.
 
 use super::super::LinkLoad;
+use super::dispersion::Estimate;
 use crate::{Bitrate, Duration, Instant};
 
 /// The share of the estimate that an upgrade may use.
@@ -13,13 +14,15 @@ const WITHDRAWAL_SHARE: f64 = 0.93;
 const TRIAL_DELAY: Duration = Duration::from_millis(400);
 /// Until the first overload, a trial may multiply the rate by this.
 const INITIAL_TRIAL_FACTOR: u64 = 4;
-/// An estimate can be too low, so the next layer is tried against it after this long, times the
-/// square of the factor by which the estimate falls short.
-const CONTRARY_TRIAL_DELAY: Duration = Duration::from_secs(45);
+/// An estimate can be too low, so the next layer is tried against a confirmed one after this long,
+/// times the square of the factor by which it falls short.
+const CONFIRMED_TRIAL_DELAY: Duration = Duration::from_secs(45);
+/// The same once no estimate has been confirmed for this long.
+const UNCONFIRMED_TRIAL_DELAY: Duration = Duration::from_secs(3);
 /// An overload this soon after an upgrade shows that the upgrade was wrong.
 const PROBATION: Duration = Duration::from_secs(4);
 const MIN_BACKOFF: Duration = Duration::from_secs(3);
-const MAX_BACKOFF: Duration = Duration::from_secs(48);
+const MAX_BACKOFF: Duration = Duration::from_secs(10);
 /// An upgrade that an estimate supports waits for this fraction of the backoff.
 const SUPPORTED_BACKOFF_DIVISOR: u64 = 3;
 
@@ -35,6 +38,7 @@ pub struct Limit {
     /// Zero until the first overload.
     backoff: Duration,
     overload_time: Instant,
+    confirmed_time: Instant,
     /// The estimate withdraws nothing before this time.
     trial_end: Instant,
 }
@@ -58,11 +62,14 @@ impl Limit {
         &mut self,
         now: Instant,
         load: &LinkLoad,
-        estimate: Option<Bitrate>,
+        estimate: Option<Estimate>,
         is_congested: bool,
     ) {
         if load.subscribed > std::mem::replace(&mut self.subscribed, load.subscribed) {
             self.upgrade_time = now;
+        }
+        if estimate.is_some_and(|estimate| estimate.is_confirmed) {
+            self.confirmed_time = now;
         }
         match load.next_layer {
             Some(next_layer) if next_layer > self.rate && load.subscribed > Bitrate::ZERO => {
@@ -73,7 +80,7 @@ impl Limit {
             next_layer => {
                 self.blocked_time = now;
                 if let Some((next_layer, estimate)) = next_layer.zip(estimate)
-                    && estimate < next_layer.scale_by(WITHDRAWAL_SHARE)
+                    && estimate.rate < next_layer.scale_by(WITHDRAWAL_SHARE)
                     && now >= self.trial_end
                 {
                     self.rate = self.rate.min(next_layer - Bitrate::from_bps(1));
@@ -82,18 +89,29 @@ impl Limit {
         }
     }
 
-    fn raise_rate(&mut self, now: Instant, next_layer: Bitrate, estimate: Option<Bitrate>) {
+    fn raise_rate(&mut self, now: Instant, next_layer: Bitrate, estimate: Option<Estimate>) {
         let blocked_duration = now - self.blocked_time;
         let recovery_duration = now - self.overload_time;
-        match estimate.map(|estimate| estimate.scale_by(UPGRADE_SHARE)) {
-            Some(rate) if rate >= next_layer => {
+        match estimate
+            .map(|estimate| (estimate.rate.scale_by(UPGRADE_SHARE), estimate.is_confirmed))
+        {
+            Some((rate, _)) if rate >= next_layer => {
                 if recovery_duration >= self.backoff / SUPPORTED_BACKOFF_DIVISOR {
                     self.rate = rate;
                 }
             }
-            Some(rate) => {
+            Some((rate, is_confirmed)) => {
                 let shortfall = next_layer.as_bps() as f64 / rate.as_bps().max(1) as f64;
-                if blocked_duration >= CONTRARY_TRIAL_DELAY.scale_by(shortfall.powi(2)) {
+                let delay = match is_confirmed {
+                    true => CONFIRMED_TRIAL_DELAY.scale_by(shortfall.powi(2)),
+                    false => UNCONFIRMED_TRIAL_DELAY.max(self.backoff),
+                };
+                let start = if is_confirmed {
+                    self.blocked_time
+                } else {
+                    self.confirmed_time.max(self.overload_time)
+                };
+                if now >= start + delay && blocked_duration >= TRIAL_DELAY {
                     (self.rate, self.trial_end) = (next_layer, now + PROBATION);
                 }
             }

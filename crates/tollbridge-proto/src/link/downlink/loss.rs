@@ -1,27 +1,30 @@
 //! Detects the overflow of a downlink whose queue is too short to show as delay.
 
+use smallvec::SmallVec;
+
 use super::super::path::Arrival;
 use crate::{Bitrate, Duration, Instant};
 
-const WINDOW: Duration = Duration::from_millis(800);
-const MIN_LOST_COUNT: u32 = 8;
+const WINDOW: Duration = Duration::from_secs(1);
 /// The number of counters that paths share.
 const BUCKET_COUNT: usize = 16;
+/// The loss of a path counts from this number of packets on.
+const MIN_PACKET_COUNT: u16 = 12;
 
 /// The losses of the current window.
 #[derive(Debug, Clone, Default)]
 pub struct LossDetector {
     window_start: Instant,
     bytes: u64,
-    received_count: u32,
-    /// Lost packets by path identifier.
-    lost_counts: [u16; BUCKET_COUNT],
+    /// The numbers of all and of lost media packets, by path identifier.
+    counts: [(u16, u16); BUCKET_COUNT],
 }
 
 /// What a downlink delivered and lost in one window.
 #[derive(Debug, Clone, Copy)]
 pub struct LossSample {
     pub received_rate: Bitrate,
+    /// The loss that more than half of the paths had. One parent's own overflow does not raise it.
     pub lost_share: f64,
 }
 
@@ -29,31 +32,28 @@ impl LossDetector {
     pub fn handle_arrival(&mut self, arrival: &Arrival) {
         self.bytes += u64::from(arrival.wire_bytes);
         if arrival.is_media {
-            self.received_count = self.received_count.saturating_add(1);
-            let count = &mut self.lost_counts[usize::from(arrival.path_id) % BUCKET_COUNT];
-            *count = count
+            let (total, lost) = &mut self.counts[usize::from(arrival.path_id) % BUCKET_COUNT];
+            *total = total.saturating_add(1 + u16::from(arrival.lost_count));
+            *lost = lost
                 .saturating_add(arrival.lost_count.into())
                 .saturating_sub(arrival.is_reordered.into());
         }
     }
 
-    /// At the end of a window, returns its losses if several parents had many.
+    /// At the end of a window, returns its sample if it had several paths.
     pub fn take_sample(&mut self, now: Instant) -> Option<LossSample> {
         if now < self.window_start + WINDOW {
             return None;
         }
-        let mut window = std::mem::replace(self, Self { window_start: now, ..Self::default() });
-        // A parent's own overflow or false sequence numbers are capped by the other paths' counts.
-        window.lost_counts.sort_unstable();
-        let max_count = window.lost_counts[BUCKET_COUNT - 3]
-            .max(window.lost_counts[BUCKET_COUNT - 2] / 4)
-            .saturating_mul(2);
-        let lost_count: u32 =
-            window.lost_counts.iter().map(|&count| u32::from(count.min(max_count))).sum();
-        (lost_count >= MIN_LOST_COUNT).then(|| LossSample {
+        let window = std::mem::replace(self, Self { window_start: now, ..Self::default() });
+        let mut shares: SmallVec<[f64; BUCKET_COUNT]> = (window.counts.iter())
+            .filter(|&&(total, _)| total >= MIN_PACKET_COUNT)
+            .map(|&(total, lost)| f64::from(lost) / f64::from(total))
+            .collect();
+        shares.sort_unstable_by(f64::total_cmp);
+        (shares.len() > 1).then(|| LossSample {
             received_rate: Bitrate::from_transfer(window.bytes, now - window.window_start),
-            lost_share: f64::from(lost_count)
-                / (f64::from(lost_count) + f64::from(window.received_count)),
+            lost_share: shares[(shares.len() - 1) / 2],
         })
     }
 }

@@ -18,16 +18,18 @@ use crate::{Bitrate, Duration, Instant};
 const INITIAL_CAPACITY: Bitrate = Bitrate::from_kbps(8_000);
 /// Arrivals at this share of the capacity count as keeping the link busy.
 const BUSY_SHARE: f64 = 0.8;
-const JITTER_STEP: Duration = Duration::from_micros(50);
-const MAX_JITTER: Duration = Duration::from_millis(20);
+const JITTER_STEP: Duration = Duration::from_micros(100);
+const MAX_JITTER: Duration = Duration::from_millis(15);
+/// Only packets that left their sender this promptly measure jitter: others carry its model's error.
+const MAX_IDLE_SENDER_DELAY: Duration = Duration::from_millis(3);
 /// The link counts as congested for this long after the last sign of it.
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 
 /// A congested link delivers packets, so a longer gap has another cause.
 const MAX_CONGESTED_GAP: Duration = Duration::from_millis(200);
-/// The share of lost packets that shows an overload, without and with an estimate that denies it.
-const MAX_LOSS: f64 = 0.08;
-const MAX_BURST_LOSS: f64 = 0.2;
+/// The loss on most paths that shows an overload, alone and with an estimate near the load.
+const MAX_LOSS: f64 = 0.15;
+const MAX_LOSS_WHEN_FULL: f64 = 0.04;
 
 /// The receiving side of a link.
 #[derive(Debug, Clone)]
@@ -86,7 +88,7 @@ impl Downlink {
         self.busy_end += service_time;
         if self.busy_end < now {
             (self.busy_start, self.busy_end) = (now - service_time, now);
-            if arrival.is_media {
+            if arrival.sender_delay <= MAX_IDLE_SENDER_DELAY {
                 track_median(
                     &mut self.jitter,
                     (excess - service_time).min(MAX_JITTER),
@@ -110,18 +112,18 @@ impl Downlink {
         self.subscribed = load.subscribed;
         let mut estimate = self.dispersion.compute_estimate(now);
         if let Some(sample) = self.loss.take_sample(now) {
-            // Bursts overflow a short queue below its capacity too, and repairs cover that.
-            let has_headroom = estimate.is_some_and(|rate| rate > self.subscribed.scale_by(1.15));
-            if sample.lost_share > if has_headroom { MAX_BURST_LOSS } else { MAX_LOSS } {
-                let rate =
-                    sample.received_rate.max(self.subscribed.scale_by(1.0 - sample.lost_share));
-                self.handle_overload(now, rate.min(self.subscribed));
+            let is_full =
+                estimate.is_some_and(|estimate| estimate.rate < self.subscribed.scale_by(1.1));
+            let max_loss = if is_full { MAX_LOSS_WHEN_FULL } else { MAX_LOSS };
+            // Bursts overflow a short queue below its capacity too, and then repairs make up the rate.
+            if sample.lost_share > max_loss && sample.received_rate < self.subscribed {
+                self.handle_overload(now, sample.received_rate);
                 estimate = None;
             }
         }
         let assumed = INITIAL_CAPACITY.max(self.subscribed * 4);
         match estimate {
-            Some(rate) => self.set_capacity(rate),
+            Some(estimate) => self.set_capacity(estimate.rate),
             // No packet waits, so the link is faster than the bursts that reach it.
             None if self.capacity < assumed && !self.is_congested(now) => {
                 self.set_capacity(self.capacity.scale_by(1.02))

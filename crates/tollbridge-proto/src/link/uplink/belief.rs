@@ -13,7 +13,7 @@ const LANE_STEP: f32 = 0.42;
 const ROW_STEP: f32 = 1.0;
 const MAX_REFINEMENT_COUNT: usize = 4;
 /// The largest constant delay that a negative depth may stand for.
-const MAX_OFFSET_MS: f32 = 4.0;
+const MAX_OFFSET_MS: f32 = 10.0;
 
 /// The distribution, factored into that of the rate and that of the depth at a given rate.
 #[derive(Debug, Clone, Copy)]

@@ -26,6 +26,9 @@ const DEPTH_DRIFT_SHARE: f32 = 0.02;
 const CHANGE_DEVIATION: f32 = 0.35;
 /// The least relative deviation of the depth after a change, or while the rate only has lower bounds.
 const CHANGE_DEPTH_SHARE: f32 = 0.15;
+/// The deviation of the logarithmic rate, and the factor on the depth, after an overflow.
+const OVERFLOW_DEVIATION: f32 = 0.05;
+const OVERFLOW_DEPTH_FACTOR: f32 = 0.8;
 /// After this long without a fit, the rate may have changed unseen, at this rate of random walk.
 const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
 const UNOBSERVED_DRIFT: f32 = 0.12;
@@ -131,6 +134,13 @@ impl Estimator {
         self.posterior = self.prior;
         self.block_start = now;
         self.restart_time = now;
+    }
+
+    /// Narrows a restart that an overflow caused: the loss measures the rate, and the bursts were too long.
+    pub fn handle_overflow(&mut self) {
+        self.prior.log_rate_deviation = OVERFLOW_DEVIATION;
+        self.prior.depth = self.prior.depth.min(self.prior.depth * OVERFLOW_DEPTH_FACTOR);
+        self.posterior = self.prior;
     }
 
     /// Restores the upper tail that a Gaussian loses when lower bounds alone push it upward.

@@ -184,6 +184,7 @@ impl Uplink {
         if let Some(lost_share) = self.overflow.detect_overflow(now) {
             self.pacer.handle_overflow();
             self.restart_estimate(now, self.estimator.get_model().rate * (1.0 - lost_share), 0.0);
+            self.estimator.handle_overflow();
         }
     }
 

@@ -16,7 +16,7 @@ const MIN_QUEUE_NOISE_COUNT: f32 = 1.5;
 const CLEAR_QUEUE_MS: f32 = 12.0;
 /// A residual above this many noise scales contradicts the prediction.
 const SURPRISE_NOISE_COUNT: f32 = 3.5;
-const MAX_RESIDUAL: Duration = Duration::from_millis(8);
+const MAX_RESIDUAL: Duration = Duration::from_millis(4);
 const RESIDUAL_STEP: Duration = Duration::from_micros(100);
 
 /// The statistics of recent reports.
@@ -80,7 +80,8 @@ impl Observer {
         is_distrusted: bool,
     ) -> Option<bool> {
         let probe = entry.probe.as_mut()?;
-        let upper = sample.get_delay() - jitter;
+        // Subtracting the receiver's jitter would hide this peer's own error, which that contains.
+        let upper = sample.get_delay();
         let lower = upper - sample.get_downlink_delay();
         let predicted = convert_to_duration(probe.predicted_ms);
         let residual = (lower - predicted).max(predicted - upper);
@@ -88,7 +89,11 @@ impl Observer {
             MIN_NOISE_MS + 0.6 * convert_to_millis(jitter) + convert_to_millis(self.residual);
         let lower_ms = convert_to_millis(lower);
         probe.observation = Some(Observation {
-            lower_ms: if lower_ms < MIN_QUEUE_NOISE_COUNT * noise_ms { 0.0 } else { lower_ms },
+            lower_ms: if lower_ms < MIN_QUEUE_NOISE_COUNT * noise_ms + convert_to_millis(jitter) {
+                0.0
+            } else {
+                lower_ms
+            },
             upper_ms: convert_to_millis(upper),
             noise_ms: if is_distrusted { DISTRUSTED_NOISE_MS } else { noise_ms },
             is_consumed: false,

@@ -17,7 +17,7 @@ const CONTINUE_DELAY_MS: f32 = 34.0;
 const EXPLORATION_MS: f32 = 50.0;
 const MAX_EXPLORATION_BYTES: f32 = 30_000.0;
 /// The delay factor's least value, its reduction per overflow, and its growth per update.
-const MIN_DELAY_FACTOR: f32 = 0.2;
+const MIN_DELAY_FACTOR: f32 = 0.3;
 const DELAY_FACTOR_REDUCTION: f32 = 0.7;
 const DELAY_FACTOR_RECOVERY: f32 = 1.002;
 /// A predicted delay above this makes a report informative.
