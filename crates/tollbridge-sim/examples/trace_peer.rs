@@ -2,7 +2,9 @@
 //!
 //! `cargo run --release -p tollbridge-sim --example trace_peer -- SCENARIO PEER START_S END_S`
 
+use std::collections::BTreeSet;
 use std::error::Error;
+use std::io::Write;
 use std::net::IpAddr;
 
 use tollbridge_netem::{LinkId, Scenario, TrueState, convert_seconds};
@@ -19,11 +21,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let end = convert_seconds(end_s.parse()?).min(scenario.get_end_time());
     let mut simulation = Simulation::new(&scenario, Options::default())?;
     simulation.run_until(convert_seconds(start_s.parse()?))?;
+    let mut stdout = std::io::stdout();
     while simulation.get_time() < end {
         if let Some(state) = simulation.list_states().find(|state| state.peer == peer)
             && let Some(status) = simulation.get_status(state.link)
         {
-            println!(
+            writeln!(
+                stdout,
                 "{:.1} s {} layers {}/{} neighbours {} bids {} refused {}",
                 (simulation.get_time() - Instant::ZERO).as_secs_f64(),
                 describe_peer(&state, &status),
@@ -32,13 +36,15 @@ fn main() -> Result<(), Box<dyn Error>> {
                 status.neighbour_count,
                 status.counters.bid_count,
                 status.counters.refused_bid_count,
-            );
+            )?;
             let ancestors =
                 std::iter::successors(find_base_parent(&simulation, &status), |(_, status)| {
                     find_base_parent(&simulation, status)
                 });
-            for (state, status) in ancestors.take(scenario.viewers as usize) {
-                println!("    from {}", describe_peer(&state, &status));
+            // A loop is printed once.
+            let mut links = BTreeSet::new();
+            for (state, status) in ancestors.take_while(|(state, _)| links.insert(state.link)) {
+                writeln!(stdout, "    from {}", describe_peer(&state, &status))?;
             }
         }
         simulation.run_until(simulation.get_time() + CHUNK_DURATION)?;
