@@ -41,6 +41,14 @@ impl Auction {
         self.granted
     }
 
+    /// Returns the granted rate of the layers above the base.
+    pub fn get_enhancement_rate(&self) -> Bitrate {
+        let get_rate = |list: &Vec<Child>| {
+            list.first().filter(|c| c.demand.layer > 0).map(|c| c.demand.rate * list.len() as u64)
+        };
+        self.children.iter().filter_map(get_rate).sum()
+    }
+
     /// Returns the children of `stripe`, large subtrees first.
     pub fn get_children(&self, stripe: usize) -> &[Child] {
         self.children.get(stripe).map_or(&[], Vec::as_slice)

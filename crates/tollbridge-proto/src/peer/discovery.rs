@@ -280,7 +280,10 @@ impl<S: Suite> Peer<S> {
 
     /// Refreshes the view and the standby parents.
     pub(super) fn maintain_view(&mut self, now: Instant) {
-        if now < self.discovery.rotate_at || self.subscriptions[0].parent.is_none() {
+        if now < self.discovery.rotate_at
+            || self.subscriptions[0].parent.is_none()
+            || self.is_downlink_busy(now)
+        {
             return;
         }
         let is_thin = self.target.playing_count <= 1;
@@ -292,7 +295,7 @@ impl<S: Suite> Peer<S> {
         // Relayed stripes gain most from a better parent, so half of the queries are for them.
         let relayed = self.supply.auction.get_relayed_stripes();
         let stripes =
-            if self.random.bool() && !relayed.is_empty() { relayed } else { self.target.wanted };
+            if self.random.bool() && !relayed.is_empty() { relayed } else { self.target.stripes };
         let needs_standby = self.discovery.standbys.len() < STANDBY_COUNT;
         let stripe = if needs_standby { 0 } else { stripes.pick_random(&mut self.random) };
         let parent = self.subscriptions[stripe].get_working_parent();

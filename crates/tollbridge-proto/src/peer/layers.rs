@@ -26,9 +26,9 @@ pub(super) struct LayerTarget {
     /// Layers that have had a parent for every stripe; the base layer counts from the start.
     pub playing_count: usize,
     /// The stripes of those layers, of an upgrade, and those that are kept for their children.
-    pub wanted: StripeSet,
-    /// The rate of the wanted stripes.
-    wanted_rate: Bitrate,
+    pub stripes: StripeSet,
+    /// The rate of those stripes.
+    rate: Bitrate,
     /// When the bids for the next layer began.
     upgrade_started_at: Option<Instant>,
     upgrade_at: Instant,
@@ -46,8 +46,8 @@ impl LayerTarget {
     pub fn new(now: Instant) -> Self {
         Self {
             playing_count: 0,
-            wanted: StripeSet::EMPTY,
-            wanted_rate: Bitrate::ZERO,
+            stripes: StripeSet::EMPTY,
+            rate: Bitrate::ZERO,
             upgrade_started_at: None,
             upgrade_at: now,
             backoff: MIN_BACKOFF,
@@ -98,7 +98,7 @@ impl<S: Suite> Peer<S> {
             return (Bitrate::ZERO, None);
         };
         let attached =
-            self.target.wanted.iter().filter(|&s| self.subscriptions[s].parent.is_some());
+            self.target.stripes.iter().filter(|&s| self.subscriptions[s].parent.is_some());
         let next_count = self.target.playing_count + 1;
         let has_next = next_count <= self.config.limits.max_layer_count.min(LAYER_COUNT);
         (
@@ -118,7 +118,7 @@ impl<S: Suite> Peer<S> {
                 .find(|&chunk| get_chunk_time(chunk) >= oldest)
                 .unwrap_or(get_chunk_at(stream_time));
             self.target.playing_count = 1;
-            self.set_wanted_stripes(now, self.get_playing_stripes());
+            self.set_target_stripes(now, self.get_playing_stripes());
             for subscription in &mut self.subscriptions[..2] {
                 subscription.first_missing_chunk = first_chunk;
                 subscription.verified_at = now;
@@ -129,31 +129,31 @@ impl<S: Suite> Peer<S> {
 
     /// Releases every stripe.
     pub(super) fn reset_layer_target(&mut self, now: Instant) {
-        self.set_wanted_stripes(now, StripeSet::EMPTY);
+        self.set_target_stripes(now, StripeSet::EMPTY);
         self.target = LayerTarget::new(now);
     }
 
     /// Maps the target to a new layout. The trees stay; only their layers may differ.
     pub(super) fn adapt_layer_target(&mut self, now: Instant) {
-        let held = self.target.wanted;
+        let held = self.target.stripes;
         self.target.upgrade_started_at = None;
         self.target.playing_count = (2..=LAYER_COUNT)
             .take_while(|&count| self.get_layer_stripes(count - 1).len() < held.len())
             .last()
             .unwrap_or(self.target.playing_count.min(1));
-        self.set_wanted_stripes(now, self.get_playing_stripes());
+        self.set_target_stripes(now, self.get_playing_stripes());
     }
 
-    fn set_wanted_stripes(&mut self, now: Instant, wanted: StripeSet) {
-        let previous = std::mem::replace(&mut self.target.wanted, wanted);
-        for stripe in (previous - wanted).iter() {
+    fn set_target_stripes(&mut self, now: Instant, stripes: StripeSet) {
+        let previous = std::mem::replace(&mut self.target.stripes, stripes);
+        for stripe in (previous - stripes).iter() {
             self.withdraw_bids(now, stripe);
             self.leave_parent(now, stripe);
             self.revoke_stripe(now, stripe);
             self.subscriptions[stripe] = Subscription::default();
         }
         let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
-        for stripe in (wanted - previous)
+        for stripe in (stripes - previous)
             .iter()
             .filter(|&stripe| stripe > 1 || self.get_layer(stripe) > 0)
             .collect::<StripeSet>()
@@ -162,14 +162,14 @@ impl<S: Suite> Peer<S> {
             self.subscriptions[stripe].first_missing_chunk = live_chunk;
         }
         let get_rate = |stripe| Some(get_stripe_wire_rate(&self.layout?, stripe));
-        self.target.wanted_rate = wanted.iter().filter_map(get_rate).sum();
+        self.target.rate = stripes.iter().filter_map(get_rate).sum();
     }
 
     /// Releases layers at once when the downlink no longer holds them.
     pub(super) fn enforce_downlink_limit(&mut self, now: Instant) {
         let limit = self.link.get_downlink_limit();
         let is_exceeded =
-            self.target.wanted_rate > limit && self.target.wanted != self.get_layer_stripes(1);
+            self.target.rate > limit && self.target.stripes != self.get_layer_stripes(1);
         let Some(layout) = self.layout.filter(|_| is_exceeded) else { return };
         let fitting_count = (2..=self.target.playing_count)
             .take_while(|&count| get_layers_wire_rate(&layout, count) <= limit)
@@ -187,8 +187,8 @@ impl<S: Suite> Peer<S> {
                 && self.subscriptions[stripe].get_working_parent().is_some()
                 && self.supply.auction.get_subtree_size(stripe) >= RETAINED_SUBTREE_SIZE
         };
-        let retained: StripeSet = self.target.wanted.iter().filter(is_retained).collect();
-        self.set_wanted_stripes(now, self.get_playing_stripes() | retained);
+        let retained: StripeSet = self.target.stripes.iter().filter(is_retained).collect();
+        self.set_target_stripes(now, self.get_playing_stripes() | retained);
     }
 
     pub(super) fn update_layer_target(&mut self, now: Instant) {
@@ -208,7 +208,7 @@ impl<S: Suite> Peer<S> {
             self.release_layers(now, LAYER_COUNT, true);
             self.postpone_upgrade(now, self.target.playing_count);
         } else if self.target.upgrade_started_at.is_none() {
-            if self.target.wanted != self.get_playing_stripes() {
+            if self.target.stripes != self.get_playing_stripes() {
                 self.release_layers(now, LAYER_COUNT, true);
             }
             self.consider_upgrade(now);
@@ -252,10 +252,10 @@ impl<S: Suite> Peer<S> {
         {
             return;
         }
-        let missing = self.get_layer_stripes(layer + 1) - self.target.wanted;
+        let missing = self.get_layer_stripes(layer + 1) - self.target.stripes;
         if self.can_complete_layer(now, missing) {
             self.target.upgrade_started_at = Some(now);
-            self.set_wanted_stripes(now, self.target.wanted | missing);
+            self.set_target_stripes(now, self.target.stripes | missing);
             missing.iter().for_each(|stripe| self.search_parent(now, stripe));
             self.complete_upgrade(now);
         } else if now >= self.target.query_at {

@@ -107,7 +107,7 @@ impl<S: Suite> Peer<S> {
         if !is_requested && now - neighbour.sent_at > Duration::from_millis(150) {
             self.send_renewal(now, id);
         }
-        self.target.wanted.contains(stripe) && now >= self.neighbours[id].excluded_until
+        self.target.stripes.contains(stripe) && now >= self.neighbours[id].excluded_until
             || is_requested
     }
 

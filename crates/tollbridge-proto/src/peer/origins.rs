@@ -14,6 +14,10 @@ const FEED_PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// A viewer leaves a home origin that has not answered for this long.
 const HOME_TIMEOUT: Duration = Duration::from_millis(2_200);
+/// The same for a viewer that has lost the base layer.
+const RESCUE_HOME_TIMEOUT: Duration = Duration::from_millis(190);
+/// Origins that such a viewer dials per tick.
+const RESCUE_DIAL_COUNT: usize = 3;
 /// The publisher redials an origin that has been silent for this long.
 const FEED_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// An origin keeps the session of a viewer this long after its last ping.
@@ -23,7 +27,7 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(300);
 /// A viewer changes its home about this often, so that a restarted origin fills again.
 const HOME_DURATION: Duration = Duration::from_secs(120);
 /// An origin without a base segment for this long has no feed, and a viewer asks whether it has.
-const FEED_STALL_LIMIT: Duration = Duration::from_millis(600);
+const FEED_STALL_LIMIT: Duration = Duration::from_millis(500);
 /// While no origin has a feed, a viewer tries another about this often.
 const STALLED_HOME_DURATION: Duration = Duration::from_secs(5);
 
@@ -73,24 +77,18 @@ impl<S: Suite> Peer<S> {
         if self.is_publisher() {
             return self.maintain_feeds(now);
         }
-        let is_silent = self.origins.unanswered_since.is_some_and(|at| now - at > HOME_TIMEOUT);
-        if self.is_viewer() && is_silent {
-            self.origins.home = None;
-            self.origins.unanswered_since = None;
-        }
-        let needs_home = self.origins.home.is_none() || now >= self.origins.home_expires_at;
-        if self.is_viewer() && needs_home && now >= self.origins.dial_at && !self.playout.is_ended()
-        {
-            let factor = if self.origins.is_unauthorized { 20 } else { 1 };
-            self.origins.dial_at = now + DIAL_INTERVAL * factor;
-            self.dial_next_origin(now);
-        }
         // A stall at the publisher must not send the whole audience looking for other parents.
         let is_stall_unexplained = self.is_viewer()
-            && self.layout.is_some()
+            && self.subscriptions[0].had_parent
             && self.is_base_silent(now)
             && !self.origins.is_feed_stalled
-            && now - self.origins.pinged_at > PING_RETRY_INTERVAL;
+            && !self.is_downlink_busy(now);
+        if self.is_viewer() && !self.playout.is_ended() {
+            self.replace_home(now, is_stall_unexplained);
+        }
+        let is_stall_unexplained = is_stall_unexplained
+            && now - self.origins.pinged_at > PING_RETRY_INTERVAL
+            && self.is_in_rescue(now);
         if let Some(home) = self.origins.home
             && (now >= self.origins.ping_at || is_stall_unexplained)
         {
@@ -98,6 +96,31 @@ impl<S: Suite> Peer<S> {
             self.origins.ping_at = now + PING_RETRY_INTERVAL;
             self.origins.unanswered_since.get_or_insert(now);
             self.send_ping(now, home);
+        }
+    }
+
+    /// Returns whether the base layer stopped so recently that a quick reaction can still hide it.
+    fn is_in_rescue(&self, now: Instant) -> bool {
+        now - self.subscriptions[0].verified_at < self.config.descriptor.playout_delay
+    }
+
+    /// Dials other origins while the home is missing, silent or expired: all of them within a
+    /// fraction of a second if the viewer has just lost the base layer, as in a partition.
+    fn replace_home(&mut self, now: Instant, is_base_lost: bool) {
+        let silence = self.origins.unanswered_since.map_or(Duration::ZERO, |since| now - since);
+        let timeout = if is_base_lost { RESCUE_HOME_TIMEOUT } else { HOME_TIMEOUT };
+        if silence >= timeout + self.get_own_queue_delay(now) {
+            self.origins.home = None;
+            self.origins.unanswered_since = None;
+        }
+        if self.origins.home.is_none() && is_base_lost && self.is_in_rescue(now) {
+            (0..RESCUE_DIAL_COUNT).for_each(|_| self.dial_next_origin(now));
+        } else if (self.origins.home.is_none() || now >= self.origins.home_expires_at)
+            && now >= self.origins.dial_at
+        {
+            let factor = if self.origins.is_unauthorized { 20 } else { 1 };
+            self.origins.dial_at = now + DIAL_INTERVAL * factor;
+            self.dial_next_origin(now);
         }
     }
 
@@ -110,6 +133,7 @@ impl<S: Suite> Peer<S> {
         };
         if let Some(id) = self.connect_neighbour(now, origin)
             && self.neighbours[id].is_connected
+            && now - self.neighbours[id].sent_at > DIAL_INTERVAL / 2
         {
             self.greet_origin(now, id);
         }
@@ -239,6 +263,7 @@ impl<S: Suite> Peer<S> {
         }
         if self.is_viewer() && pong.stream_time.is_some() {
             self.start_base_layer(now, pong);
+            self.retry_base_requests(now);
         }
     }
 }

@@ -22,6 +22,8 @@ const STALL_HOLD: Duration = Duration::from_millis(1_400);
 const STALL_HOLD_PER_HOP: Duration = Duration::from_millis(100);
 /// The wait while neighbours supply the missing segments.
 const REPAIRED_STALL_HOLD: Duration = Duration::from_millis(2_500);
+/// A downlink with a longer queue delays and drops packets enough to resemble a failing parent.
+const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// A parent that was left for missing what it granted is avoided for this long.
 const FAILURE_EXCLUSION: Duration = Duration::from_secs(20);
 /// Time for which a neighbour that refused or revoked a stripe gets no bid for it.
@@ -31,6 +33,7 @@ impl<S: Suite> Peer<S> {
     /// Returns whether this peer's own downlink, not a parent, explains what is missing.
     pub(super) fn is_downlink_busy(&self, now: Instant) -> bool {
         self.link.is_downlink_congested(now)
+            || self.link.get_downlink_queue_delay(now) > BUSY_QUEUE_DELAY
     }
 
     /// Returns the delay that this peer's own link adds to a round trip.
@@ -44,7 +47,7 @@ impl<S: Suite> Peer<S> {
     }
 
     pub(super) fn check_parents(&mut self, now: Instant) {
-        for stripe in self.target.wanted.iter() {
+        for stripe in self.target.stripes.iter() {
             let Some(parent) = &self.subscriptions[stripe].parent else { continue };
             let id = parent.id;
             if now - self.neighbours[id].received_at > PARENT_TIMEOUT {

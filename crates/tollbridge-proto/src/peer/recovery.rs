@@ -10,24 +10,25 @@ use crate::relay::{Repair, Transfer};
 use crate::session::SessionId;
 use crate::stream::{get_chunk_at, get_chunk_time};
 use crate::wire::{Message, StripeSet};
-use crate::{Duration, Fault, Instant, Suite};
+use crate::{Bitrate, CHUNK_DURATION, Duration, Fault, Instant, Suite};
 
 /// Silence inside a segment after which its tail counts as lost.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(160);
 /// Time for the answer to a request, beyond the queueing delay of this peer's own link.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 /// Without a base segment for this long, a viewer turns to its other neighbours.
-const BASE_STALL_LIMIT: Duration = Duration::from_millis(550);
+const BASE_STALL_LIMIT: Duration = Duration::from_millis(500);
 /// Whole segments of one stripe that may be requested at once.
 const STRIPE_FETCH_LIMIT: usize = 2;
 /// Whole segments of all stripes that may be requested at once, on a downlink with room.
 const FETCH_LIMIT: usize = 6;
 /// A request from a neighbour that is not a child counts as this many actions.
 const FOREIGN_REQUEST_COST: u64 = 2;
-/// Beyond its spare uplink, a relay gives these shares to neighbours that are not its children.
+/// Beyond its spare uplink, a relay gives this share to neighbours that are not its children.
 /// More would be a way around admission control.
-const FOREIGN_BASE_SHARE: f64 = 0.25;
 const FOREIGN_SHARE: f64 = 0.02;
+/// Their base segments may also displace this share of the enhancement layers.
+const DISPLACED_SHARE: f64 = 0.3;
 /// Such segments may run ahead of their rate by this much.
 const FOREIGN_BURST_DURATION: Duration = Duration::from_millis(700);
 /// Neighbours stand in for a parent for this long at most. Then the viewer has to be admitted.
@@ -65,6 +66,20 @@ impl<S: Suite> Peer<S> {
         get_chunk_at(stream_time - self.config.descriptor.playout_delay * 2 / 3)
     }
 
+    /// Returns the oldest chunk for which an answer can pass this peer's own queues before playout.
+    /// Asking for an older one would only keep those queues full.
+    fn get_first_repairable_chunk(&self, now: Instant) -> u32 {
+        let delay = self.get_own_queue_delay(now).as_micros() / CHUNK_DURATION.as_micros();
+        self.first_useful_chunk + delay as u32 + u32::from(delay > 0)
+    }
+
+    /// Sends the waiting requests for the base layer again, because an origin has just answered.
+    pub(super) fn retry_base_requests(&mut self, now: Instant) {
+        if self.is_base_stalled(now, 0) {
+            self.repairs.expire_stripe(now, 0);
+        }
+    }
+
     fn is_base_stalled(&self, now: Instant, stripe: usize) -> bool {
         self.get_layer(stripe) == 0
             && now - self.subscriptions[stripe].verified_at > BASE_STALL_LIMIT
@@ -76,7 +91,8 @@ impl<S: Suite> Peer<S> {
         let Some(stream_time) = self.clock.get_time(now).filter(|_| !self.is_publisher()) else {
             return;
         };
-        let is_congested = self.link.is_downlink_congested(now);
+        let is_congested = self.is_downlink_busy(now);
+        let first_repairable_chunk = self.get_first_repairable_chunk(now);
         let last_urgent_chunk = self.get_last_urgent_chunk(stream_time);
         let mut fetch_count = self.repairs.iter_repairs().filter(|r| r.is_fetching).count();
         let fetch_limit = if is_congested { 1 } else { FETCH_LIMIT };
@@ -85,7 +101,7 @@ impl<S: Suite> Peer<S> {
             let is_stalled = expects_chunks && self.is_base_stalled(now, stripe);
             let subscription = &mut self.subscriptions[stripe];
             let first = &mut subscription.first_missing_chunk;
-            *first = (*first).max(self.first_useful_chunk);
+            *first = (*first).max(first_repairable_chunk);
             while self.store.has_segment(*first, stripe) {
                 *first += 1;
             }
@@ -120,7 +136,7 @@ impl<S: Suite> Peer<S> {
 
     pub(super) fn send_due_requests(&mut self, now: Instant) {
         while let Some(mut repair) = self.repairs.pop_due_repair(now) {
-            if repair.chunk < self.first_useful_chunk
+            if repair.chunk < self.get_first_repairable_chunk(now)
                 || !self.get_needed_stripes().contains(repair.stripe)
             {
                 continue;
@@ -189,13 +205,8 @@ impl<S: Suite> Peer<S> {
             let distance = neighbour.advertisement.get_distance(stripe);
             let rank = match neighbour.kind {
                 // An origin's uplink is the last resort, and is kept for the base layer.
-                NeighbourKind::Origin if is_base => {
-                    if failure_count >= 2 {
-                        6
-                    } else {
-                        1
-                    }
-                }
+                NeighbourKind::Origin if is_base && is_live && failure_count > 0 => 8,
+                NeighbourKind::Origin if is_base => 2 + u32::from(is_live),
                 NeighbourKind::Origin | NeighbourKind::Publisher => return None,
                 NeighbourKind::Viewer if !is_base && distance.is_none_or(|d| d > age) => {
                     return None;
@@ -206,7 +217,7 @@ impl<S: Suite> Peer<S> {
                             neighbour.advertisement.budget_kbps > 2_000 && is_base
                                 || neighbour.advertisement.spare_kbps > 200,
                         )
-                        + u32::from(is_live)
+                        + 3 * u32::from(is_live)
                         + 2 * u32::from(self.is_base_independent(neighbour) || !is_base)
                 }
             };
@@ -276,8 +287,11 @@ impl<S: Suite> Peer<S> {
             return false;
         }
         let is_base = self.get_layer(stripe) == 0;
-        let share = if is_base { FOREIGN_BASE_SHARE } else { FOREIGN_SHARE };
-        let rate = self.supply.get_spare() + self.supply.budget.admission_limit.scale_by(share);
+        let displaced =
+            if is_base { self.supply.auction.get_enhancement_rate() } else { Bitrate::ZERO };
+        let rate = self.supply.get_spare()
+            + self.supply.budget.admission_limit.scale_by(FOREIGN_SHARE)
+            + displaced.scale_by(DISPLACED_SHARE);
         let time = &mut self.supply.foreign_repair_times[usize::from(!is_base)];
         let end = (*time).max(now) + rate.get_transfer_time(transfer.get_backlog_bytes());
         let is_served = end <= now + FOREIGN_BURST_DURATION;

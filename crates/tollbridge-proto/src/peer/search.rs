@@ -58,7 +58,7 @@ struct Choice {
 
 impl<S: Suite> Peer<S> {
     pub(super) fn search_parents(&mut self, now: Instant) {
-        for stripe in self.target.wanted.iter() {
+        for stripe in self.target.stripes.iter() {
             self.expire_bids(now, stripe);
             self.search_parent(now, stripe);
             self.consider_move(now, stripe);
@@ -78,10 +78,10 @@ impl<S: Suite> Peer<S> {
         }
     }
 
-    /// Bids for `stripe` and asks for offers, if it is wanted and has no working parent.
+    /// Bids for `stripe` and asks for offers, if it is in the target and has no working parent.
     pub(super) fn search_parent(&mut self, now: Instant, stripe: usize) {
         let subscription = &mut self.subscriptions[stripe];
-        if subscription.get_working_parent().is_some() || !self.target.wanted.contains(stripe) {
+        if subscription.get_working_parent().is_some() || !self.target.stripes.contains(stripe) {
             subscription.searching_since = None;
             return;
         }
@@ -106,9 +106,8 @@ impl<S: Suite> Peer<S> {
             let interval = Duration::from_millis(if is_slow { 450 } else { 90 });
             self.subscriptions[stripe].next_query_at = now + interval * if is_base { 1 } else { 2 };
             self.query_neighbour(now, stripe);
-            // An origin that has refused for lack of uplink is reachable, so one more is enough.
-            let dial_count = if is_slow || self.target.is_base_refused { 1 } else { 2 };
-            for _ in 0..dial_count * usize::from(is_rescue && age >= RESCUE_DELAY * 2) {
+            // The home origin has had its chance, and another may have uplink left.
+            if is_rescue && age >= RESCUE_DELAY * 2 && (!is_slow || self.random.u8(..4) == 0) {
                 self.dial_next_origin(now);
             }
         }
@@ -119,9 +118,12 @@ impl<S: Suite> Peer<S> {
         let subscription = &self.subscriptions[stripe];
         let Some(parent) = subscription.get_working_parent() else { return };
         let has_damping = self.config.mechanisms.damping;
-        let is_late = self.is_lag_excessive(stripe) && !self.is_downlink_busy(now);
+        let is_late = self.is_lag_excessive(stripe);
         let hold = if is_late { MOVE_HOLD / 2 } else { MOVE_HOLD };
-        if !subscription.bids.is_empty() || has_damping && now - parent.attached_at < hold {
+        if !subscription.bids.is_empty()
+            || self.is_downlink_busy(now)
+            || has_damping && now - parent.attached_at < hold
+        {
             return;
         }
         let parent_id = parent.id;

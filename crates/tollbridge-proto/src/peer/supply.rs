@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::Peer;
 use super::dispatch::IDLE_TIMEOUT;
-use crate::allocation::{Auction, Child, Decision, Demand, Price};
+use crate::allocation::{Auction, Child, Decision, Demand, Price, get_layers_wire_rate};
 use crate::link::{LinkLoad, UplinkBudget};
 use crate::session::SessionId;
 use crate::wire::{Advertisement, Bid, Claim, Message, PeerTag, StripeSet, TreePath};
@@ -24,6 +24,8 @@ const TOLERATED_BACKLOG: Duration = Duration::from_millis(350);
 const BACKLOG_TICK_COUNT: usize = 10;
 /// A stripe without a new segment for this long is not offered, and its children are told.
 const STALL_LIMIT: Duration = Duration::from_millis(500);
+/// Children that a viewer keeps when its downlink barely holds the base layer.
+const THIN_DOWNLINK_CHILD_COUNT: u64 = 5;
 /// A relay concentrates on one more stripe for each time that its budget holds this rate.
 const RATE_PER_PREFERRED_STRIPE: Bitrate = Bitrate::from_kbps(10_000);
 
@@ -129,7 +131,7 @@ impl<S: Suite> Peer<S> {
     }
 
     fn update_link(&mut self, now: Instant) {
-        let parents: Vec<_> = (self.target.wanted.iter())
+        let parents: Vec<_> = (self.target.stripes.iter())
             .filter_map(|stripe| Some(self.subscriptions[stripe].get_working_parent()?.id))
             .collect();
         let (subscribed, next_layer) = self.get_downlink_load();
@@ -157,7 +159,10 @@ impl<S: Suite> Peer<S> {
         let standing_bytes = history.iter().copied().min().unwrap_or(0);
         let tolerated_bytes = self.link.get_uplink_capacity().get_transfer_bytes(TOLERATED_BACKLOG);
         let get_drain_rate = |bytes| Bitrate::from_transfer(bytes, BACKLOG_DRAIN_DURATION);
-        let measured = self.link.get_uplink_budget();
+        let mut measured = self.link.get_uplink_budget();
+        let feedback_limit = self.get_feedback_limit();
+        measured.admission_limit = measured.admission_limit.min(feedback_limit / 2);
+        measured.shedding_limit = measured.shedding_limit.min(feedback_limit);
         self.supply.budget = if self.has_fault(Fault::FalseCapacity) {
             let claimed = Bitrate::from_kbps(100_000);
             UplinkBudget { admission_limit: claimed, shedding_limit: claimed }
@@ -171,6 +176,13 @@ impl<S: Suite> Peer<S> {
         } else {
             UplinkBudget::default()
         };
+    }
+
+    /// Returns the rate of children whose feedback fits a downlink that barely holds the base layer.
+    fn get_feedback_limit(&self) -> Bitrate {
+        let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
+        let is_thin = self.is_viewer() && self.link.get_downlink_capacity() < base_rate * 3 / 2;
+        if is_thin { base_rate * THIN_DOWNLINK_CHILD_COUNT } else { Bitrate::MAX }
     }
 
     /// Returns the rate that the user's limits leave for children, beside control traffic.

@@ -99,6 +99,13 @@ impl Repairs {
         Some(self.0.swap_remove(index))
     }
 
+    /// Makes the entries of `stripe` due whose source has sent nothing.
+    pub fn expire_stripe(&mut self, now: Instant, stripe: usize) {
+        for repair in self.0.iter_mut().filter(|r| r.stripe == stripe && !r.has_progress) {
+            repair.deadline = now;
+        }
+    }
+
     /// Makes the entries that wait for `id` due, so that they go to another source.
     pub fn remove_source(&mut self, now: Instant, id: SessionId) {
         for repair in self.0.iter_mut().filter(|repair| repair.source == Some(id)) {
