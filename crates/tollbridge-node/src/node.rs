@@ -16,13 +16,19 @@ use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
 use crate::socket::{DatagramBatch, DatagramSocket, UdpSocket};
 
-/// The least time between two wake-ups. Arrival times come from the kernel, so reading late does
-/// not distort them. See `journal/cost-per-peer.md`.
-const TICK: Duration = Duration::from_millis(4);
+/// The longest time that a datagram waits in the socket of a busy node. Wake-ups dominate a
+/// viewer's CPU time, and arrival times come from the kernel, so reading late does not distort
+/// them. See `journal/cost-per-peer.md`.
+const READ_TICK: Duration = Duration::from_millis(16);
+/// A node is busy for this long after it has received a datagram.
+const BUSY_TIME: Duration = Duration::from_millis(50);
+/// A timer runs no sooner than this after the last wake-up. The pacer's queue covers the delay.
+const TIMER_TICK: Duration = Duration::from_millis(4);
 /// The longest wait. The wait's own clock stops during suspend, so this bounds the wake-up delay.
 const MAX_WAIT: Duration = Duration::from_millis(250);
-/// Datagrams sent in one iteration, so that sending cannot starve receiving.
-const MAX_TRANSMIT_COUNT: usize = 1024;
+/// Datagrams sent in one iteration, which takes about 0.4 ms. They share one send time, and a
+/// datagram that arrives meanwhile is read next, so this bounds the error of both times.
+const MAX_TRANSMIT_COUNT: usize = 128;
 const COMMAND_QUEUE_LENGTH: usize = 64;
 
 /// One peer on one socket.
@@ -42,8 +48,8 @@ pub struct Node<S = UdpSocket> {
     now: Instant,
     /// When the loop last woke up.
     woke_at: Instant,
-    /// Whether the last iteration received a datagram, so that more are likely to follow.
-    is_receiving: bool,
+    /// Until when the loop reads on a tick instead of waiting for the socket.
+    busy_until: Instant,
     has_unsent_datagrams: bool,
     is_draining: bool,
 }
@@ -71,7 +77,7 @@ impl<S: DatagramSocket> Node<S> {
             limits,
             now,
             woke_at: Instant::ZERO,
-            is_receiving: false,
+            busy_until: Instant::ZERO,
             has_unsent_datagrams: true,
             is_draining: false,
         })
@@ -135,12 +141,15 @@ impl<S: DatagramSocket> Node<S> {
     /// While datagrams keep arriving, sleeps to the next tick and ignores the socket, so that one
     /// wake-up serves all of them. Otherwise waits for the socket or the peer's next timer.
     fn wait_for_work(&mut self) -> io::Result<()> {
-        let next_tick = self.woke_at + self.socket.get_tick().unwrap_or(TICK);
+        let timer_tick = self.socket.get_tick().unwrap_or(TIMER_TICK);
+        let timer_deadline = self.peer.poll_timeout().max(self.woke_at + timer_tick);
         let socket_fd = self.socket.get_readiness_fd();
         let (peer_deadline, socket_fd) = match socket_fd {
             _ if self.has_unsent_datagrams => (Instant::ZERO, None),
-            Some(_) if self.is_receiving => (next_tick, None),
-            _ => (self.peer.poll_timeout().max(next_tick), socket_fd),
+            Some(_) if self.woke_at < self.busy_until => {
+                (timer_deadline.min(self.woke_at + READ_TICK), None)
+            }
+            _ => (timer_deadline, socket_fd),
         };
         let timeout = (peer_deadline.min(self.socket.poll_timeout()) - read_clock()).min(MAX_WAIT);
         let timeout = Timespec { tv_sec: 0, tv_nsec: (timeout.as_micros() * 1_000) as _ };
@@ -160,9 +169,8 @@ impl<S: DatagramSocket> Node<S> {
     }
 
     fn receive_datagrams(&mut self) -> io::Result<()> {
-        self.is_receiving = false;
         self.socket.receive(self.woke_at, &mut |arrival, source, datagram| {
-            self.is_receiving = true;
+            self.busy_until = self.woke_at + BUSY_TIME;
             self.now = arrival.max(self.now);
             self.peer.handle_datagram(self.now, source, datagram);
         })

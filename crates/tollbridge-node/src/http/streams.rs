@@ -11,9 +11,12 @@ use serde::Deserialize;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 use tollbridge_media::{WebmMuxer, is_video_payload};
+use tollbridge_proto::PlayedChunk;
 use tollbridge_proto::stream::join_layer;
 
 use crate::{ChunkReader, ChunkReport, NodeHandle};
+
+const MAX_DIGEST_LINE_BYTES: usize = 512;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -75,6 +78,7 @@ fn format_line(report: &ChunkReport, encoding: PayloadEncoding) -> String {
         ChunkReport::Played(played) => {
             // Neither encoding needs escaping, so the payload is not scanned and copied again.
             let mut line = format!(r#"{{"chunk":{},"layers":["#, played.chunk);
+            line.reserve(encoding.get_line_capacity(played));
             for layer in 0..played.layer_count {
                 line += if layer == 0 { "\"" } else { ",\"" };
                 encoding.append_payload(&join_layer(&played.segments, layer), &mut line);
@@ -90,6 +94,15 @@ fn format_line(report: &ChunkReport, encoding: PayloadEncoding) -> String {
 }
 
 impl PayloadEncoding {
+    /// Returns an upper bound, which saves growing a line of 150 kB by doubling.
+    fn get_line_capacity(self, played: &PlayedChunk) -> usize {
+        let payload_bytes: usize = played.segments.iter().map(|s| s.get_payload().len()).sum();
+        match self {
+            Self::Base64 => MAX_DIGEST_LINE_BYTES + payload_bytes * 4 / 3,
+            Self::Sha256 => MAX_DIGEST_LINE_BYTES,
+        }
+    }
+
     fn append_payload(self, payload: &[u8], line: &mut String) {
         match self {
             Self::Base64 => base64::prelude::BASE64_STANDARD.encode_string(payload, line),

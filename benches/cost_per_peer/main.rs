@@ -1,26 +1,23 @@
 //! CPU and memory of real node processes on loopback:
-//! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin]`.
+//! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload]`.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
 #![allow(clippy::unwrap_used)]
 
 #[allow(dead_code)]
-#[path = "../crates/tollbridge/tests/cli/harness.rs"]
+#[path = "../../crates/tollbridge/tests/cli/harness.rs"]
 mod harness;
+mod joins;
 
 use std::fs;
-use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use harness::{NodeProcess, Stream};
 use tollbridge_node::files::Descriptor;
-use tollbridge_node::{Node, UdpSocket, create_viewer_config};
-use tollbridge_proto::{StreamDescriptor, ViewerLimits};
 
 const WARM_UP_TIME: Duration = Duration::from_secs(30);
 const MEASUREMENT_TIME: Duration = Duration::from_secs(20);
 const JOINS_PER_SECOND: u32 = 1_000;
-const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The totals of one process at one moment.
 struct Sample {
@@ -56,8 +53,14 @@ fn main() {
     println!(
         "case                    nodes  in Mbit/s out Mbit/s  CPU %  wait %  wakes/s  peak MiB  anon MiB  skips"
     );
-    let cases: [(&str, fn()); 3] =
-        [("viewer", measure_viewers), ("relay", measure_relay), ("origin", measure_origin)];
+    let cases: [(&str, fn()); 5] = [
+        ("viewer", measure_viewers),
+        ("relay", measure_relay),
+        ("origin", || measure_origin(205, false)),
+        // Each join also fetches the base layer's backlog, so this case sends about 1 Gbit/s.
+        ("joins", || measure_origin(50, true)),
+        ("overload", || measure_origin(205, true)),
+    ];
     for (name, measure_case) in cases {
         if names.is_empty() || names.iter().any(|selected| selected == name) {
             measure_case();
@@ -94,20 +97,24 @@ fn measure_relay() {
     print_mean("its children", &usages[1..]);
 }
 
-/// No viewer relays, so the origin sends every copy; then short-lived viewers join as well.
-fn measure_origin() {
+/// No viewer relays, so the origin sends every copy. With `has_joins`, more viewers come and go.
+fn measure_origin(viewer_count: u8, has_joins: bool) {
     let (stream, origin, _publisher) = start_broadcast("");
-    let viewers = start_viewers(&stream, 205, "--no-relay");
+    let viewers = start_viewers(&stream, viewer_count, "--no-relay");
     std::thread::sleep(WARM_UP_TIME);
     let nodes: Vec<_> = [origin].into_iter().chain(viewers).collect();
-    let usages = measure_nodes(&nodes, wait_for_measurement);
-    print_mean("origin", &usages[..1]);
-    print_mean("its children", &usages[1..]);
+    if !has_joins {
+        let usages = measure_nodes(&nodes, wait_for_measurement);
+        print_mean("origin", &usages[..1]);
+        return print_mean("its children", &usages[1..]);
+    }
 
     let descriptor = Descriptor::load(stream.get_path("stream.toml").to_str().unwrap()).unwrap();
     let descriptor = descriptor.resolve_origins().unwrap();
     let mut join_times = Vec::new();
-    let usages = measure_nodes(&nodes, || join_times = run_joins(&descriptor));
+    let usages = measure_nodes(&nodes, || {
+        join_times = joins::run_joins(&descriptor, JOINS_PER_SECOND, MEASUREMENT_TIME)
+    });
     print_mean("origin during joins", &usages[..1]);
     print_mean("its children", &usages[1..]);
     join_times.sort();
@@ -119,40 +126,6 @@ fn measure_origin() {
         get_percentile(50).unwrap(),
         get_percentile(99).unwrap(),
     );
-}
-
-/// Starts viewers in this process at a fixed rate, and returns the time of each successful join.
-fn run_joins(descriptor: &StreamDescriptor) -> Vec<Duration> {
-    let (sender, receiver) = std::sync::mpsc::channel();
-    let started_at = Instant::now();
-    for index in 0..JOINS_PER_SECOND * MEASUREMENT_TIME.as_secs() as u32 {
-        let due_at = started_at + Duration::from_secs(1) * index / JOINS_PER_SECOND;
-        std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
-        let (sender, descriptor) = (sender.clone(), descriptor.clone());
-        let ip = Ipv4Addr::from(u32::from(Ipv4Addr::new(127, 1, 0, 1)) + index);
-        std::thread::spawn(move || {
-            sender.send(join_stream(descriptor, ip).then(|| due_at.elapsed()))
-        });
-    }
-    drop(sender);
-    receiver.into_iter().flatten().collect()
-}
-
-/// Completes the handshake, the query for relays and the clock exchange, and then leaves.
-fn join_stream(descriptor: StreamDescriptor, ip: Ipv4Addr) -> bool {
-    let mut config = create_viewer_config(descriptor).unwrap();
-    config.limits = ViewerLimits { relay: false, max_layer_count: 1, ..config.limits };
-    let mut node = Node::new(config, UdpSocket::bind((ip, 0).into()).unwrap()).unwrap();
-    let deadline = Instant::now() + JOIN_TIMEOUT;
-    while node.get_status().stream_time_ms.is_none() {
-        if Instant::now() > deadline {
-            return false;
-        }
-        node.run_once().unwrap();
-    }
-    node.start_drain();
-    std::thread::spawn(|| node.run());
-    true
 }
 
 fn start_broadcast(origin_flags: &str) -> (Stream, NodeProcess, NodeProcess) {
