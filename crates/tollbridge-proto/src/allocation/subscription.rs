@@ -84,6 +84,15 @@ impl Subscription {
         Some(self.lag + HOP_PENALTY * self.parent.as_ref()?.path.get_depth() as u64)
     }
 
+    /// Returns whether the parent has delivered within `duration`. A first parent is trusted from
+    /// its grant, so that an adopted leaf is not refused; a later one may itself be cut off.
+    pub fn is_flowing(&self, now: Instant, duration: Duration) -> bool {
+        self.get_working_parent().is_some_and(|parent| {
+            now - parent.delivered_at < duration
+                && (parent.delivered_chunk > 0 || self.newest_chunk == 0)
+        })
+    }
+
     /// Returns the path for the children of this peer, whose tag is `tag`.
     pub fn get_child_path(&self, tag: PeerTag) -> TreePath {
         self.parent

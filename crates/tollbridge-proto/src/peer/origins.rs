@@ -28,6 +28,9 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(300);
 const HOME_DURATION: Duration = Duration::from_secs(120);
 /// An origin without a base segment for this long has no feed, and a viewer asks whether it has.
 const FEED_STALL_LIMIT: Duration = Duration::from_millis(500);
+/// A pong within this of the fastest one has met no long queue, which holds for some time.
+const PROMPT_PONG_MARGIN: Duration = Duration::from_millis(100);
+const DOWNLINK_CLEAR_DURATION: Duration = Duration::from_secs(1);
 /// While no origin has a feed, a viewer tries another about this often.
 const STALLED_HOME_DURATION: Duration = Duration::from_secs(5);
 
@@ -46,6 +49,9 @@ pub(super) struct OriginState {
     dial_index: usize,
     /// A wall clock reading, and when it was taken.
     pub unix_time: Option<(Instant, Duration)>,
+    min_round_trip: Duration,
+    /// Until when a prompt pong shows that the downlink has no long queue.
+    pub downlink_clear_until: Instant,
     pub is_unauthorized: bool,
     /// Whether the home origin receives nothing from the publisher.
     pub is_feed_stalled: bool,
@@ -62,6 +68,8 @@ impl OriginState {
             dial_at: Instant::ZERO,
             dial_index: random.u16(..).into(),
             unix_time: None,
+            min_round_trip: Duration::MAX,
+            downlink_clear_until: Instant::ZERO,
             is_unauthorized: false,
             is_feed_stalled: false,
         }
@@ -81,19 +89,23 @@ impl<S: Suite> Peer<S> {
         let is_stall_unexplained = self.is_viewer()
             && self.subscriptions[0].had_parent
             && self.is_base_silent(now)
-            && !self.origins.is_feed_stalled
-            && !self.is_downlink_busy(now);
+            && !self.origins.is_feed_stalled;
+        let is_busy = self.is_viewer() && self.is_downlink_busy(now);
         if self.is_viewer() && !self.playout.is_ended() {
-            self.replace_home(now, is_stall_unexplained);
+            self.replace_home(now, is_stall_unexplained && !is_busy);
         }
-        let is_stall_unexplained = is_stall_unexplained
-            && now - self.origins.pinged_at > PING_RETRY_INTERVAL
-            && self.is_in_rescue(now);
+        let interval = if is_stall_unexplained && self.is_in_rescue(now) {
+            PING_RETRY_INTERVAL
+        } else if is_busy && self.target.playing_count <= 2 {
+            DOWNLINK_CLEAR_DURATION
+        } else {
+            Duration::MAX
+        };
         if let Some(home) = self.origins.home
-            && (now >= self.origins.ping_at || is_stall_unexplained)
+            && now >= self.origins.ping_at.min(self.origins.pinged_at + interval)
         {
             self.origins.pinged_at = now;
-            self.origins.ping_at = now + PING_RETRY_INTERVAL;
+            self.origins.ping_at = now + PING_RETRY_INTERVAL + self.get_own_queue_delay(now);
             self.origins.unanswered_since.get_or_insert(now);
             self.send_ping(now, home);
         }
@@ -240,6 +252,12 @@ impl<S: Suite> Peer<S> {
             self.sessions.set_unix_time(now, unix_time);
         }
         self.origins.is_unauthorized = false;
+        let round_trip = now - sent_at;
+        self.origins.min_round_trip = self.origins.min_round_trip.min(round_trip);
+        let is_prompt = round_trip < self.origins.min_round_trip + PROMPT_PONG_MARGIN;
+        if is_prompt && self.is_viewer() && self.link.is_downlink_congested(now) {
+            self.origins.downlink_clear_until = now + DOWNLINK_CLEAR_DURATION;
+        }
         if self.is_viewer() {
             self.select_home(now, id, pong.is_feed_stalled);
         }

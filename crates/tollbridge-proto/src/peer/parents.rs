@@ -14,6 +14,12 @@ const BASE_SILENCE_LIMIT: Duration = Duration::from_millis(650);
 const SILENCE_LIMIT: Duration = Duration::from_millis(850);
 /// A parent that is silent for this long is gone, whatever the state of the downlink.
 const PARENT_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// A parent that delivers nothing for this long is left, even without a replacement.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2_800);
+/// A viewer without a base segment from any source for this long waits for no parent.
+const BASE_OUTAGE_LIMIT: Duration = Duration::from_millis(1_300);
+/// The time that a new parent then gets to deliver.
+const FIRST_DELIVERY_LIMIT: Duration = Duration::from_millis(450);
 /// A parent that is alive and claims a working upstream must deliver within this time.
 const DELIVERY_LIMIT: Duration = Duration::from_millis(1_100);
 /// A child waits this long for a stalled parent to reattach.
@@ -32,13 +38,20 @@ pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(1_000);
 impl<S: Suite> Peer<S> {
     /// Returns whether this peer's own downlink, not a parent, explains what is missing.
     pub(super) fn is_downlink_busy(&self, now: Instant) -> bool {
-        self.link.is_downlink_congested(now)
-            || self.link.get_downlink_queue_delay(now) > BUSY_QUEUE_DELAY
+        self.get_downlink_queue_delay(now) > BUSY_QUEUE_DELAY
+            || self.link.is_downlink_congested(now) && now >= self.origins.downlink_clear_until
+    }
+
+    /// With one parent, that parent's queue or clock resembles a queue on the downlink. A prompt
+    /// pong from an origin tells them apart.
+    fn get_downlink_queue_delay(&self, now: Instant) -> Duration {
+        let is_refuted = now < self.origins.downlink_clear_until;
+        if is_refuted { Duration::ZERO } else { self.link.get_downlink_queue_delay(now) }
     }
 
     /// Returns the delay that this peer's own link adds to a round trip.
     pub(super) fn get_own_queue_delay(&self, now: Instant) -> Duration {
-        self.link.get_uplink_queue_delay() + self.link.get_downlink_queue_delay(now)
+        self.link.get_uplink_queue_delay() + self.get_downlink_queue_delay(now)
     }
 
     /// Returns whether `stripe` arrives so late that a repair or another hop might miss playout.
@@ -53,6 +66,11 @@ impl<S: Suite> Peer<S> {
             if now - self.neighbours[id].received_at > PARENT_TIMEOUT {
                 self.close_neighbour(now, id);
                 self.detach_parent(stripe);
+                continue;
+            }
+            // Stalled peers can attach to each other, and no block would show them the loop.
+            if now - parent.delivered_at > STALL_TIMEOUT && !self.origins.is_feed_stalled {
+                self.leave_parent(now, stripe);
                 continue;
             }
             let is_failing = self.is_parent_failing(now, stripe, parent);
@@ -81,11 +99,12 @@ impl<S: Suite> Peer<S> {
         if now - neighbour.received_at > if is_base { BASE_SILENCE_LIMIT } else { SILENCE_LIMIT } {
             return true;
         }
-        let is_repaired = now - self.subscriptions[stripe].verified_at < BASE_SILENCE_LIMIT;
+        let outage = now - self.subscriptions[stripe].verified_at;
         let limit = match neighbour.stalled.contains(stripe) {
             // Without a feed every parent stalls, and another would be no better.
             true if self.origins.is_feed_stalled => Duration::MAX,
-            true if is_repaired => REPAIRED_STALL_HOLD,
+            _ if is_base && outage > BASE_OUTAGE_LIMIT => FIRST_DELIVERY_LIMIT,
+            true if outage < BASE_SILENCE_LIMIT => REPAIRED_STALL_HOLD,
             true => STALL_HOLD + STALL_HOLD_PER_HOP * parent.path.get_depth() as u64,
             false => DELIVERY_LIMIT,
         };
@@ -124,7 +143,9 @@ impl<S: Suite> Peer<S> {
         tracing::debug!(stripe, parent = ?self.get_address(id), depth = path.get_depth(), "granted");
         self.withdraw_bids(now, stripe);
         if let Some(old) = self.subscriptions[stripe].parent.as_ref() {
-            let (old_id, is_at_fault) = (old.id, old.is_failing && !old.is_draining);
+            let old_id = old.id;
+            let is_at_fault =
+                old.is_failing && !old.is_draining && now - old.delivered_at > BASE_SILENCE_LIMIT;
             let neighbour = &self.neighbours[old_id];
             if is_at_fault && !neighbour.stalled.contains(stripe) {
                 self.exclude_neighbour(now, old_id, FAILURE_EXCLUSION);

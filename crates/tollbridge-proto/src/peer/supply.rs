@@ -20,6 +20,8 @@ const ORIGIN_RESERVE: f64 = 0.05;
 const BACKLOG_DRAIN_DURATION: Duration = Duration::from_secs(3);
 /// A standing backlog up to this long stops admissions, but sheds nobody.
 const TOLERATED_BACKLOG: Duration = Duration::from_millis(350);
+/// Grants may exceed a fallen estimate for this long, in case the fall is noise.
+const OVERCOMMIT_DURATION: Duration = Duration::from_millis(1_500);
 /// The standing backlog is the minimum over this many ticks, which outlasts a keyframe's burst.
 const BACKLOG_TICK_COUNT: usize = 10;
 /// A stripe without a new segment for this long is not offered, and its children are told.
@@ -37,6 +39,8 @@ pub(super) struct Supply {
     /// Revoked children that keep their stream until `handover_deadline`.
     leaving: Vec<Child>,
     handover_deadline: Instant,
+    /// When the grants last fitted the estimated capacity.
+    within_capacity_at: Instant,
     backlog_history: [u64; BACKLOG_TICK_COUNT],
     /// Orders the stripes differently at each peer, which spreads the relays over the trees.
     preference_seed: u64,
@@ -57,6 +61,7 @@ impl Supply {
             budget: UplinkBudget::default(),
             leaving: Vec::new(),
             handover_deadline: Instant::ZERO,
+            within_capacity_at: Instant::ZERO,
             backlog_history: [0; BACKLOG_TICK_COUNT],
             preference_seed: random.u64(..),
             advertisement: Advertisement::default(),
@@ -107,7 +112,7 @@ impl<S: Suite> Peer<S> {
         if self.is_publisher() {
             return;
         }
-        self.update_budget();
+        self.update_budget(now);
         if !self.may_relay() {
             self.hand_over_excess_children(now);
         }
@@ -152,7 +157,7 @@ impl<S: Suite> Peer<S> {
         }
     }
 
-    fn update_budget(&mut self) {
+    fn update_budget(&mut self, now: Instant) {
         let history = &mut self.supply.backlog_history;
         history.rotate_left(1);
         history[BACKLOG_TICK_COUNT - 1] = self.send_queue.get_backlog_bytes();
@@ -160,6 +165,12 @@ impl<S: Suite> Peer<S> {
         let tolerated_bytes = self.link.get_uplink_capacity().get_transfer_bytes(TOLERATED_BACKLOG);
         let get_drain_rate = |bytes| Bitrate::from_transfer(bytes, BACKLOG_DRAIN_DURATION);
         let mut measured = self.link.get_uplink_budget();
+        let capacity = self.link.get_uplink_capacity();
+        if self.supply.auction.get_granted() <= capacity {
+            self.supply.within_capacity_at = now;
+        } else if now - self.supply.within_capacity_at > OVERCOMMIT_DURATION {
+            measured.shedding_limit = measured.shedding_limit.min(capacity);
+        }
         let feedback_limit = self.get_feedback_limit();
         measured.admission_limit = measured.admission_limit.min(feedback_limit / 2);
         measured.shedding_limit = measured.shedding_limit.min(feedback_limit);
@@ -382,7 +393,7 @@ impl<S: Suite> Peer<S> {
         if self.is_origin() {
             return (now - subscription.verified_at < STALL_LIMIT * 2).then_some(subscription.lag);
         }
-        let is_flowing = now - parent.delivered_at < STALL_LIMIT;
+        let is_flowing = subscription.is_flowing(now, STALL_LIMIT);
         let is_usable = is_flowing && !parent.path.is_full() && !self.is_lag_excessive(stripe);
         subscription.get_distance().filter(|_| is_usable)
     }
