@@ -199,7 +199,12 @@ impl<S: Suite> Peer<S> {
         if self.target.get_layer_count() > max_count {
             self.release_layers(now, max_count, false);
         }
-        if let Some(layer) = self.find_starved_layer(now) {
+        if self.loss_meter.detect_shared_loss() && self.target.get_layer_count() > 1 {
+            let layer = self.target.get_layer_count() - 1;
+            tracing::debug!(layer, "layer released for loss");
+            self.release_layers(now, layer, false);
+            self.target.upgrade_at = now + self.randomize_delay(MAX_BACKOFF);
+        } else if let Some(layer) = self.find_starved_layer(now) {
             tracing::debug!(layer, "layer starved");
             self.release_layers(now, layer, true);
             self.postpone_upgrade(now, layer);

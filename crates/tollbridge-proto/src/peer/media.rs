@@ -53,6 +53,7 @@ impl<S: Suite> Peer<S> {
         if is_parent && block.index == 0 && self.is_viewer() {
             self.update_path(now, stripe, &block.path);
         }
+        self.loss_meter.record_received_block(self.get_layer(stripe) == 0);
         let stored = stream::Block {
             chunk: block.chunk,
             stripe,

@@ -27,7 +27,7 @@ use crate::allocation::Subscription;
 use crate::clock::StreamClock;
 use crate::link::Link;
 use crate::membership::Neighbours;
-use crate::relay::{Repairs, SendQueue};
+use crate::relay::{LossMeter, Repairs, SendQueue};
 use crate::session::{SessionConfig, SessionId, Sessions};
 use crate::stream::{HashDomain, Layout, MAX_STRIPE_COUNT, Playout, Segment, SegmentStore};
 use crate::wire::PeerTag;
@@ -45,6 +45,7 @@ pub struct Peer<S: Suite> {
     store: SegmentStore<S>,
     send_queue: SendQueue,
     repairs: Repairs,
+    loss_meter: LossMeter,
     /// By stripe.
     subscriptions: Vec<Subscription>,
     supply: Supply,
@@ -95,6 +96,7 @@ impl<S: Suite> Peer<S> {
             store: SegmentStore::new(config.descriptor.verifying_key),
             send_queue: SendQueue::default(),
             repairs: Repairs::default(),
+            loss_meter: LossMeter::default(),
             subscriptions: vec![Subscription::default(); MAX_STRIPE_COUNT],
             supply: Supply::new(&mut random),
             target: LayerTarget::new(now),

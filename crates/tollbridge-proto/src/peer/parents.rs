@@ -30,6 +30,8 @@ const STALL_HOLD_PER_HOP: Duration = Duration::from_millis(100);
 const REPAIRED_STALL_HOLD: Duration = Duration::from_millis(2_500);
 /// A downlink with a longer queue delays and drops packets enough to resemble a failing parent.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// A viewer that an origin still refuses after searching this long concludes that uplink is short.
+const BASE_REFUSAL_DELAY: Duration = Duration::from_millis(1_500);
 /// A parent that was left for missing what it granted is avoided for this long.
 const FAILURE_EXCLUSION: Duration = Duration::from_secs(20);
 /// Time for which a neighbour that refused or revoked a stripe gets no bid for it.
@@ -162,7 +164,13 @@ impl<S: Suite> Peer<S> {
         self.counters.base_parent_change_count += u64::from(subscription.had_parent && is_base);
         let distance = neighbour.advertisement.get_distance(stripe).unwrap_or_default();
         subscription.attach_parent(Parent::new(now, id, path), distance, newest_chunk);
-        self.target.is_base_refused &= !is_base;
+        // Uplink is so short that the relay has no room for catching up.
+        if is_base
+            && std::mem::take(&mut self.target.is_base_refused)
+            && now - subscription.verified_at > STALL_TIMEOUT
+        {
+            subscription.first_missing_chunk = newest_chunk;
+        }
         self.complete_upgrade(now);
         self.find_missing_segments(now);
     }
@@ -182,8 +190,11 @@ impl<S: Suite> Peer<S> {
         self.remove_bid(id, stripe);
         self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
         if self.neighbours[id].kind == NeighbourKind::Origin && is_full {
+            let subscription = &self.subscriptions[stripe];
+            let is_overdue =
+                subscription.searching_since.is_some_and(|since| now - since > BASE_REFUSAL_DELAY);
             self.target.is_base_refused |=
-                self.get_layer(stripe) == 0 && self.subscriptions[stripe].parent.is_none();
+                self.get_layer(stripe) == 0 && subscription.parent.is_none() && is_overdue;
             // Another origin may have room, so the home changes sooner.
             let expires_at = now + self.randomize_delay(Duration::from_secs(5));
             self.origins.home_expires_at = self.origins.home_expires_at.min(expires_at);

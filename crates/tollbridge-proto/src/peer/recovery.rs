@@ -145,22 +145,31 @@ impl<S: Suite> Peer<S> {
                 repair.record_failure(source);
             }
             repair.source = self.select_source(now, &repair);
-            repair.has_progress = false;
+            let has_progress = std::mem::take(&mut repair.has_progress);
             repair.is_fetching = false;
             repair.deadline = now + REQUEST_TIMEOUT / 2;
             match repair.source {
-                Some(id) => self.send_request(now, id, &mut repair),
+                Some(id) => self.send_request(now, id, &mut repair, has_progress),
                 None => repair.failed_sources.clear(),
             }
             self.repairs.restore_repair(repair);
         }
     }
 
-    fn send_request(&mut self, now: Instant, id: SessionId, repair: &mut Repair) {
+    fn send_request(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        repair: &mut Repair,
+        has_progress: bool,
+    ) {
         let Repair { stripe, chunk, .. } = *repair;
         let missing = self.store.get_missing_blocks(chunk, stripe, id.get_index() as u32);
         let blocks = missing.map_or(0, |missing| missing.mask);
         repair.is_fetching = blocks == 0;
+        if has_progress {
+            self.loss_meter.record_lost_blocks(self.get_layer(stripe) == 0, blocks.count_ones());
+        }
         tracing::debug!(stripe, chunk, blocks, source = ?self.get_address(id), is_parent = self.neighbours[id].subscribed.contains(stripe), "request");
         repair.was_fetched |= repair.is_fetching;
         let is_foreign = !self.neighbours[id].subscribed.contains(stripe);
@@ -191,6 +200,7 @@ impl<S: Suite> Peer<S> {
             || self.is_base_stalled(now, stripe);
         let is_base = self.get_layer(stripe) == 0;
         let is_entitled = subscription.had_parent
+            && !self.target.is_base_refused
             && subscription
                 .searching_since
                 .is_none_or(|since| now - since < FOREIGN_REPAIR_DURATION)

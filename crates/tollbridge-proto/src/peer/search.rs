@@ -29,6 +29,8 @@ const SHARED_PATH_COST: f32 = 3_000.0;
 /// Cost of opening a session; much higher when the base layer is waiting.
 const SESSION_COST: f32 = 60.0;
 const BASE_SESSION_COST: f32 = 1_500.0;
+/// Cost per stripe that a parent supplies already: one failure should take few stripes.
+const SHARED_PARENT_COST: f32 = 60.0;
 /// Random cost that keeps viewers with the same offers from choosing the same relay.
 const COST_NOISE: f32 = 150.0;
 /// A voluntary move must gain this much, per root of the subtree size, and [`MOVE_MARGIN`] more.
@@ -103,7 +105,11 @@ impl<S: Suite> Peer<S> {
             }
         }
         if (!has_idle_relay || is_rescue) && now >= self.subscriptions[stripe].next_query_at {
-            let interval = Duration::from_millis(if is_slow { 450 } else { 90 });
+            let interval = match (is_slow, self.target.is_base_refused) {
+                (false, _) => Duration::from_millis(90),
+                (true, false) => Duration::from_millis(450),
+                (true, true) => self.randomize_delay(Duration::from_millis(1_000)),
+            };
             self.subscriptions[stripe].next_query_at = now + interval * if is_base { 1 } else { 2 };
             self.query_neighbour(now, stripe);
             // The home origin has had its chance, and another may have uplink left.
@@ -244,7 +250,9 @@ impl<S: Suite> Peer<S> {
                 {
                     SHARED_PATH_COST
                 }
-                Seller::Neighbour(_) => 0.0,
+                Seller::Neighbour(id) => {
+                    SHARED_PARENT_COST * self.neighbours[id].subscribed.len() as f32
+                }
             };
             let cost = supplier.get_bid_cost(demand, mechanisms)? + session_cost;
             let is_idle_relay = !supplier.is_origin && supplier.has_slot_for(demand, mechanisms);

@@ -16,6 +16,8 @@ pub(super) const HANDOVER_DURATION: Duration = Duration::from_secs(2);
 const RELAY_RESERVE: f64 = 0.03;
 /// The share of an origin's budget that only the base layer and relays may take.
 const ORIGIN_RESERVE: f64 = 0.05;
+/// A relay with no enhancement to shed keeps this share free, so that it sheds no base child.
+const BASE_ONLY_RESERVE: f64 = 0.05;
 /// A standing backlog reduces the budget by the rate that would drain it in this time.
 const BACKLOG_DRAIN_DURATION: Duration = Duration::from_secs(3);
 /// A standing backlog up to this long stops admissions, but sheds nobody.
@@ -316,6 +318,8 @@ impl<S: Suite> Peer<S> {
         } else if mechanisms.prices && !demand.is_affordable_at(self.supply.price.get_value()) {
             // Idle uplink is kept for bids of higher value, but an exchange may still succeed.
             Bitrate::ZERO
+        } else if demand.layer == 0 && self.supply.auction.get_enhancement_rate() == Bitrate::ZERO {
+            limit.scale_by(1.0 - BASE_ONLY_RESERVE)
         } else if demand.layer == 0 && !demand.bid.is_voluntary {
             limit
         } else if self.is_origin() && demand.get_weight() <= 2 {
