@@ -18,7 +18,9 @@ mod status;
 pub mod stream;
 mod suite;
 mod units;
-mod wire;
+// Public only for the tests and the fuzz target that act as a neighbour.
+#[doc(hidden)]
+pub mod wire;
 
 pub use config::{Fault, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
 pub use event::{Event, PlayedChunk, SkipReason, Transmit};

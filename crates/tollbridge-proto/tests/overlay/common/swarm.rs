@@ -1,0 +1,210 @@
+//! A publisher, an origin and two viewers on a lossless network in memory, and a hostile node
+//! that has valid sessions with them. Every datagram and every played chunk is checked.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use tollbridge_proto::session::{
+    Contact, HEADER_BYTES, PublicKey, SecretKey, SessionConfig, SessionCrypto, SessionEvent,
+    Sessions,
+};
+use tollbridge_proto::stream::{
+    Layout, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time, join_layer,
+};
+use tollbridge_proto::{
+    Duration, Event, Instant, MAX_DATAGRAM_BYTES, Mechanisms, Peer, PeerConfig, Role,
+    StreamDescriptor, ViewerLimits,
+};
+
+use super::generator::FORBIDDEN_ADDRESSES;
+use crate::TestSuite;
+
+/// The one-way delay, which is also the step of time.
+pub const STEP: Duration = Duration::from_millis(10);
+/// Indices into [`Swarm::nodes`]. The two viewers follow.
+pub const PUBLISHER: usize = 0;
+pub const ORIGIN: usize = 1;
+pub const NODE_COUNT: usize = 4;
+const HOSTILE: usize = NODE_COUNT;
+/// Wakes at one instant after which a real event loop would be spinning.
+const MAX_WAKE_COUNT: usize = 10;
+const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
+
+pub struct Node {
+    pub peer: Peer<TestSuite>,
+    /// The chunk of the last event.
+    reported_chunk: Option<u32>,
+}
+
+pub struct Swarm {
+    pub now: Instant,
+    pub nodes: Vec<Node>,
+    pub keys: [PublicKey; NODE_COUNT],
+    pub next_chunk: u32,
+    /// The destinations outside the swarm that the nodes sent to in the last step.
+    pub foreign_destinations: Vec<SocketAddr>,
+    hostile: Sessions<TestSuite>,
+    source: SyntheticSource<TestSuite>,
+    layout: Layout,
+    /// The source, the destination and the bytes.
+    in_flight: Vec<(usize, usize, Vec<u8>)>,
+}
+
+impl Swarm {
+    pub fn new() -> Self {
+        let now = Instant::ZERO;
+        let roles = [
+            Role::Publisher { stream_time: Duration::ZERO },
+            Role::Origin,
+            Role::Viewer,
+            Role::Viewer,
+        ];
+        let create_node = |(index, role)| Node {
+            peer: Peer::new(create_config(role, index), [index; 32], now),
+            reported_chunk: None,
+        };
+        Self {
+            now,
+            nodes: (0..).zip(roles).map(create_node).collect(),
+            keys: std::array::from_fn(|index| derive_public_key(index as u8)),
+            next_chunk: 0,
+            foreign_destinations: Vec::new(),
+            hostile: create_hostile_sessions(HOSTILE as u8, now),
+            source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
+            layout: Layout::new([100, 150, 200, 250, 300]).expect("the rates increase"),
+            in_flight: Vec::new(),
+        }
+    }
+
+    /// Gives the hostile node another key, which evades a ban.
+    pub fn restart_hostile_node(&mut self, key_number: u8) {
+        self.hostile = create_hostile_sessions(key_number.max(HOSTILE as u8), self.now);
+    }
+
+    /// Sends `plaintext` from the hostile node to `target`, or connects if it has no session.
+    pub fn send_plaintext(&mut self, target: usize, plaintext: &[u8]) {
+        let contact = Contact { key: self.keys[target], address: get_address(target) };
+        let mut datagram = [&[0; HEADER_BYTES], plaintext].concat();
+        if let Some(id) = self.hostile.connect(self.now, contact)
+            && self.hostile.seal(self.now, id, &mut datagram, 0).is_some()
+        {
+            self.in_flight.push((HOSTILE, target, datagram));
+        }
+    }
+
+    /// Advances the time by [`STEP`]. Returns the plaintexts that reached the hostile node, each
+    /// with the index of its sender.
+    pub fn run_step(&mut self) -> Vec<(usize, Vec<u8>)> {
+        self.now += STEP;
+        self.foreign_destinations.clear();
+        if self.now - Instant::ZERO >= get_chunk_time(self.next_chunk) {
+            let header = self.source.build_header(self.next_chunk, self.layout);
+            let segments = self.source.generate_segments(&SIGNING_KEY, &header);
+            self.nodes[PUBLISHER].peer.publish_chunk(self.now, segments.expect("the chunk fits"));
+            self.next_chunk += 1;
+        }
+        let mut plaintexts = Vec::new();
+        for (source, destination, mut datagram) in std::mem::take(&mut self.in_flight) {
+            let (now, address) = (self.now, get_address(source));
+            if let Some(node) = self.nodes.get_mut(destination) {
+                node.peer.handle_datagram(now, address, &mut datagram);
+            } else if let Ok(Some((_, bytes))) =
+                self.hostile.handle_datagram(now, address, &mut datagram)
+            {
+                plaintexts.push((source, bytes.to_vec()));
+            }
+        }
+        for index in 0..NODE_COUNT {
+            let is_idle = (0..MAX_WAKE_COUNT).any(|_| self.drive_node(index) > self.now);
+            assert!(is_idle, "poll_timeout of node {index} stays in the past");
+        }
+        self.drive_hostile_sessions();
+        plaintexts
+    }
+
+    /// Returns the node's next timeout.
+    fn drive_node(&mut self, index: usize) -> Instant {
+        self.nodes[index].peer.handle_timeout(self.now);
+        let mut datagram = Vec::new();
+        while let Some(transmit) = self.nodes[index].peer.poll_transmit(self.now, &mut datagram) {
+            assert!(datagram.len() <= MAX_DATAGRAM_BYTES);
+            self.route_datagram(index, transmit.destination, std::mem::take(&mut datagram));
+        }
+        while let Some(event) = self.nodes[index].peer.poll_event() {
+            self.check_event(index, &event);
+        }
+        self.nodes[index].peer.poll_timeout()
+    }
+
+    fn drive_hostile_sessions(&mut self) {
+        self.hostile.handle_timeout(self.now);
+        while let Some(event) = self.hostile.poll_event() {
+            if !matches!(event, SessionEvent::Established { .. } | SessionEvent::Replaced { .. }) {
+                self.hostile.close(event.get_id());
+            }
+        }
+        let mut datagram = Vec::new();
+        while let Some(destination) = self.hostile.poll_transmit(self.now, &mut datagram) {
+            self.route_datagram(HOSTILE, destination, std::mem::take(&mut datagram));
+        }
+    }
+
+    fn route_datagram(&mut self, source: usize, destination: SocketAddr, datagram: Vec<u8>) {
+        match (0..=HOSTILE).find(|&index| get_address(index) == destination) {
+            Some(index) => self.in_flight.push((source, index, datagram)),
+            None => {
+                let is_forbidden = FORBIDDEN_ADDRESSES.contains(&&*destination.to_string());
+                assert!(!is_forbidden, "node {source} sends to {destination}");
+                self.foreign_destinations.push(destination);
+            }
+        }
+    }
+
+    /// Checks promises 1 and 2.
+    fn check_event(&mut self, index: usize, event: &Event) {
+        let chunk = match event {
+            Event::Played(played) => {
+                for layer in 0..played.layer_count {
+                    let expected = self.source.generate_payload(played.chunk, &self.layout, layer);
+                    assert!(join_layer(&played.segments, layer) == expected, "wrong payload");
+                }
+                played.chunk
+            }
+            Event::Skipped { chunk, .. } => *chunk,
+            Event::Ended => panic!("the publisher has not ended the broadcast"),
+        };
+        let previous = self.nodes[index].reported_chunk.replace(chunk);
+        assert_eq!(chunk, previous.map_or(chunk, |previous| previous + 1));
+    }
+}
+
+fn get_address(index: usize) -> SocketAddr {
+    (Ipv4Addr::new(198, 51, 100, 1 + index as u8), 7000).into()
+}
+
+fn derive_public_key(key_number: u8) -> PublicKey {
+    TestSuite::derive_public_key(&SecretKey([key_number; 32]))
+}
+
+fn create_config(role: Role, key_number: u8) -> PeerConfig {
+    let origin = Contact { key: derive_public_key(ORIGIN as u8), address: get_address(ORIGIN) };
+    PeerConfig {
+        role,
+        descriptor: StreamDescriptor {
+            verifying_key: TestSuite::derive_verifying_key(&SIGNING_KEY),
+            feed_key: derive_public_key(PUBLISHER as u8),
+            origins: vec![origin],
+            playout_delay: Duration::from_secs(3),
+            token_key: None,
+        },
+        secret_key: SecretKey([key_number; 32]),
+        token: None,
+        limits: ViewerLimits::default(),
+        mechanisms: Mechanisms::default(),
+    }
+}
+
+fn create_hostile_sessions(key_number: u8, now: Instant) -> Sessions<TestSuite> {
+    let mut seed = [key_number; 32];
+    seed[..8].copy_from_slice(&now.as_micros().to_le_bytes());
+    Sessions::new(SessionConfig::from(&create_config(Role::Viewer, key_number)), seed, now)
+}

@@ -1,0 +1,7 @@
+//! The overlay's messages, and live peers under a hostile neighbour, with real cryptography.
+
+mod common;
+mod hostile_neighbour;
+mod wire_format;
+
+type TestSuite = tollbridge_proto::StandardSuite;

@@ -1,0 +1,101 @@
+//! The encoding of overlay messages.
+
+use arbitrary::Unstructured;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tollbridge_proto::wire::{Bid, Block, Claim, Message, Reachability, StripeSet, TreePath};
+
+use crate::common::generator::{Generator, MESSAGE_CODE_COUNT};
+
+fn generate_message(code: u8, bytes: &[u8]) -> Message<'_> {
+    let input = &mut Unstructured::new(bytes);
+    Generator { input, live_chunk: 1_000, known_keys: &[] }.generate_message(code).unwrap()
+}
+
+fn encode_message(message: &Message<'_>) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    message.encode(&mut buffer);
+    buffer
+}
+
+proptest! {
+    #[test]
+    fn messages_in_one_datagram_round_trip(
+        inputs in vec((0..MESSAGE_CODE_COUNT, vec(any::<u8>(), 0..300)), 1..8),
+    ) {
+        let messages: Vec<_> =
+            inputs.iter().map(|(code, bytes)| generate_message(*code, bytes)).collect();
+        let buffer: Vec<u8> = messages.iter().flat_map(encode_message).collect();
+        let mut rest = &buffer[..];
+        for message in messages {
+            prop_assert_eq!(Message::decode(&mut rest), Some(message));
+        }
+        prop_assert!(rest.is_empty());
+    }
+
+    /// The generator maps each number to its variant by name, so a reordered enum fails here.
+    #[test]
+    fn first_byte_is_the_pinned_code(bytes in vec(any::<u8>(), 0..300)) {
+        for code in 0..MESSAGE_CODE_COUNT {
+            prop_assert_eq!(encode_message(&generate_message(code, &bytes))[0], code);
+        }
+        let unknown = [&[MESSAGE_CODE_COUNT], &bytes[..]].concat();
+        prop_assert_eq!(Message::decode(&mut &unknown[..]), None);
+    }
+
+    #[test]
+    fn truncated_message_is_malformed(
+        code in 0..MESSAGE_CODE_COUNT,
+        bytes in vec(any::<u8>(), 0..300),
+    ) {
+        let buffer = encode_message(&generate_message(code, &bytes));
+        for size in 0..buffer.len() {
+            prop_assert_eq!(Message::decode(&mut &buffer[..size]), None);
+        }
+    }
+
+    #[test]
+    fn any_bytes_are_malformed_or_decode_to_a_message_that_round_trips(
+        bytes in vec(prop_oneof![0..3u8, any::<u8>()], 0..200),
+    ) {
+        for code in 0..MESSAGE_CODE_COUNT {
+            let buffer = [&[code], &bytes[..]].concat();
+            if let Some(message) = Message::decode(&mut &buffer[..]) {
+                let encoding = encode_message(&message);
+                prop_assert_eq!(Message::decode(&mut &encoding[..]), Some(message));
+            }
+        }
+    }
+}
+
+#[test]
+fn field_order_is_pinned() {
+    let path = TreePath::default();
+    let block = Block { stripe: 1, chunk: 300, index: 2, block_count: 3, path, body: &[9, 9] };
+    assert_eq!(encode_message(&Message::Block(block)), [0, 1, 0xac, 0x02, 2, 3, 0, 2, 9, 9]);
+    let bid = Bid {
+        claim: Claim { stripe: 5, is_playing: true, subtree_size: 6 },
+        is_voluntary: false,
+        spare_slot_count: 7,
+        reachability: Reachability::Symmetric,
+        first_chunk: 8,
+    };
+    assert_eq!(encode_message(&Message::Bid(bid)), [4, 5, 1, 6, 0, 7, 2, 8]);
+}
+
+#[test]
+fn values_beyond_their_range_are_malformed() {
+    let stripe = StripeSet::CAPACITY as u8;
+    let long_path = TreePath::MAX_LENGTH as u8 + 1;
+    // The greatest length of a list must not be allocated before its elements are read.
+    let huge_list = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f];
+    for bytes in [
+        encode_message(&Message::Unavailable { stripe, chunk: 0 }),
+        [&[5, 0, long_path], &[0; 2 * TreePath::MAX_LENGTH + 3][..]].concat(),
+        [&[8, stripe + 1], &[0; 3 * StripeSet::CAPACITY + 3][..]].concat(),
+        [&[8], &huge_list[..]].concat(),
+        [&[20], &huge_list[..]].concat(),
+    ] {
+        assert_eq!(Message::decode(&mut &bytes[..]), None, "{bytes:?}");
+    }
+}
