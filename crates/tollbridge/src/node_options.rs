@@ -45,6 +45,11 @@ impl NodeOptions {
         let listen = self.listen.unwrap_or((Ipv6Addr::UNSPECIFIED, default_udp_port).into());
         let socket = UdpSocket::bind(listen)
             .with_context(|| format!("cannot bind UDP address {listen}; set --listen"))?;
+        if config.role == Role::Origin && !socket.has_large_buffers() {
+            tracing::warn!(
+                "set net.core.rmem_max and wmem_max to 4194304 to avoid loss under load"
+            );
+        }
         let udp_address = socket.get_local_address();
         let http = self.http.unwrap_or((Ipv4Addr::LOCALHOST, get_http_port(config.role)).into());
         let node = Node::new(config, socket).context("cannot create the node")?;

@@ -21,6 +21,9 @@ pub use video::start_encoder;
 use crate::files::{PublisherState, StateError};
 use crate::{DatagramSocket, Node, NodeHandle, read_clock, sleep_until};
 
+/// Consecutive chunks past their playout time after which a source counts as off schedule.
+const MAX_EXPIRED_CHUNK_COUNT: u32 = 25;
+
 /// The error of a [`ChunkSource`].
 pub type SourceError = Box<dyn Error + Send + Sync>;
 
@@ -63,6 +66,9 @@ pub enum PublishError {
     /// The source failed.
     #[error(transparent)]
     Source(#[from] SourceError),
+    /// The source's clock has fallen behind the stream clock, as after a suspend of the host.
+    #[error("the source is {0} ms behind the stream clock, so no viewer can play its chunks")]
+    BehindSchedule(u64),
     /// A chunk number could not be reserved.
     #[error(transparent)]
     State(#[from] StateError),
@@ -124,6 +130,7 @@ impl Publisher {
     ) -> Result<(), PublishError> {
         let mut next_chunk = self.schedule.first_chunk;
         let mut rate_controller = LayerRateController::new(self.layout, read_clock());
+        let mut expired_count = 0;
         while !node.is_stopped() {
             let output = source.wait_for_output()?;
             let due_chunk = self.schedule.get_due_chunk(read_clock()).max(next_chunk);
@@ -140,6 +147,11 @@ impl Publisher {
                     (self.build_end_header(due_chunk), Box::default())
                 }
             };
+            let lateness = read_clock() - self.schedule.get_publication_time(header.chunk);
+            expired_count = if lateness > node.get_playout_delay() { expired_count + 1 } else { 0 };
+            if expired_count > MAX_EXPIRED_CHUNK_COUNT {
+                return Err(PublishError::BehindSchedule(lateness.as_millis()));
+            }
             self.layout = header.layout;
             next_chunk = header.chunk.saturating_add(1);
             if self.publish_chunk(node, &header, &payloads)? && header.is_last {
@@ -192,5 +204,73 @@ struct DrainOnDrop<'a>(&'a NodeHandle);
 impl Drop for DrainOnDrop<'_> {
     fn drop(&mut self) {
         block_on(self.0.start_drain());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollbridge_proto::session::PublicKey;
+    use tollbridge_proto::stream::{StreamCrypto, SyntheticSource};
+    use tollbridge_proto::{Duration, PeerConfig, Role, StreamDescriptor};
+
+    use super::*;
+    use crate::{UdpSocket, create_viewer_config};
+
+    const SIGNING_KEY: SigningKey = SigningKey([1; 32]);
+
+    /// Yields the given chunk numbers at once, whatever the schedule.
+    struct ScriptedSource(std::vec::IntoIter<u32>);
+
+    #[test]
+    fn source_that_repeats_a_number_stops_the_publisher() {
+        let result = run_publisher(read_clock(), vec![1000, 1001, 1001]);
+        assert!(matches!(result, Err(PublishError::State(StateError::ChunkReused { .. }))));
+    }
+
+    #[test]
+    fn source_that_stays_behind_schedule_stops_the_publisher() {
+        let result = run_publisher(read_clock() - Duration::from_secs(20), (1000..1050).collect());
+        assert!(matches!(result, Err(PublishError::BehindSchedule(_))), "{result:?}");
+    }
+
+    fn run_publisher(first_chunk_at: Instant, chunks: Vec<u32>) -> Result<(), PublishError> {
+        let verifying_key = StandardSuite::derive_verifying_key(&SIGNING_KEY);
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(file.path(), PublisherState::format_initial_file(verifying_key))?;
+        let descriptor = StreamDescriptor {
+            verifying_key,
+            feed_key: PublicKey([2; 32]),
+            origins: Vec::new(),
+            playout_delay: Duration::from_secs(3),
+            token_key: None,
+        };
+        let role = Role::Publisher { stream_time: get_chunk_time(1000) };
+        let config = PeerConfig { role, ..create_viewer_config(descriptor)? };
+        let node = Node::new(config, UdpSocket::bind(([127, 0, 0, 1], 0).into())?)?;
+        let publisher = Publisher {
+            signing_key: SIGNING_KEY,
+            state: Some(PublisherState::open(file.path(), verifying_key)?),
+            schedule: Schedule { first_chunk: 1000, first_chunk_at },
+            layout: create_layout(),
+            adapts_layer_rates: false,
+            last_chunk: None,
+        };
+        publisher.run(node, &mut ScriptedSource(chunks.into_iter()))
+    }
+
+    fn create_layout() -> Layout {
+        Layout::new([10, 20, 30, 40, 50]).unwrap()
+    }
+
+    impl ChunkSource for ScriptedSource {
+        fn wait_for_output(&mut self) -> Result<SourceOutput, SourceError> {
+            let source = SyntheticSource::<StandardSuite>::new(1, Duration::from_secs(1), 1.0);
+            let chunk = self.0.next().ok_or("the publisher accepted every chunk")?;
+            Ok(SourceOutput::Chunk(source.build_header(chunk, create_layout()), Box::default()))
+        }
+
+        fn set_layout(&mut self, _: Layout) -> Result<(), SourceError> {
+            Ok(())
+        }
     }
 }

@@ -67,6 +67,14 @@ impl UdpSocket {
         self.local_address
     }
 
+    /// Returns whether the kernel granted buffers large enough for an origin's bursts.
+    pub fn has_large_buffers(&self) -> bool {
+        let socket = socket2::SockRef::from(&self.socket);
+        [socket.send_buffer_size(), socket.recv_buffer_size()]
+            .into_iter()
+            .all(|size| size.is_ok_and(|bytes| bytes >= KERNEL_BUFFER_BYTES))
+    }
+
     /// Reads up to [`SLOT_COUNT`] messages and returns their number.
     fn read_messages(
         &mut self,
