@@ -37,6 +37,8 @@ pub struct SwarmOutcome {
     pub records: RunRecords,
     /// Whether SIGINT or SIGTERM ended the run early.
     pub is_interrupted: bool,
+    /// The longest time by which an action was applied after its time in the timeline.
+    pub max_action_lateness: Duration,
     /// One description for each peer that exited unasked or broke the player interface.
     pub failures: Vec<String>,
 }
@@ -59,7 +61,10 @@ pub fn run_swarm(
             report_progress(&progress);
         }
     }
-    let is_interrupted = supervisor.is_interrupted();
-    let records = recording.finish(supervisor.get_time(), supervisor.list_traffic());
-    Ok(SwarmOutcome { records, is_interrupted, failures: supervisor.take_failures() })
+    Ok(SwarmOutcome {
+        records: recording.finish(supervisor.get_time(), supervisor.list_traffic()),
+        is_interrupted: supervisor.is_interrupted(),
+        max_action_lateness: supervisor.get_max_action_lateness(),
+        failures: supervisor.take_failures(),
+    })
 }

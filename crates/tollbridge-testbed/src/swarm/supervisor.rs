@@ -58,6 +58,7 @@ pub struct Supervisor {
     busy_times: VecDeque<Instant>,
     /// For the first few of those, each slot's sent bytes at the start of the window.
     busy_baselines: VecDeque<Vec<u64>>,
+    max_action_lateness: Duration,
     failures: Vec<String>,
 }
 
@@ -87,6 +88,7 @@ impl Supervisor {
             slot_indices: BTreeMap::new(),
             busy_times: busy_times.into(),
             busy_baselines: VecDeque::new(),
+            max_action_lateness: Duration::ZERO,
             failures: Vec::new(),
         };
         if runs_publisher {
@@ -116,6 +118,7 @@ impl Supervisor {
         let mut observations = Vec::new();
         for action in self.advance_driver(self.convert_time(now))? {
             self.apply_action(&action)?;
+            self.max_action_lateness = self.max_action_lateness.max(self.get_time() - action.time);
             observations.push(Observation::Action(action));
         }
         while let Some(TimedOutput { slot_index, read_at, output }) = self.reader.poll_output() {
@@ -135,6 +138,11 @@ impl Supervisor {
             .filter(|(member, _)| member.state.link != LinkId::PUBLISHER)
             .map(|(member, sent_bytes)| TrafficRow { peer: member.state.peer, sent_bytes })
             .collect()
+    }
+
+    /// Returns the longest time by which an action was applied after its time in the timeline.
+    pub fn get_max_action_lateness(&self) -> Duration {
+        self.max_action_lateness
     }
 
     /// Returns descriptions of the peers' failures since the previous call.

@@ -7,11 +7,11 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use tollbridge_netem::Scenario;
-use tollbridge_netem::records::{CountersRow, RunRecords};
+use tollbridge_netem::records::CountersRow;
 use tollbridge_proto::Duration;
 use tollbridge_testbed::check::assess_hosts;
 use tollbridge_testbed::swarm::{
-    DEFAULT_BASE_PORT, DEFAULT_TICK, Feed, HostSet, SwarmConfig, run_swarm,
+    DEFAULT_BASE_PORT, DEFAULT_TICK, Feed, HostSet, SwarmConfig, SwarmOutcome, run_swarm,
 };
 
 use super::simulate::ScenarioArguments;
@@ -102,7 +102,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         }
     })?;
     outcome.records.write(&arguments.output)?;
-    print_costs(&outcome.records);
+    print_costs(&outcome);
     eprintln!("Wrote the records to {}", arguments.output.display());
     for failure in outcome.failures.iter().take(MAX_PRINTED_FAILURE_COUNT) {
         eprintln!("error: {failure}");
@@ -137,7 +137,7 @@ fn resolve_host(name: &str) -> anyhow::Result<IpAddr> {
     (name, 0).to_socket_addrs()?.map(|address| address.ip()).min().context("no address")
 }
 
-fn print_costs(records: &RunRecords) {
+fn print_costs(SwarmOutcome { records, max_action_lateness, .. }: &SwarmOutcome) {
     let sum_over_peers =
         |get: fn(&CountersRow) -> f64| records.counters.iter().map(get).sum::<f64>();
     let Some(health) = assess_hosts(&records.hosts) else { return };
@@ -148,10 +148,12 @@ fn print_costs(records: &RunRecords) {
             / records.counters.len() as f64,
     );
     eprintln!(
-        "Host: CPU {:.0} % at p95, emulator lateness {} ms at p99, {} packets dropped",
+        "Host: CPU {:.0} % at p95, emulator lateness {} ms at p99, {} packets dropped, \
+         events up to {} ms late",
         health.cpu_share_p95.unwrap_or(0.0) * 100.0,
         health.lateness_p99_ms.unwrap_or(0.0),
         health.socket_drop_count,
+        max_action_lateness.as_millis(),
     );
     if health.is_host_limited {
         eprintln!("warning: this host, not the links, was the limit; run fewer viewers on it");
