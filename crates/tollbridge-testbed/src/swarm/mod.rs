@@ -37,7 +37,7 @@ pub struct SwarmOutcome {
     pub records: RunRecords,
     /// Whether SIGINT or SIGTERM ended the run early.
     pub is_interrupted: bool,
-    /// The longest time by which an action was applied after its time in the timeline.
+    /// The longest time by which an action took effect after its time in the timeline.
     pub max_action_lateness: Duration,
     /// One description for each peer that exited unasked or broke the player interface.
     pub failures: Vec<String>,
@@ -45,7 +45,7 @@ pub struct SwarmOutcome {
 
 /// Runs this host's share of a scenario, and calls `report_progress` once a second.
 ///
-/// No child process outlives the calling thread, even if the runner is killed.
+/// No child process outlives the call, even if the runner is killed.
 pub fn run_swarm(
     config: SwarmConfig,
     mut report_progress: impl FnMut(&Progress),

@@ -22,6 +22,9 @@ use super::{Feed, SwarmError, keys};
 use crate::emulator::{EmulatedSocket, EmulatorConfig, EmulatorHealth, SharedMemory};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// On a busy host, viewers yield to the runner, which timestamps their output, and to the origins
+/// and the publisher, which stand for machines of their own.
+const VIEWER_NICE_INCREMENT: i32 = 5;
 
 /// What the runner tells a peer process.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -82,6 +85,10 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
     let role = if is_origin { Role::Origin } else { Role::Viewer };
     let mut node = Node::new(build_peer_config(specification, role)?, socket)?;
     let service = start_service(&node)?;
+    if role == Role::Viewer {
+        // On Linux this applies to the calling thread, and not to the one that serves the player.
+        rustix::process::nice(VIEWER_NICE_INCREMENT)?;
+    }
     let mut next_sample = read_clock() + SAMPLE_INTERVAL;
     let mut fault = None;
     while node.run_once()? {

@@ -1,10 +1,13 @@
 //! Starting and signalling peer processes.
 
 use std::fs::File;
+use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc;
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile};
 use tollbridge_proto::Instant;
@@ -14,13 +17,19 @@ use super::peer::PeerSpecification;
 use super::{SwarmConfig, SwarmError};
 use crate::emulator::{EmulatorConfig, HostDirectory};
 
-/// Starts the processes of one host.
+/// Starting a process blocks until the child has been scheduled, which takes tens of milliseconds
+/// on a busy host, so this many threads do it side by side.
+const SPAWN_THREAD_COUNT: usize = 16;
+
+/// Starts the processes of one host. The kernel kills each when the thread that started it ends,
+/// which is when the launcher is dropped.
 #[derive(Debug)]
 pub struct Launcher {
     config: SwarmConfig,
     directory: HostDirectory,
     start: Instant,
     shared_file: File,
+    threads: ThreadPool,
 }
 
 impl Launcher {
@@ -34,10 +43,18 @@ impl Launcher {
         // The runner holds a pipe and a connection per viewer.
         let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-        Ok(Self { config, directory, start, shared_file })
+        let threads = ThreadPoolBuilder::new().num_threads(SPAWN_THREAD_COUNT).build();
+        Ok(Self {
+            config,
+            directory,
+            start,
+            shared_file,
+            threads: threads.map_err(io::Error::other)?,
+        })
     }
 
-    /// Starts the peer on `link`, and returns it with its standard output.
+    /// Begins to start the peer on `link`, and returns it with its standard output. If the start
+    /// fails, that output ends, and the next operation on the process returns the error.
     pub fn spawn_peer(
         &self,
         link: LinkId,
@@ -60,40 +77,56 @@ impl Launcher {
                 tick: self.config.tick,
             },
         };
-        let (output, output_writer) = std::io::pipe().map_err(SwarmError::Spawn)?;
-        let child = Command::new(&self.config.peer_program)
+        let (output, output_writer) = io::pipe().map_err(SwarmError::Spawn)?;
+        let mut command = Command::new(&self.config.peer_program);
+        command
             .args(&self.config.peer_arguments)
             .arg(serde_json::to_string(&specification)?)
             .stdin(Stdio::from(self.shared_file.try_clone().map_err(SwarmError::Spawn)?))
             .stdout(output_writer)
             // Ctrl-C in a terminal is then for the runner alone.
-            .process_group(0)
-            .spawn()
-            .map_err(SwarmError::Spawn)?;
-        Ok((PeerProcess(child), output.into()))
+            .process_group(0);
+        let (sender, spawn_result) = mpsc::sync_channel(1);
+        // The process waits for the result before it is dropped, so the receiver is open.
+        self.threads.spawn_fifo(move || drop(sender.send(command.spawn())));
+        Ok((PeerProcess { spawn_result, child: None }, output.into()))
     }
 }
 
 /// A child process that has not been reaped. Dropping it kills and reaps it.
 #[derive(Debug)]
-pub struct PeerProcess(Child);
+pub struct PeerProcess {
+    spawn_result: mpsc::Receiver<io::Result<Child>>,
+    child: Option<Child>,
+}
 
 impl PeerProcess {
     /// Sends `signal`. The process ID cannot have been reused, since only `self` reaps it.
-    pub fn send_signal(&self, signal: Signal) -> Result<(), SwarmError> {
-        Ok(rustix::process::kill_process(Pid::from_child(&self.0), signal)?)
+    pub fn send_signal(&mut self, signal: Signal) -> Result<(), SwarmError> {
+        Ok(rustix::process::kill_process(Pid::from_child(self.wait_for_start()?), signal)?)
     }
 
     /// Returns how the process ended. The signal does not change the status of one that is exiting.
     pub fn kill_and_reap(mut self) -> Result<ExitStatus, SwarmError> {
-        self.0.kill()?;
-        Ok(self.0.wait()?)
+        let child = self.wait_for_start()?;
+        child.kill()?;
+        Ok(child.wait()?)
+    }
+
+    fn wait_for_start(&mut self) -> Result<&mut Child, SwarmError> {
+        let child = match self.child.take() {
+            Some(child) => Ok(child),
+            None => self.spawn_result.recv().map_err(io::Error::other)?,
+        };
+        Ok(self.child.insert(child.map_err(SwarmError::Spawn)?))
     }
 }
 
 impl Drop for PeerProcess {
     fn drop(&mut self) {
-        // `Child` sends no signal to a process that it has reaped.
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        if let Ok(child) = self.wait_for_start() {
+            // `Child` sends no signal to a process that it has reaped.
+            let _ = child.kill().and_then(|()| child.wait());
+        }
     }
 }

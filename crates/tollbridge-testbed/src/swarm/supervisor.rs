@@ -35,6 +35,8 @@ struct Member {
     state: TrueState,
     /// `None` once it has been reaped.
     process: Option<PeerProcess>,
+    /// When the timeline starts it.
+    start_time: Instant,
     is_ready: bool,
     base_subtree_size: u32,
 }
@@ -92,7 +94,7 @@ impl Supervisor {
             failures: Vec::new(),
         };
         if runs_publisher {
-            supervisor.start_member(build_publisher_state())?;
+            supervisor.start_member(Instant::ZERO, build_publisher_state())?;
         }
         Ok(supervisor)
     }
@@ -118,11 +120,11 @@ impl Supervisor {
         let mut observations = Vec::new();
         for action in self.advance_driver(self.convert_time(now))? {
             self.apply_action(&action)?;
-            self.max_action_lateness = self.max_action_lateness.max(self.get_time() - action.time);
+            self.record_lateness(action.time, read_clock());
             observations.push(Observation::Action(action));
         }
         while let Some(TimedOutput { slot_index, read_at, output }) = self.reader.poll_output() {
-            self.handle_output(slot_index, &output)?;
+            self.handle_output(slot_index, read_at, &output)?;
             let TrueState { peer, link, .. } = self.members[slot_index].state;
             if link != LinkId::PUBLISHER {
                 let time = self.convert_time(read_at);
@@ -140,7 +142,7 @@ impl Supervisor {
             .collect()
     }
 
-    /// Returns the longest time by which an action was applied after its time in the timeline.
+    /// Returns the longest time by which an action took effect after its time in the timeline.
     pub fn get_max_action_lateness(&self) -> Duration {
         self.max_action_lateness
     }
@@ -152,6 +154,11 @@ impl Supervisor {
 
     fn convert_time(&self, time: Instant) -> Instant {
         Instant::ZERO + (time - self.start)
+    }
+
+    fn record_lateness(&mut self, planned_time: Instant, done_at: Instant) {
+        let lateness = self.convert_time(done_at) - planned_time;
+        self.max_action_lateness = self.max_action_lateness.max(lateness);
     }
 
     fn list_sent_bytes(&self) -> Vec<u64> {
@@ -184,7 +191,7 @@ impl Supervisor {
 
     fn apply_action(&mut self, action: &Action) -> Result<(), SwarmError> {
         let signals: &[Signal] = match action.kind {
-            ActionKind::Start => return self.start_member(action.state),
+            ActionKind::Start => return self.start_member(action.time, action.state),
             ActionKind::Leave => &[Signal::TERM, Signal::CONT],
             ActionKind::Crash => &[Signal::KILL],
             ActionKind::Pause => &[Signal::STOP],
@@ -201,11 +208,11 @@ impl Supervisor {
         if action.kind == ActionKind::Resume {
             slot.store_resume_time(read_clock());
         }
-        let Some(process) = &member.process else { return Ok(()) };
+        let Some(process) = &mut member.process else { return Ok(()) };
         signals.iter().try_for_each(|&signal| process.send_signal(signal))
     }
 
-    fn start_member(&mut self, state: TrueState) -> Result<(), SwarmError> {
+    fn start_member(&mut self, start_time: Instant, state: TrueState) -> Result<(), SwarmError> {
         let index = self.members.len();
         if index == SharedMemory::SLOT_COUNT {
             let cause = format!("the scenario starts more than {index} processes on one host");
@@ -219,15 +226,30 @@ impl Supervisor {
         let (process, stdout) = self.launcher.spawn_peer(state.link, index)?;
         self.reader.add_process(index, stdout, state.role == PeerRole::Viewer);
         let process = Some(process);
-        self.members.push(Member { state, process, is_ready: false, base_subtree_size: 0 });
+        self.members.push(Member {
+            state,
+            process,
+            start_time,
+            is_ready: false,
+            base_subtree_size: 0,
+        });
         Ok(())
     }
 
-    fn handle_output(&mut self, slot_index: usize, output: &Output) -> Result<(), SwarmError> {
+    fn handle_output(
+        &mut self,
+        slot_index: usize,
+        read_at: Instant,
+        output: &Output,
+    ) -> Result<(), SwarmError> {
         let member = &mut self.members[slot_index];
         let TrueState { peer, link, process: process_state, .. } = member.state;
         match output {
-            Output::Ready(_) => member.is_ready = true,
+            Output::Ready(_) => {
+                member.is_ready = true;
+                let start_time = member.start_time;
+                self.record_lateness(start_time, read_at);
+            }
             Output::Sample(sample) => {
                 let base_stripes = sample.status.stripes.iter().filter(|stripe| stripe.layer == 0);
                 member.base_subtree_size =
@@ -258,7 +280,7 @@ impl Supervisor {
 impl Drop for Supervisor {
     /// Signals all processes before the first is reaped, so that they exit in parallel.
     fn drop(&mut self) {
-        for process in self.members.iter().filter_map(|member| member.process.as_ref()) {
+        for process in self.members.iter_mut().filter_map(|member| member.process.as_mut()) {
             let _ = process.send_signal(Signal::KILL);
         }
     }
