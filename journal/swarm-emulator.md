@@ -76,3 +76,9 @@ counter, so that loss on the real network shows too.
   run reported as host-limited. It also showed a fault of the runner: starting a process waits until the
   child is scheduled, so one thread fell 11 s behind the joins and read no output meanwhile. Processes now
   start on 16 threads, and viewers run five nice levels below the runner and the origins.
+- The second such run kept up with the joins within 1 s and scored 0.65, with 12 cores taken by other jobs.
+  Chunks were recorded as late even in seconds when no packet was over 110 ms late, which pointed at the
+  runner's two reading threads.
+- With eight reading threads, and about 9 cores taken by other jobs, the first 54 s scored 0.994 on 20 cores
+  (1.06 % of a core per process), with no late chunk. Lateness at p99 was 32 ms, so the run still counts as
+  host-limited. The load differed between these three runs, so they do not isolate each change.

@@ -19,7 +19,8 @@ use tollbridge_proto::Instant;
 
 use super::peer::{PeerMessage, PeerSample};
 
-const THREAD_COUNT: usize = 2;
+/// On a saturated host, the share of the CPU that reading gets grows with its number of threads.
+const THREAD_COUNT: usize = 8;
 /// Several seconds of the output of 2,000 viewers.
 const QUEUE_LENGTH: usize = 1 << 16;
 /// An HTTP/1.0 response has no chunked encoding, so its body is the lines themselves.
