@@ -60,7 +60,9 @@ def build_camera_graph() -> str:
     corners = [
         f"x{index}='{center_x}+({x_scale})*{half_width}'"
         f":y{index}='{center_y}+({y_scale})*{half_width}'"
-        for index, (x_scale, y_scale) in enumerate([(-1.1, -0.6), (1.1, -0.6), (-0.9, 0.6), (0.9, 0.6)])
+        for index, (x_scale, y_scale) in enumerate(
+            [(-1.1, -0.6), (1.1, -0.6), (-0.9, 0.6), (0.9, 0.6)]
+        )
     ]
     return (
         f"[scene{PLAYER_COUNT}]perspective={':'.join(corners)}:eval=frame,scale=1920:1080,"

@@ -1,13 +1,14 @@
 //! Encodes the pictures and sound of one chunk into layer payloads.
 
 use std::time::{Duration, Instant};
+use std::{array, mem};
 
 use tollbridge_proto::LAYER_COUNT;
 
-use super::limiter::RateWindow;
+use super::config::{DEFAULT_LAYER_KBPS, validate_layer_kbps};
 use super::raw::SAMPLES_PER_MS;
-use super::vpx::VpxEncoder;
-use super::{EncoderError, Picture, RawChunk, ladder};
+use super::video::{EncodedPicture, PicturePosition, VideoEncoder};
+use super::{EncoderError, RawChunk, ladder};
 use crate::payload::{AUDIO_PACKET_MS, AUDIO_SAMPLE_RATE, CHUNK_MS, Frame, LayerPayload};
 
 const AUDIO_KBPS: usize = 24;
@@ -20,8 +21,8 @@ const FRAMING_BYTES: usize = 48;
 pub struct ChunkPlan {
     /// The chunk number. A chunk that does not follow the previous one starts with a keyframe.
     pub chunk: u32,
-    /// Whether to start with a keyframe.
-    pub is_keyframe: bool,
+    /// Whether to start with a keyframe outside the regular interval.
+    pub is_keyframe_forced: bool,
     /// The cumulative payload rates. A change takes effect at a keyframe.
     pub layer_kbps: [u32; LAYER_COUNT],
     /// The largest height of the top layer. A change takes effect at a keyframe.
@@ -47,37 +48,40 @@ pub struct EncodedChunk {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct ChunkReport {
     pub(super) height: u32,
+    pub(super) encoded_picture_count: u32,
     pub(super) late_picture_count: u32,
     pub(super) rate_limited_picture_count: u32,
 }
 
-/// The VP9 and Opus encoders, with the limits on each layer's rate.
+/// The VP9 and Opus encoders.
+///
+/// In any five consecutive chunks, the base payloads stay within their rate, and the payloads of
+/// each other layer within 1.25 times theirs.
 pub struct ChunkEncoder {
-    thread_count: usize,
+    keyframe_interval_chunks: u32,
     audio: opus::Encoder,
-    video: Option<VpxEncoder>,
+    video: VideoEncoder,
     layer_kbps: [u32; LAYER_COUNT],
-    base_window: RateWindow,
-    needs_keyframe: bool,
     next_chunk: Option<u32>,
+    was_keyframe_forced: bool,
     report: ChunkReport,
 }
 
 impl ChunkEncoder {
-    /// Creates an encoder that uses up to `core_count` cores.
-    pub fn new(core_count: usize) -> Result<Self, EncoderError> {
+    /// Creates an encoder that uses up to `core_count` cores, and starts each chunk whose number is
+    /// a multiple of `keyframe_interval_chunks` with a keyframe.
+    pub fn new(core_count: usize, keyframe_interval_chunks: u32) -> Result<Self, EncoderError> {
         let mut audio =
             opus::Encoder::new(AUDIO_SAMPLE_RATE, opus::Channels::Mono, opus::Application::Audio)?;
         audio.set_bitrate(opus::Bitrate::Bits(AUDIO_KBPS as i32 * 1000))?;
         audio.set_vbr(false)?;
         Ok(Self {
-            thread_count: core_count.clamp(1, 8),
+            keyframe_interval_chunks,
             audio,
-            video: None,
-            layer_kbps: [0; LAYER_COUNT],
-            base_window: RateWindow::new(6000),
-            needs_keyframe: true,
+            video: VideoEncoder::new(core_count),
+            layer_kbps: DEFAULT_LAYER_KBPS,
             next_chunk: None,
+            was_keyframe_forced: false,
             report: ChunkReport::default(),
         })
     }
@@ -88,92 +92,95 @@ impl ChunkEncoder {
         raw: &RawChunk,
         plan: &ChunkPlan,
     ) -> Result<EncodedChunk, EncoderError> {
-        self.needs_keyframe |= plan.is_keyframe || self.next_chunk != Some(plan.chunk);
-        self.next_chunk = plan.chunk.checked_add(1);
-        let height = ladder::round_height_down(
-            raw.pictures.first().map_or(0, |picture| picture.get_height()).min(plan.max_height),
-        );
-        if self.needs_keyframe
-            && (plan.layer_kbps != self.layer_kbps || self.report.height != height)
+        validate_layer_kbps(plan.layer_kbps)?;
+        if plan.is_keyframe_forced
+            || plan.chunk.is_multiple_of(self.keyframe_interval_chunks)
+            || self.next_chunk != Some(plan.chunk)
         {
-            let kbps = std::array::from_fn(|layer| match layer {
-                0 => (plan.layer_kbps[0] - 26) * 82 / 100,
-                _ => (plan.layer_kbps[layer] - plan.layer_kbps[layer - 1]) * 92 / 100,
-            });
-            self.video = Some(VpxEncoder::new(height, self.thread_count, kbps)?);
+            let source_height = raw.pictures.first().map_or(0, |picture| picture.get_height());
+            self.video
+                .request_keyframe(ladder::round_height_down(source_height.min(plan.max_height)));
             self.layer_kbps = plan.layer_kbps;
-            self.report.height = height;
         }
-        self.report = ChunkReport { height: self.report.height, ..ChunkReport::default() };
-        self.base_window
-            .start_chunk((self.layer_kbps[0] as usize - AUDIO_KBPS) * 25 - FRAMING_BYTES);
+        self.next_chunk = plan.chunk.checked_add(1);
+        self.report = ChunkReport { height: self.video.get_height(), ..ChunkReport::default() };
+        self.video.start_chunk(array::from_fn(|layer| get_video_budget(self.layer_kbps, layer)));
 
-        let mut pictures = Vec::new();
-        let mut switch_mask = 0;
-        for (index, picture) in raw.pictures.iter().enumerate() {
-            let offset_ms = (index * usize::from(CHUNK_MS) / raw.pictures.len()) as u8;
-            let remaining = Duration::from_millis((CHUNK_MS - offset_ms).into());
-            let is_keyframe = self.needs_keyframe && index == 0;
-            let is_late =
-                plan.deadline.is_some_and(|deadline| Instant::now() + remaining > deadline);
-            let mut frames = Default::default();
-            if is_late && !is_keyframe {
-                self.report.late_picture_count += 1;
-            } else if self.needs_keyframe == is_keyframe {
-                frames =
-                    self.encode_picture(picture, CHUNK_MS / raw.pictures.len() as u8, is_keyframe)?;
-            }
-            let is_switch_point = is_keyframe && !self.needs_keyframe;
-            if is_switch_point {
-                switch_mask = 0b11111;
-            }
-            pictures.push((offset_ms, is_switch_point, frames));
-        }
+        let pictures = self.encode_pictures(raw, plan)?;
         let audio_packets = (raw.samples.chunks(usize::from(AUDIO_PACKET_MS) * SAMPLES_PER_MS))
             .map(|samples| self.audio.encode_vec(samples, AUDIO_PACKET_BYTES))
             .collect::<Result<Vec<_>, _>>()?;
-        let payloads = std::array::from_fn(|layer| {
-            LayerPayload {
-                frames: pictures
-                    .iter()
-                    .map(|(offset_ms, is_switch_point, frames)| Frame {
-                        offset_ms: *offset_ms,
-                        is_switch_point: *is_switch_point,
-                        data: &frames[layer],
-                    })
-                    .collect(),
-                audio_packets: audio_packets
-                    .iter()
-                    .filter(|_| layer == 0)
-                    .map(Vec::as_slice)
-                    .collect(),
-            }
-            .to_bytes()
-        });
-        Ok(EncodedChunk { chunk: plan.chunk, payloads, switch_mask, layer_kbps: self.layer_kbps })
+        let keyframe = pictures.first().filter(|picture| picture.is_keyframe);
+        Ok(EncodedChunk {
+            chunk: plan.chunk,
+            payloads: array::from_fn(|layer| build_payload(layer, &pictures, &audio_packets)),
+            switch_mask: keyframe.map_or(0, |picture| (1 << picture.frames.len()) - 1),
+            layer_kbps: self.layer_kbps,
+        })
     }
 
     pub(super) fn get_report(&self) -> ChunkReport {
         self.report
     }
 
-    fn encode_picture(
+    fn encode_pictures(
         &mut self,
-        picture: &Picture,
-        duration_ms: u8,
-        is_keyframe: bool,
-    ) -> Result<[Vec<u8>; LAYER_COUNT], EncoderError> {
-        let video = self.video.as_mut().expect("the first chunk creates the encoder");
-        let scaled = (picture.get_height() != video.get_height())
-            .then(|| picture.scale_to_height(video.get_height()));
-        let frames =
-            video.encode_picture(scaled.as_ref().unwrap_or(picture), duration_ms, is_keyframe)?;
-        self.needs_keyframe = frames[0].len() > self.base_window.get_allowance();
-        if self.needs_keyframe {
-            self.report.rate_limited_picture_count += 1;
-            return Ok(Default::default());
+        raw: &RawChunk,
+        plan: &ChunkPlan,
+    ) -> Result<Vec<EncodedPicture>, EncoderError> {
+        let picture_count = raw.pictures.len();
+        // Two forced keyframes in a row predict more of them.
+        let was_forced = mem::replace(&mut self.was_keyframe_forced, plan.is_keyframe_forced);
+        let interval =
+            if was_forced && plan.is_keyframe_forced { 1 } else { self.keyframe_interval_chunks };
+        let upcoming_keyframes = array::from_fn(|index| {
+            plan.chunk.wrapping_add(index as u32 + 1).is_multiple_of(interval)
+        });
+        let mut pictures = Vec::with_capacity(picture_count);
+        for (index, picture) in raw.pictures.iter().enumerate() {
+            let remaining =
+                Duration::from_millis((CHUNK_MS - get_offset_ms(index, picture_count)).into());
+            let is_late =
+                plan.deadline.is_some_and(|deadline| Instant::now() + remaining > deadline);
+            // Keyframes start a chunk, because viewers join and add layers only there.
+            if self.video.is_keyframe_due() && index > 0 {
+                self.report.rate_limited_picture_count += 1;
+                pictures.push(self.video.repeat_picture());
+            } else if is_late && !self.video.is_keyframe_due() {
+                self.report.late_picture_count += 1;
+                pictures.push(self.video.repeat_picture());
+            } else {
+                let position = PicturePosition { index, picture_count, upcoming_keyframes };
+                let encoded = self.video.encode_picture(picture, position)?;
+                self.report.encoded_picture_count += 1;
+                self.report.rate_limited_picture_count +=
+                    u32::from(encoded.frames.len() < LAYER_COUNT);
+                pictures.push(encoded);
+            }
         }
-        self.base_window.spend_bytes(frames[0].len());
-        Ok(frames)
+        Ok(pictures)
     }
+}
+
+/// Returns the nominal bytes of VP9 data in one chunk of `layer`.
+fn get_video_budget(layer_kbps: [u32; LAYER_COUNT], layer: usize) -> usize {
+    let other_kbps = layer.checked_sub(1).map_or(AUDIO_KBPS, |lower| layer_kbps[lower] as usize);
+    (layer_kbps[layer] as usize - other_kbps) * usize::from(CHUNK_MS) / 8 - FRAMING_BYTES
+}
+
+fn get_offset_ms(index: usize, picture_count: usize) -> u8 {
+    ((index * usize::from(CHUNK_MS) + picture_count / 2) / picture_count) as u8
+}
+
+fn build_payload(layer: usize, pictures: &[EncodedPicture], audio_packets: &[Vec<u8>]) -> Vec<u8> {
+    let frames = pictures.iter().enumerate().map_while(|(index, picture)| {
+        Some(Frame {
+            offset_ms: get_offset_ms(index, pictures.len()),
+            is_switch_point: picture.is_keyframe,
+            data: picture.frames.get(layer)?,
+        })
+    });
+    let audio_packets = if layer == 0 { audio_packets } else { &[] };
+    let audio_packets = audio_packets.iter().map(Vec::as_slice).collect();
+    LayerPayload { frames: frames.collect(), audio_packets }.to_bytes()
 }

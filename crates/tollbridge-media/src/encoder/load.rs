@@ -97,11 +97,11 @@ mod tests {
     use super::*;
 
     /// Runs on a machine that takes `millis_at_720p` per chunk, in proportion to the pixel count.
-    fn run_chunks(governor: &mut LoadGovernor, millis_at_720p: u32, chunk_count: u32) {
+    fn run_chunks(governor: &mut LoadGovernor, millis_at_720p: u64, chunk_count: u32) {
         for _ in 0..chunk_count {
             let height = governor.get_height();
-            let millis = millis_at_720p * height * height / (720 * 720);
-            governor.record_chunk(height, Duration::from_millis(millis.into()));
+            let millis = millis_at_720p * u64::from(height * height) / (720 * 720);
+            governor.record_chunk(height, Duration::from_millis(millis));
         }
     }
 

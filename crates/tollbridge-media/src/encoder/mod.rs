@@ -4,15 +4,17 @@
 //! buffer for each chunk number, so the feed's own clock never decides when a chunk is published.
 //! [`Encoder`] is that whole pipeline; [`ChunkEncoder`] is its codec stage, which reads no feed.
 
+mod activity;
 mod chunk;
 mod config;
 mod error;
 mod ingest;
 mod ladder;
-mod limiter;
 mod load;
+mod rate_control;
 mod raw;
 mod source;
+mod video;
 mod vpx;
 mod worker;
 

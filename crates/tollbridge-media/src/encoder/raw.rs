@@ -38,7 +38,7 @@ impl Picture {
     }
 
     /// Returns a copy with `height` rows, which must be a multiple of 18.
-    pub(super) fn scale_to_height(&self, height: u32) -> Self {
+    pub fn scale_to_height(&self, height: u32) -> Self {
         let options =
             ResizeOptions::new().resize_alg(ResizeAlg::Convolution(FilterType::CatmullRom));
         let mut resizer = Resizer::new();

@@ -47,10 +47,7 @@ impl Source {
                 "requires a passphrase or stream key of 10 to 79 bytes"
             }
             (Self::Udp { .. }, Some(_)) => "cannot check a passphrase; use srt:// instead",
-            (Self::Udp { address, sender }, None)
-                if !address.ip().is_loopback()
-                    && !(is_private(address.ip()) && sender.is_some_and(is_private)) =>
-            {
+            (Self::Udp { address, sender }, None) if !is_trusted_udp(address.ip(), *sender) => {
                 "cannot authenticate its sender: use srt://, or a private unicast address with \
                  ?sender=ADDRESS on a trusted network"
             }
@@ -58,6 +55,10 @@ impl Source {
         };
         Err(EncoderError::InvalidSource(format!("{self} {problem}")))
     }
+}
+
+fn is_trusted_udp(address: IpAddr, sender: Option<IpAddr>) -> bool {
+    address.is_loopback() || (is_private(address) && sender.is_some_and(is_private))
 }
 
 fn is_private(address: IpAddr) -> bool {

@@ -41,7 +41,6 @@ pub(super) struct Worker {
     encoder: ChunkEncoder,
     governor: LoadGovernor,
     controls: Arc<Mutex<Controls>>,
-    keyframe_interval_chunks: u32,
 }
 
 impl Worker {
@@ -54,10 +53,9 @@ impl Worker {
         Ok(Self {
             clock,
             ingest,
-            encoder: ChunkEncoder::new(config.get_core_count())?,
+            encoder: ChunkEncoder::new(config.get_core_count(), config.keyframe_interval_chunks)?,
             governor: LoadGovernor::new(config.get_max_height()),
             controls,
-            keyframe_interval_chunks: config.keyframe_interval_chunks,
         })
     }
 
@@ -103,8 +101,7 @@ impl Worker {
             let mut controls = lock_mutex(&self.controls);
             ChunkPlan {
                 chunk,
-                is_keyframe: std::mem::take(&mut controls.is_keyframe_requested)
-                    || chunk.is_multiple_of(self.keyframe_interval_chunks),
+                is_keyframe_forced: std::mem::take(&mut controls.is_keyframe_requested),
                 layer_kbps: controls.layer_kbps,
                 max_height: self.governor.get_height(),
                 deadline: Some(due_time),
@@ -115,8 +112,8 @@ impl Worker {
         let report = self.encoder.get_report();
 
         let picture_count = raw.pictures.len() as u32;
-        let timely_count = picture_count - report.late_picture_count;
-        let encoding_time = (start_time.elapsed() * picture_count).checked_div(timely_count);
+        let encoding_time =
+            (start_time.elapsed() * picture_count).checked_div(report.encoded_picture_count);
         self.governor.record_chunk(report.height, encoding_time.unwrap_or(Duration::MAX));
 
         let status = &mut lock_mutex(&self.controls).status;

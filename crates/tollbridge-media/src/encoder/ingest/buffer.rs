@@ -18,7 +18,9 @@ const TARGET_LEVEL_MS: i64 = 800;
 const LEVEL_TOLERANCE_MS: f64 = 150.0;
 /// Above this level, a file is not decoded further.
 const FILE_LEVEL_MS: i64 = 1200;
-/// Above this level, a live feed skips ahead to the target level.
+/// A live feed that delivers more than this between two reads is catching up.
+const BURST_MS: i64 = 3 * CHUNK_MS;
+/// Above this level, a live feed skips ahead, and an underrun makes that gap explicit.
 const MAX_LEVEL_MS: i64 = 2000;
 /// A timestamp this far from the newest one is a jump of the feed's clock, and is spliced.
 const MAX_STEP_MS: i64 = 2000;
@@ -41,7 +43,10 @@ pub(super) struct FeedBuffer {
     /// What to add to a timestamp of the current session, once it has begun.
     offset_ms: Option<i64>,
     smoothed_level_ms: f64,
+    /// Whether the next chunk will not continue the previous one.
     is_filling: bool,
+    /// The value of `newest_ms` at the previous read.
+    previous_newest_ms: i64,
     has_ended: bool,
 }
 
@@ -57,6 +62,7 @@ impl FeedBuffer {
             offset_ms: None,
             smoothed_level_ms: 0.0,
             is_filling: true,
+            previous_newest_ms: 0,
             has_ended: false,
         }
     }
@@ -101,17 +107,23 @@ impl FeedBuffer {
 
     /// Takes the next chunk. After an underrun, reading resumes once the target level is reached.
     pub(super) fn read_chunk(&mut self) -> FeedRead {
+        let arrived_ms =
+            self.newest_ms - std::mem::replace(&mut self.previous_newest_ms, self.newest_ms);
         let level_ms = self.get_level_ms();
-        let required_ms = match (self.has_ended, self.is_filling) {
-            (true, _) => 1,
-            (false, true) => TARGET_LEVEL_MS,
-            (false, false) => CHUNK_MS,
+        let is_ready = match (self.has_ended, self.is_filling) {
+            (true, _) => level_ms > 0,
+            // A new ffmpeg process first delivers the backlog from the time it spent probing.
+            (false, true) => {
+                level_ms >= TARGET_LEVEL_MS && !(self.is_live && arrived_ms > BURST_MS)
+            }
+            (false, false) => level_ms >= CHUNK_MS,
         };
-        if level_ms < required_ms || self.pictures.is_empty() {
+        if !is_ready || self.pictures.is_empty() {
             self.is_filling = true;
             return if self.has_ended { FeedRead::End } else { FeedRead::Underrun };
         }
-        if std::mem::take(&mut self.is_filling) {
+        if std::mem::take(&mut self.is_filling) && self.is_live {
+            self.advance_position(level_ms - TARGET_LEVEL_MS);
             self.smoothed_level_ms = TARGET_LEVEL_MS as f64;
         }
         let span_ms = CHUNK_MS + self.get_drift_correction_ms();
@@ -137,7 +149,8 @@ impl FeedBuffer {
     fn limit_level(&mut self) {
         let can_skip = self.is_live || self.pictures.is_empty();
         if can_skip && self.get_level_ms() > MAX_LEVEL_MS {
-            self.advance_position(self.get_level_ms() - TARGET_LEVEL_MS);
+            self.advance_position(self.get_level_ms() - TARGET_LEVEL_MS + CHUNK_MS);
+            self.is_filling = true;
         }
     }
 
@@ -249,7 +262,8 @@ mod tests {
         let (indexes, underrun_count) =
             play_feed(80, 0, |index| index * 40 + jumps_ms[index as usize / 100]);
         assert_eq!(underrun_count, 0);
-        assert!(indexes.iter().enumerate().all(|(expected, &index)| index == expected as u8));
+        assert!(indexes.len() > 350);
+        assert!(indexes.windows(2).all(|pair| pair[1] == pair[0].wrapping_add(1)));
     }
 
     #[test]

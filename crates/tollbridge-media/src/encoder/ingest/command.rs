@@ -61,8 +61,12 @@ fn add_input(command: &mut Command, input: Input, max_height: u32) {
             url.push(path);
             command.args(["-protocol_whitelist", "file", "-i"]).arg(url)
         }
-        Input::TransportStream => command.args("-scan_all_pmts 0 -f mpegts -i pipe:0".split(' ')),
-        Input::Flv => command.args("-analyzeduration 1000000 -f flv -i pipe:0".split(' ')),
+        Input::TransportStream => {
+            command.args("-fpsprobesize 0 -scan_all_pmts 0 -f mpegts -i pipe:0".split(' '))
+        }
+        Input::Flv => {
+            command.args("-fpsprobesize 0 -analyzeduration 1000000 -f flv -i pipe:0".split(' '))
+        }
     };
 }
 

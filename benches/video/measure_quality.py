@@ -1,0 +1,120 @@
+#!/usr/bin/env python3
+"""Prints the VMAF of each layer prefix beside single-layer renditions at the same five rates.
+
+Every stream has 25 frames/s and a keyframe each second, and is scored at 1080p after bicubic
+upscaling. A rendition gets its rate less that of the audio, at the best of three heights. The
+layering penalty is a prefix's rate over the rate at which a rendition reaches the same score.
+"""
+
+import argparse
+import itertools
+import math
+import re
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+RATES_KBPS = [300, 700, 1400, 2600, 4500]
+AUDIO_KBPS = 24
+HEIGHTS = [360, 540, 720, 1080]
+CODEC_OPTIONS = {
+    "VP9": "-c:v libvpx-vp9 -deadline realtime -cpu-used 7 -lag-in-frames 0",
+    "x264": "-c:v libx264 -preset veryfast -sc_threshold 0",
+}
+FFMPEG = ["ffmpeg", "-nostdin", "-v", "error"]
+
+
+def score_stream(arguments: argparse.Namespace, stream_path: Path) -> float:
+    """Returns the mean VMAF over every seventh frame, which covers all keyframe phases."""
+    prepare = "settb=1/25,setpts=N,setparams=colorspace=bt709:range=tv,scale=1920:1080"
+    graph = f"[0:v]{prepare}[test];[1:v]{prepare}[source];[test][source]libvmaf=n_subsample=7"
+    # Decoding in a separate process keeps the graph from restarting when the resolution changes.
+    decode = [*FFMPEG, "-i", str(stream_path), "-an", "-s", "1920x1080", "-f", "yuv4mpegpipe", "-"]
+    score = [
+        arguments.vmaf_ffmpeg,
+        "-i",
+        "-",
+        "-i",
+        arguments.clip,
+        "-lavfi",
+        graph,
+        "-f",
+        "null",
+        "-",
+    ]
+    with subprocess.Popen(decode, stdout=subprocess.PIPE) as decoder:
+        result = subprocess.run(score, stdin=decoder.stdout, capture_output=True, text=True)
+    match = re.search(r"VMAF score: ([0-9.]+)", result.stderr)
+    if match is None:
+        raise SystemExit(f"--vmaf-ffmpeg {arguments.vmaf_ffmpeg} failed:\n{result.stderr[-500:]}")
+    return float(match[1])
+
+
+def encode_layers(arguments: argparse.Namespace, height: int, directory: Path) -> list[Path]:
+    """Runs the product's encoder, which prints its rates and speed, and returns the prefixes."""
+    decode = [*FFMPEG, "-i", arguments.clip, "-vf", f"scale=-2:{height}", "-f", "rawvideo", "-"]
+    print(f"{height}p on {arguments.cores} cores:", flush=True)
+    with subprocess.Popen(decode, stdout=subprocess.PIPE) as decoder:
+        command = [arguments.encoder, str(height), str(arguments.cores), directory]
+        subprocess.run(command, stdin=decoder.stdout, check=True)
+    return [directory / f"layer{layer}.webm" for layer in range(len(RATES_KBPS))]
+
+
+def score_rendition(arguments: argparse.Namespace, directory: Path, codec: str, kbps: int) -> float:
+    """Returns the best score of `codec` at `kbps`, with a buffer of one second."""
+    rate = f"{kbps - AUDIO_KBPS}k"
+    scores = []
+    for height in HEIGHTS[:3] if kbps < 1000 else HEIGHTS[1:]:
+        path = directory / f"{codec}-{kbps}-{height}.mkv"
+        options = f"{CODEC_OPTIONS[codec]} -vf scale=-2:{height} -threads 1 -g 25 -keyint_min 25"
+        options += f" -b:v {rate} -minrate {rate} -maxrate {rate} -bufsize {rate}"
+        subprocess.run([*FFMPEG, "-i", arguments.clip, *options.split(), path], check=True)
+        scores.append(score_stream(arguments, path))
+    return max(scores)
+
+
+def get_penalty(kbps: int, score: float, rendition_scores: list[float]) -> float:
+    """Interpolates the renditions' log rate over their scores, and extrapolates at both ends."""
+    segments = list(itertools.pairwise(zip(rendition_scores, RATES_KBPS, strict=True)))
+    enclosing = (segment for segment in segments if score <= segment[1][0])
+    (low_score, low_kbps), (high_score, high_kbps) = next(enclosing, segments[-1])
+    fraction = (score - low_score) / (high_score - low_score)
+    return kbps / (low_kbps * math.pow(high_kbps / low_kbps, fraction))
+
+
+def format_row(name: str, values: list[float], digit_count: int = 1) -> str:
+    return f"| {name} | " + " | ".join(f"{value:.{digit_count}f}" for value in values) + " |"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("clip", help="a 16:9 clip in YUV 4:2:0 at 25 frames/s")
+    parser.add_argument("--vmaf-ffmpeg", default="ffmpeg", help="an ffmpeg built with libvmaf")
+    parser.add_argument("--encoder", default="target/release/examples/encode_layers")
+    parser.add_argument("--heights", type=int, nargs="+", choices=HEIGHTS, default=HEIGHTS)
+    parser.add_argument("--cores", type=int, default=4)
+    parser.add_argument("--codecs", nargs="*", choices=CODEC_OPTIONS, default=list(CODEC_OPTIONS))
+    arguments = parser.parse_args()
+
+    rows = [format_row("kbit/s", list(RATES_KBPS), 0), "|---" * (len(RATES_KBPS) + 1) + "|"]
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(arguments.cores) as pool:
+        renditions = {}
+        for codec in arguments.codecs:
+            score_rate = partial(score_rendition, arguments, Path(name), codec)
+            renditions[codec] = list(pool.map(score_rate, RATES_KBPS))
+            rows.append(format_row(f"Single-layer {codec}", renditions[codec]))
+        for height in arguments.heights:
+            paths = encode_layers(arguments, height, Path(name))
+            scores = list(pool.map(partial(score_stream, arguments), paths))
+            rows.append(format_row(f"Layers, {height}p", scores))
+            for codec, rendition_scores in renditions.items():
+                pairs = zip(RATES_KBPS, scores, strict=True)
+                penalties = [get_penalty(kbps, score, rendition_scores) for kbps, score in pairs]
+                rows.append(format_row(f"Penalty against {codec}, {height}p", penalties, 2))
+    print("\n".join(rows))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,147 @@
+//! Every muxed picture must equal what the encoder's unmodified frames decode to.
+
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use proptest::prelude::*;
+use tollbridge_media::encoder::EncodedChunk;
+use tollbridge_media::payload::LayerPayload;
+use tollbridge_media::{MuxError, WebmMuxer, is_video_payload};
+use tollbridge_proto::LAYER_COUNT;
+
+use crate::support::*;
+
+const CLIP_GRAPH: &str = "testsrc2=640x360:25";
+
+/// Four seconds, with keyframes at chunks 0, 5, 10 and 15.
+static CHUNKS: LazyLock<Vec<EncodedChunk>> =
+    LazyLock::new(|| encode_clip(&render_clip(CLIP_GRAPH, 20), |_| {}));
+static REFERENCE: LazyLock<Vec<String>> = LazyLock::new(|| hash_layer_frames(&CHUNKS));
+
+/// Decodes the frame of every layer of every picture from an IVF file, without the muxer.
+fn hash_layer_frames(chunks: &[EncodedChunk]) -> Vec<String> {
+    let mut file =
+        b"DKIF\0\0\x20\0VP90\x80\x02\x68\x01\x7d\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0".to_vec();
+    let frames = chunks.iter().flat_map(|encoded| {
+        let layers = encoded.payloads.each_ref().map(|bytes| LayerPayload::parse(bytes).unwrap());
+        (0..PICTURES_PER_CHUNK * LAYER_COUNT)
+            .map(move |index| layers[index % LAYER_COUNT].frames[index / LAYER_COUNT].data)
+    });
+    for (timestamp, data) in (0u64..).zip(frames) {
+        file.extend((data.len() as u32).to_le_bytes());
+        file.extend(timestamp.to_le_bytes());
+        file.extend(data);
+    }
+    hash_pictures("vp9", &file)
+}
+
+fn get_reference_pictures(chunk: usize, layer_count: usize) -> Vec<String> {
+    let first_index = chunk * PICTURES_PER_CHUNK * LAYER_COUNT + layer_count - 1;
+    REFERENCE[first_index..].iter().step_by(LAYER_COUNT).take(PICTURES_PER_CHUNK).cloned().collect()
+}
+
+/// Checks the output for two strings with one character per chunk. In `received`, a digit is the
+/// number of layers played. In `expected`, a digit is the number of layers shown, `=` a held
+/// picture and `-` no output.
+fn assert_pictures(received: &str, expected: &str) {
+    let stream =
+        mux_chunks(&CHUNKS, |chunk| usize::from(received.as_bytes()[chunk as usize] - b'0'));
+    let mut pictures: Vec<String> = Vec::new();
+    for (chunk, symbol) in expected.bytes().enumerate() {
+        pictures.extend(match symbol {
+            b'-' => Vec::new(),
+            b'=' => vec![pictures.last().unwrap().clone(); PICTURES_PER_CHUNK],
+            digit => get_reference_pictures(chunk, usize::from(digit - b'0')),
+        });
+    }
+    for decoder in ["vp9", "libvpx-vp9"] {
+        assert_eq!(hash_pictures(decoder, &stream), pictures, "{decoder} on {received}");
+    }
+}
+
+#[test]
+fn each_layer_prefix_decodes_to_its_top_frame() {
+    for layer_count in 1..=LAYER_COUNT {
+        let pattern = layer_count.to_string().repeat(CHUNKS.len());
+        assert_pictures(&pattern, &pattern);
+    }
+}
+
+#[test]
+fn layers_are_dropped_at_once_and_added_at_a_keyframe() {
+    assert_pictures("54355531551555533555", "54333531111111133333");
+    assert_pictures("11111555552222244444", "11111555552222244444");
+}
+
+#[test]
+fn picture_is_held_from_a_skip_to_the_next_keyframe() {
+    assert_pictures("00555550550222233003", "-----55-==-====33--=");
+}
+
+#[test]
+fn audio_is_contiguous_across_skips() {
+    let stream = mux_chunks(&CHUNKS, |chunk| usize::from(chunk % 7 != 6));
+    let listing = run_ffmpeg("-i - -map 0:a -c copy -f framecrc -", &stream);
+    let timestamps: Vec<i64> = (String::from_utf8(listing).unwrap().lines())
+        .filter(|line| !line.starts_with('#'))
+        .map(|row| row.split(',').nth(1).unwrap().trim().parse().unwrap())
+        .collect();
+    assert_eq!(timestamps.len(), 18 * 5);
+    assert!(timestamps.windows(2).all(|pair| pair[1] - pair[0] == 40), "{timestamps:?}");
+}
+
+#[test]
+fn stream_continues_through_a_restart_at_another_resolution() {
+    let clip = render_clip(CLIP_GRAPH, 5);
+    let enlarge_chunk = |raw: &tollbridge_media::encoder::RawChunk| {
+        let mut raw = raw.clone();
+        raw.pictures.iter_mut().for_each(|picture| *picture = picture.scale_to_height(720).into());
+        raw
+    };
+    let restarted = encode_clip(&clip.iter().map(enlarge_chunk).collect::<Vec<_>>(), |plan| {
+        plan.max_height = if plan.chunk < 2 { 720 } else { 540 };
+        plan.chunk += 103;
+    });
+    let chunks = [&CHUNKS[..8], &restarted].concat();
+    let expected: Vec<_> =
+        hash_layer_frames(&chunks).into_iter().skip(LAYER_COUNT - 1).step_by(LAYER_COUNT).collect();
+    assert_eq!(hash_pictures("vp9", &mux_chunks(&chunks, |_| LAYER_COUNT)), expected);
+}
+
+#[test]
+fn late_pictures_repeat_the_previous_one() {
+    let chunks = encode_clip(&render_clip(CLIP_GRAPH, 3), |plan| {
+        plan.deadline = (plan.chunk == 1).then(Instant::now);
+    });
+    let mut pictures = hash_pictures("vp9", &mux_chunks(&chunks, |_| LAYER_COUNT));
+    assert_eq!(pictures.len(), 15);
+    pictures.dedup();
+    assert_eq!(pictures.len(), 10);
+}
+
+#[test]
+fn synthetic_and_empty_payloads_are_refused() {
+    let mut muxer = WebmMuxer::default();
+    for layers in [vec![], vec![vec![]], vec![vec![0x5a; 7500]]] {
+        assert!(matches!(muxer.push_chunk(0, &layers), Err(MuxError::NotVideo)));
+        assert!(!layers.iter().any(|layer| is_video_payload(layer)));
+    }
+    assert!(!muxer.push_chunk(0, &CHUNKS[0].payloads).unwrap().is_empty());
+}
+
+proptest! {
+    #[test]
+    fn damaged_payloads_leave_the_muxer_usable(
+        edits in prop::collection::vec((0..2usize, 0..LAYER_COUNT, 0..40usize, any::<u8>()), 1..6),
+    ) {
+        let mut chunks = CHUNKS[..2].to_vec();
+        for (chunk, layer, index, value) in edits {
+            chunks[chunk].payloads[layer][index] = value;
+        }
+        let mut muxer = WebmMuxer::default();
+        for encoded in &chunks {
+            let _ = muxer.push_chunk(encoded.chunk, &encoded.payloads);
+        }
+        prop_assert!(!muxer.push_chunk(5, &CHUNKS[5].payloads).unwrap().is_empty());
+    }
+}
