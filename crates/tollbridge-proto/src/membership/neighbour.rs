@@ -60,6 +60,8 @@ pub struct Neighbour {
     /// Stripes not to bid for at the neighbour before `refusal_expires_at`.
     refused: StripeSet,
     refusal_expires_at: Instant,
+    /// Whether a bid has timed out there, so that a grant may still arrive.
+    pub has_expired_bid: bool,
     /// The neighbour is not to become a parent before this time.
     pub excluded_until: Instant,
     /// The virtual time of the rate limit on actions.
@@ -90,6 +92,7 @@ impl Neighbour {
             advertisement_expires_at: now,
             refused: StripeSet::EMPTY,
             refusal_expires_at: now,
+            has_expired_bid: false,
             excluded_until: Instant::ZERO,
             action_time: Instant::ZERO,
             audience: None,

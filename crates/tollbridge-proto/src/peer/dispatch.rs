@@ -81,7 +81,9 @@ impl<S: Suite> Peer<S> {
                 | Message::Ping { .. }
         );
         let is_limited = is_action && neighbour.kind == NeighbourKind::Viewer;
-        if is_limited && !neighbour.charge_actions(now, 1) {
+        let is_ignored =
+            self.supply.is_muted && (is_action || matches!(message, Message::Renew(_)));
+        if is_ignored || is_limited && !neighbour.charge_actions(now, 1) {
             return;
         }
         match message {

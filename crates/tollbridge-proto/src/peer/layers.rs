@@ -195,6 +195,10 @@ impl<S: Suite> Peer<S> {
         if self.target.playing_count == 0 {
             return;
         }
+        // Feedback and bids for enhancements would compete with the rescue of the base layer.
+        if self.supply.is_muted {
+            return self.release_layers(now, 1, false);
+        }
         let max_count = self.config.limits.max_layer_count.clamp(1, LAYER_COUNT);
         if self.target.get_layer_count() > max_count {
             self.release_layers(now, max_count, false);

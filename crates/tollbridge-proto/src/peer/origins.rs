@@ -125,7 +125,11 @@ impl<S: Suite> Peer<S> {
             self.origins.home = None;
             self.origins.unanswered_since = None;
         }
-        if self.origins.home.is_none() && is_base_lost && self.is_in_rescue(now) {
+        if self.origins.home.is_none()
+            && is_base_lost
+            && self.is_in_rescue(now)
+            && !self.supply.is_muted
+        {
             (0..RESCUE_DIAL_COUNT).for_each(|_| self.dial_next_origin(now));
         } else if (self.origins.home.is_none() || now >= self.origins.home_expires_at)
             && now >= self.origins.dial_at

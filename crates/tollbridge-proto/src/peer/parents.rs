@@ -134,9 +134,15 @@ impl<S: Suite> Peer<S> {
         path: TreePath,
         newest_chunk: u32,
     ) {
-        if !self.neighbours[id].bidding.contains(stripe) {
+        let neighbour = &self.neighbours[id];
+        let is_late_rescue = self.get_layer(stripe) == 0
+            && self.subscriptions[stripe].searching_since.is_some()
+            && now >= neighbour.excluded_until
+            && neighbour.has_expired_bid;
+        if !neighbour.bidding.contains(stripe) && !is_late_rescue {
             return self.send_renewal(now, id);
         }
+        self.neighbours[id].has_expired_bid = false;
         self.remove_bid(id, stripe);
         if path.contains(self.tag) {
             self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);

@@ -10,7 +10,7 @@ use crate::relay::{Repair, Transfer};
 use crate::session::SessionId;
 use crate::stream::{get_chunk_at, get_chunk_time};
 use crate::wire::{Message, StripeSet};
-use crate::{Bitrate, CHUNK_DURATION, Duration, Fault, Instant, Suite};
+use crate::{CHUNK_DURATION, Duration, Fault, Instant, Suite};
 
 /// Silence inside a segment after which its tail counts as lost.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(160);
@@ -24,11 +24,12 @@ const STRIPE_FETCH_LIMIT: usize = 2;
 const FETCH_LIMIT: usize = 6;
 /// A request from a neighbour that is not a child counts as this many actions.
 const FOREIGN_REQUEST_COST: u64 = 2;
-/// Beyond its spare uplink, a relay gives this share to neighbours that are not its children.
-/// More would be a way around admission control.
-const FOREIGN_SHARE: f64 = 0.02;
-/// Their base segments may also displace this share of the enhancement layers.
-const DISPLACED_SHARE: f64 = 0.3;
+/// Segments for neighbours that are not children may use half of the spare uplink, and displace
+/// this share of the enhancement layers. More would be a way around admission control.
+const FOREIGN_SHARE: f64 = 0.025;
+const FOREIGN_BASE_SHARE: f64 = 0.3;
+/// A whole segment is sent on request only while less than this waits in its layer and below.
+const CATCH_UP_BACKLOG_LIMIT: Duration = Duration::from_millis(500);
 /// Such segments may run ahead of their rate by this much.
 const FOREIGN_BURST_DURATION: Duration = Duration::from_millis(700);
 /// Neighbours stand in for a parent for this long at most. Then the viewer has to be admitted.
@@ -288,20 +289,30 @@ impl<S: Suite> Peer<S> {
     /// Children are always served. Others are served as far as that does not delay the children.
     fn is_request_served(&mut self, now: Instant, transfer: &Transfer) -> bool {
         let (id, stripe) = (transfer.id, usize::from(transfer.stripe));
+        let backlog = self
+            .link
+            .get_uplink_capacity()
+            .get_transfer_time(self.send_queue.get_backlog_bytes_through(transfer.layer));
         let neighbour = &mut self.neighbours[id];
         neighbour.keep_until(now + IDLE_TIMEOUT);
-        if neighbour.granted.contains(stripe) || neighbour.kind == NeighbourKind::Origin {
+        if neighbour.kind == NeighbourKind::Origin {
+            return true;
+        }
+        // Catching up must not build a backlog that would make every other child late.
+        let is_whole = transfer.blocks.count_ones() as usize == transfer.segment.get_block_count();
+        if is_whole && backlog > CATCH_UP_BACKLOG_LIMIT {
+            return false;
+        }
+        if neighbour.granted.contains(stripe) {
             return true;
         }
         if !neighbour.charge_actions(now, FOREIGN_REQUEST_COST) || !self.may_relay() {
             return false;
         }
         let is_base = self.get_layer(stripe) == 0;
-        let displaced =
-            if is_base { self.supply.auction.get_enhancement_rate() } else { Bitrate::ZERO };
-        let rate = self.supply.get_spare()
-            + self.supply.budget.admission_limit.scale_by(FOREIGN_SHARE)
-            + displaced.scale_by(DISPLACED_SHARE);
+        let share = if is_base { FOREIGN_BASE_SHARE } else { FOREIGN_SHARE };
+        let rate = self.supply.get_spare() / 2
+            + self.supply.auction.get_enhancement_rate().scale_by(share);
         let time = &mut self.supply.foreign_repair_times[usize::from(!is_base)];
         let end = (*time).max(now) + rate.get_transfer_time(transfer.get_backlog_bytes());
         let is_served = end <= now + FOREIGN_BURST_DURATION;

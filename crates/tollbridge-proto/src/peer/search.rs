@@ -73,10 +73,14 @@ impl<S: Suite> Peer<S> {
         {
             tracing::debug!(stripe, seller = ?self.get_address(id), "bid timed out");
             self.remove_bid(id, stripe);
-            self.send_renewal(now, id);
+            // A late grant of the base layer is still welcome, so that bid is not withdrawn.
+            if self.get_layer(stripe) > 0 {
+                self.send_renewal(now, id);
+            }
             let neighbour = &mut self.neighbours[id];
             neighbour.record_refusal(now, stripe, REFUSAL_BACKOFF);
             neighbour.advertisement_expires_at = now;
+            neighbour.has_expired_bid = true;
         }
     }
 
@@ -92,7 +96,8 @@ impl<S: Suite> Peer<S> {
         let is_base = demand.layer == 0;
         let is_rescue = is_base && age >= RESCUE_DELAY && !self.origins.is_feed_stalled;
         let is_slow = age > RESCUE_DURATION || self.origins.is_feed_stalled;
-        let max_bid_count = if is_rescue && !is_slow { RESCUE_BID_COUNT } else { 1 };
+        let max_bid_count =
+            if is_rescue && !is_slow && !self.supply.is_muted { RESCUE_BID_COUNT } else { 1 };
         let mut has_idle_relay = !self.subscriptions[stripe].bids.is_empty();
         while self.subscriptions[stripe].bids.len() < max_bid_count
             && let Some(choice) = self.select_seller(now, &demand, is_rescue && !is_slow, None)
@@ -104,7 +109,10 @@ impl<S: Suite> Peer<S> {
                 break;
             }
         }
-        if (!has_idle_relay || is_rescue) && now >= self.subscriptions[stripe].next_query_at {
+        if (!has_idle_relay || is_rescue)
+            && !self.supply.is_muted
+            && now >= self.subscriptions[stripe].next_query_at
+        {
             let interval = match (is_slow, self.target.is_base_refused) {
                 (false, _) => Duration::from_millis(90),
                 (true, false) => Duration::from_millis(450),

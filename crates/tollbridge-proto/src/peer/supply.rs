@@ -22,6 +22,10 @@ const BASE_ONLY_RESERVE: f64 = 0.05;
 const BACKLOG_DRAIN_DURATION: Duration = Duration::from_secs(3);
 /// A standing backlog up to this long stops admissions, but sheds nobody.
 const TOLERATED_BACKLOG: Duration = Duration::from_millis(350);
+/// By this time without the base layer, a viewer with a working uplink has reached an origin.
+const MUTE_DELAY: Duration = Duration::from_millis(900);
+/// An uplink with a longer queue is blocked.
+const BLOCKED_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// Grants may exceed a fallen estimate for this long, in case the fall is noise.
 const OVERCOMMIT_DURATION: Duration = Duration::from_millis(1_500);
 /// The standing backlog is the minimum over this many ticks, which outlasts a keyframe's burst.
@@ -41,6 +45,8 @@ pub(super) struct Supply {
     /// Revoked children that keep their stream until `handover_deadline`.
     leaving: Vec<Child>,
     handover_deadline: Instant,
+    /// Whether the uplink is kept for this viewer's own rescue, so that it answers nobody.
+    pub is_muted: bool,
     /// When the grants last fitted the estimated capacity.
     within_capacity_at: Instant,
     backlog_history: [u64; BACKLOG_TICK_COUNT],
@@ -63,6 +69,7 @@ impl Supply {
             budget: UplinkBudget::default(),
             leaving: Vec::new(),
             handover_deadline: Instant::ZERO,
+            is_muted: false,
             within_capacity_at: Instant::ZERO,
             backlog_history: [0; BACKLOG_TICK_COUNT],
             preference_seed: random.u64(..),
@@ -115,6 +122,10 @@ impl<S: Suite> Peer<S> {
             return;
         }
         self.update_budget(now);
+        self.supply.is_muted = self.is_uplink_blocked(now);
+        if self.supply.is_muted {
+            return self.drop_all_children();
+        }
         if !self.may_relay() {
             self.hand_over_excess_children(now);
         }
@@ -135,6 +146,29 @@ impl<S: Suite> Peer<S> {
         }
         self.supply.price.update(elapsed, self.supply.get_spare());
         self.update_advertisement(now);
+    }
+
+    /// Returns whether this viewer has lost the base layer while its uplink is so full that its own
+    /// requests do not get through.
+    fn is_uplink_blocked(&self, now: Instant) -> bool {
+        let capacity = self.link.get_uplink_capacity();
+        let has_collapsed = self.link.get_uplink_budget().shedding_limit < capacity / 4
+            || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY;
+        self.is_viewer()
+            && self.subscriptions[0].had_parent
+            && now - self.subscriptions[0].verified_at > MUTE_DELAY
+            && !self.origins.is_feed_stalled
+            && (has_collapsed && self.origins.home.is_none() || self.supply.is_muted)
+    }
+
+    /// Stops all sending to children without telling them, which would take uplink too.
+    fn drop_all_children(&mut self) {
+        self.supply.budget = UplinkBudget::default();
+        self.supply.padding.clear();
+        self.send_queue.cancel_transfers(|_| true);
+        while let Some(child) = self.supply.auction.shed_child(Bitrate::ZERO) {
+            self.release_child(child.id, child.demand.get_stripe());
+        }
     }
 
     fn update_link(&mut self, now: Instant) {
@@ -313,8 +347,14 @@ impl<S: Suite> Peer<S> {
     fn get_budget_for(&self, demand: &Demand) -> Bitrate {
         let (mechanisms, limit) = (&self.config.mechanisms, self.supply.budget.admission_limit);
         let is_recovery = demand.bid.claim.is_playing && !demand.bid.is_voluntary;
+        let backlog_bytes = self.send_queue.get_backlog_bytes_through(demand.layer as u8);
         if !mechanisms.admission && self.may_relay() {
             Bitrate::MAX
+        } else if backlog_bytes
+            > self.link.get_uplink_capacity().get_transfer_bytes(TOLERATED_BACKLOG)
+        {
+            // The children that were admitted last are still catching up.
+            Bitrate::ZERO
         } else if mechanisms.prices && !demand.is_affordable_at(self.supply.price.get_value()) {
             // Idle uplink is kept for bids of higher value, but an exchange may still succeed.
             Bitrate::ZERO

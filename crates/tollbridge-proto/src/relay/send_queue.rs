@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
+use crate::LAYER_COUNT;
 use crate::session::SessionId;
 use crate::stream::Segment;
 
@@ -81,13 +82,19 @@ pub struct SendQueue {
     current: Option<Entry>,
     waiting: BinaryHeap<Entry>,
     next_sequence: u64,
-    block_count: u64,
+    /// By layer.
+    block_counts: [u64; LAYER_COUNT],
 }
 
 impl SendQueue {
     /// Returns the approximate size of the waiting blocks on the wire.
     pub fn get_backlog_bytes(&self) -> u64 {
-        self.block_count * BLOCK_WIRE_BYTES
+        self.get_backlog_bytes_through(LAYER_COUNT as u8 - 1)
+    }
+
+    /// Returns the part of the backlog that is in `layer` or below.
+    pub fn get_backlog_bytes_through(&self, layer: u8) -> u64 {
+        self.block_counts[..=layer.into()].iter().sum::<u64>() * BLOCK_WIRE_BYTES
     }
 
     /// Adds `transfer`, unless it is empty or the queue is full.
@@ -95,7 +102,7 @@ impl SendQueue {
         if transfer.blocks == 0 || self.waiting.len() >= CAPACITY {
             return;
         }
-        self.block_count += u64::from(transfer.blocks.count_ones());
+        self.block_counts[usize::from(transfer.layer)] += u64::from(transfer.blocks.count_ones());
         self.next_sequence += 1;
         let order = Reverse((transfer.layer, transfer.chunk, self.next_sequence));
         if transfer.layer == 0 {
@@ -127,7 +134,7 @@ impl SendQueue {
         );
         let index = transfer.blocks.trailing_zeros() as usize;
         transfer.blocks &= transfer.blocks - 1;
-        self.block_count -= 1;
+        self.block_counts[usize::from(transfer.layer)] -= 1;
         let result = send(transfer, index);
         transfer.is_started = true;
         if transfer.blocks == 0 {
@@ -146,7 +153,7 @@ impl SendQueue {
     pub fn cancel_transfers(&mut self, is_cancelled: impl Fn(&Transfer) -> bool) {
         let mut is_removed = |entry: &Entry| {
             let is_removed = is_cancelled(&entry.transfer);
-            self.block_count -=
+            self.block_counts[usize::from(entry.transfer.layer)] -=
                 u64::from(is_removed) * u64::from(entry.transfer.blocks.count_ones());
             is_removed
         };
