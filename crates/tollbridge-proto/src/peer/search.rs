@@ -201,7 +201,9 @@ impl<S: Suite> Peer<S> {
     fn count_spare_slots(&self, demand: &Demand) -> u8 {
         let slot_count = self.supply.get_spare().as_bps() / demand.rate.as_bps().max(1);
         let preferred = self.supply.get_preferred_stripes();
-        let share = if preferred.contains(demand.get_stripe()) {
+        let share = if self.target.is_base_refused {
+            if slot_count >= 3 { slot_count } else { 0 }
+        } else if preferred.contains(demand.get_stripe()) {
             slot_count.div_ceil(preferred.len() as u64)
         } else {
             // Enough to adopt one leaf on each stripe of a layer.

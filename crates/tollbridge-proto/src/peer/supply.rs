@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use smallvec::SmallVec;
+
 use super::Peer;
 use super::dispatch::IDLE_TIMEOUT;
 use crate::allocation::{Auction, Child, Decision, Demand, Price, get_layers_wire_rate};
@@ -172,22 +174,24 @@ impl<S: Suite> Peer<S> {
     }
 
     fn update_link(&mut self, now: Instant) {
-        let parents: Vec<_> = (self.target.stripes.iter())
+        let mut receivers: SmallVec<[_; 16]> = (self.target.stripes.iter())
             .filter_map(|stripe| Some(self.subscriptions[stripe].get_working_parent()?.id))
             .collect();
+        // A viewer that finds no parent measures its uplink too: it may win a slot by insertion.
+        receivers
+            .extend(self.origins.home.filter(|_| self.is_origin() || self.target.is_base_refused));
         let (subscribed, next_layer) = self.get_downlink_load();
         let load = LinkLoad {
             granted: self.supply.auction.get_granted(),
             backlog_bytes: self.send_queue.get_backlog_bytes(),
             is_in_demand: self.supply.price.has_unmet_demand(),
-            may_relay: self.may_relay() && (self.is_origin() || !parents.is_empty()),
+            may_relay: self.may_relay() && !receivers.is_empty(),
             max_upload: self.config.limits.max_upload.filter(|_| self.supply.leaving.is_empty()),
             subscribed,
             next_layer,
         };
         self.link.update(now, &load);
-        let feed = self.origins.home.filter(|_| self.is_origin());
-        for &id in parents.iter().chain(&feed).cycle() {
+        for &id in receivers.iter().cycle() {
             let Some(wire_bytes) = self.link.poll_padding(now) else { break };
             self.supply.padding.push_back((id, wire_bytes));
         }
