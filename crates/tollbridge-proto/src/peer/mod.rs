@@ -1,6 +1,8 @@
 //! The peer state machine. Each submodule adds the methods of one job to [`Peer`].
 
+mod advertising;
 mod aggregation;
+mod budget;
 mod discovery;
 mod dispatch;
 mod layers;

@@ -55,7 +55,7 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Returns the stripes whose every segment this peer needs.
-    fn get_needed_stripes(&self) -> StripeSet {
+    pub(super) fn get_needed_stripes(&self) -> StripeSet {
         match self.layout {
             Some(layout) if self.is_origin() => StripeSet::from_count(layout.get_stripe_count()),
             _ => self.get_playing_stripes() | self.supply.auction.get_relayed_stripes(),

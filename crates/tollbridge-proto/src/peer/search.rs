@@ -200,7 +200,7 @@ impl<S: Suite> Peer<S> {
     /// Returns the further children that this peer means to take on the stripe of `demand`.
     fn count_spare_slots(&self, demand: &Demand) -> u8 {
         let slot_count = self.supply.get_spare().as_bps() / demand.rate.as_bps().max(1);
-        let preferred = self.supply.get_preferred_stripes();
+        let preferred = self.supply.advertisement.preferred;
         let share = if self.target.is_base_refused {
             if slot_count >= 3 { slot_count } else { 0 }
         } else if preferred.contains(demand.get_stripe()) {
@@ -233,7 +233,7 @@ impl<S: Suite> Peer<S> {
     /// Returns whether `neighbour` receives the base layer on another path than this peer.
     pub(super) fn is_base_independent(&self, neighbour: &Neighbour) -> bool {
         neighbour.kind == NeighbourKind::Origin
-            || neighbour.advertisement.base_root != self.supply.get_base_root()
+            || neighbour.advertisement.base_root != self.supply.advertisement.base_root
     }
 
     /// The shortest-path step: returns the seller with the least path cost.
