@@ -7,10 +7,8 @@ use crate::allocation::{Demand, get_layers_wire_rate};
 use crate::link::{LinkLoad, UplinkBudget};
 use crate::{Bitrate, Duration, Fault, Instant, Suite};
 
-/// The share of a relay's budget that upgrades leave for viewers that have lost a parent.
-const RELAY_RESERVE: f64 = 0.03;
 /// The share of an origin's budget that only the base layer and relays may take.
-pub(super) const ORIGIN_RESERVE: f64 = 0.05;
+pub(super) const ORIGIN_RESERVE: f64 = 0.03;
 /// A relay with no enhancement to shed keeps this share free, so that it sheds no base child.
 const BASE_ONLY_RESERVE: f64 = 0.05;
 /// A standing backlog reduces the budget by the rate that would drain it in this time.
@@ -124,7 +122,7 @@ impl<S: Suite> Peer<S> {
     /// Returns the total that may be granted with `demand` included.
     pub(super) fn get_budget_for(&self, demand: &Demand) -> Bitrate {
         let (mechanisms, limit) = (&self.config.mechanisms, self.supply.budget.admission_limit);
-        let is_recovery = demand.bid.claim.is_playing && !demand.bid.is_voluntary;
+        let is_rescue = demand.layer == 0 && !demand.bid.is_voluntary;
         let backlog_bytes = self.send_queue.get_backlog_bytes_through(demand.layer as u8);
         if !mechanisms.admission && self.may_relay() {
             Bitrate::MAX
@@ -138,14 +136,10 @@ impl<S: Suite> Peer<S> {
             Bitrate::ZERO
         } else if demand.layer == 0 && self.supply.auction.get_enhancement_rate() == Bitrate::ZERO {
             limit.scale_by(1.0 - BASE_ONLY_RESERVE)
-        } else if demand.layer == 0 && !demand.bid.is_voluntary {
-            limit
-        } else if self.is_origin() && demand.get_weight() <= 2 {
+        } else if self.is_origin() && !is_rescue && demand.get_weight() <= 2 {
             limit.scale_by(1.0 - ORIGIN_RESERVE)
-        } else if is_recovery {
-            limit
         } else {
-            limit.scale_by(1.0 - RELAY_RESERVE)
+            limit
         }
     }
 
