@@ -84,3 +84,8 @@ The fault search first compared grants with `Status::budget_kbps`, and 33 of 40 
 That budget only limits new grants; children are shed at a higher limit, so that an estimate's noise
 does not move them. The search now checks the rule as the design states it: no lasting grant above
 the measured uplink.
+
+The first 1,000 schedules, at commit 67b7340, took 15 CPU minutes. None panicked, broke promise 1 or
+2, or kept a loop. Two kept a grant above the measured uplink, and 36 broke promise 3. In 18 of those
+the first affected viewer's own uplink had just been cut to 150 kbit/s or less, and in 9 its downlink
+to 500 kbit/s or less.
