@@ -8,6 +8,10 @@ const BUFFER_TOLERANCE_S = 0.2;
 const RATE_CORRECTION = 0.04;
 /** Above this buffer, as after a pause, playback seeks to the target instead of catching up. */
 const MAX_BUFFER_S = 1.6;
+/** Below this buffer, as after a skip, playback pauses once to refill instead of stuttering. */
+const MIN_BUFFER_S = 0.28;
+/** The range of buffers at which paused playback resumes without a seek. */
+const [RESUME_BUFFER_S, MAX_START_BUFFER_S] = [0.5, 0.8];
 /** Played media is removed once there is twice this much. It must exceed the keyframe interval. */
 const KEPT_HISTORY_S = 15;
 const RECONNECT_DELAY_MS = 1000;
@@ -61,6 +65,7 @@ export class LiveStream {
         await this.#removeHistory(buffer);
       }
       source.endOfStream();
+      if (this.#video.paused) this.#startPlayback();
     } finally {
       await reader.cancel();
     }
@@ -80,15 +85,19 @@ export class LiveStream {
     const video = this.#video;
     if (ranges.length === 0 || video.seeking) return;
     const [start, end] = [ranges.start(ranges.length - 1), ranges.end(ranges.length - 1)];
-    if (end - start < TARGET_BUFFER_S) return;
-
-    const aheadSeconds = end - video.currentTime;
-    if (video.paused || aheadSeconds > MAX_BUFFER_S || video.currentTime < start) {
-      video.currentTime = end - TARGET_BUFFER_S;
-      this.bufferSeconds = TARGET_BUFFER_S;
-      if (video.paused) this.#startPlayback();
+    const aheadSeconds = end - Math.max(video.currentTime, start);
+    if (aheadSeconds < (video.paused ? RESUME_BUFFER_S : MIN_BUFFER_S)) {
+      video.pause();
       return;
     }
+    const mustSeek =
+      aheadSeconds > (video.paused ? MAX_START_BUFFER_S : MAX_BUFFER_S) ||
+      video.currentTime < start;
+    if (mustSeek) video.currentTime = Math.max(start, end - TARGET_BUFFER_S);
+    if (mustSeek || video.paused) this.bufferSeconds = TARGET_BUFFER_S;
+    if (video.paused) this.#startPlayback();
+    if (mustSeek) return;
+
     this.bufferSeconds += 0.2 * (aheadSeconds - this.bufferSeconds);
     const error = this.bufferSeconds - TARGET_BUFFER_S;
     if (Math.abs(error) > BUFFER_TOLERANCE_S) {

@@ -10,7 +10,7 @@
 
 /** @type {Record<string, string>} */
 const SKIP_DETAILS = {
-  late: "The video did not arrive in time. Your connection may be congested.",
+  late: "The video did not arrive in time. The feed or your connection was interrupted.",
   disconnected: "No origin or other viewer answers. Check your network connection.",
   no_capacity: "The network has no capacity left for another viewer. The viewer keeps trying.",
   no_feed: "The broadcaster is not sending. Playback resumes when the feed returns.",

@@ -6,13 +6,12 @@
 //! without changing how the next frame decodes.
 
 const SLOT_COUNT: usize = 8;
+const MIN_TILE_SUPERBLOCKS: u32 = 4;
 const SHOW_FRAME_MASK: u8 = 0b10;
 /// The first header byte of a shown, error-resilient keyframe of profile 0.
 const KEYFRAME_BYTE: u8 = 0b1000_0011;
 /// The same for an inter frame.
 const INTER_FRAME_BYTE: u8 = 0b1000_0111;
-/// A complete frame that shows the reference slot in its low three bits again.
-const SHOW_EXISTING_BYTE: u8 = 0b1000_1000;
 
 /// Picture dimensions in pixels.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -33,7 +32,7 @@ impl SuperframeBuilder {
     /// `frames`, it shows the previous picture again. Returns `None` for an invalid header.
     pub(crate) fn build_superframe(&mut self, frames: &[&[u8]]) -> Option<Vec<u8>> {
         let Some((shown_frame, hidden_frames)) = frames.split_last() else {
-            return Some(vec![SHOW_EXISTING_BYTE | self.shown_slot]);
+            return Some(build_copy_frame(self.shown_slot, self.get_shown_size()));
         };
         let mut output = Vec::with_capacity(frames.iter().map(|frame| frame.len() + 8).sum());
         let marker = 0b1101_1000 | hidden_frames.len() as u8; // Sizes have four bytes.
@@ -126,6 +125,44 @@ fn append_hidden_frame(frame: &[u8], header_bits: usize, output: &mut Vec<u8>) {
     output.extend_from_slice(body);
 }
 
+/// Returns an inter frame that copies the picture in `slot` and changes no slot.
+///
+/// The one-byte `show_existing_frame` would do the same, but Firefox displays it as black. Here the
+/// header forces every block to skip, so every arithmetic-coded symbol can be 0, as zero bytes give.
+fn build_copy_frame(slot: u8, size: FrameSize) -> Vec<u8> {
+    const COMPRESSED_HEADER_BYTES: usize = 16;
+    let (column_count, row_count) = (size.width.div_ceil(64), size.height.div_ceil(64));
+    let tile_column_bits = usize::from(column_count >= 2 * MIN_TILE_SUPERBLOCKS);
+    let reference = u32::from(slot) << 1;
+    let fields = [
+        (INTER_FRAME_BYTE.into(), 8),
+        (0, 8),                    // No slot is refreshed.
+        (reference * 0x111, 12),   // All three references are `slot`.
+        (0b10, 2),                 // The size of the first reference, and no render size.
+        (0, 6),                    // Motion vector precision, filter and frame context.
+        (0, 10),                   // No loop filter.
+        (1 << 3, 11),              // Any quantizer but the lossless one, and no deltas.
+        (0b11 << 8, 10),           // Segmentation, with a map of default probabilities.
+        (0b10, 2),                 // Segment features follow.
+        (0b00_1011, 6),            // Segment 0 skips, and predicts from the first reference.
+        (0, 28),                   // The other segments have no features.
+        (0, tile_column_bits + 1), // One tile.
+        (COMPRESSED_HEADER_BYTES as u32, 16),
+    ];
+    let bits: Vec<u8> = (fields.into_iter())
+        .flat_map(|(value, bit_count)| {
+            (0..bit_count).rev().map(move |bit| (value >> bit) as u8 & 1)
+        })
+        .collect();
+    let pack_byte =
+        |bits: &[u8]| bits.iter().zip((0..8).rev()).map(|(bit, shift)| bit << shift).sum();
+    let mut frame: Vec<u8> = bits.chunks(8).map(pack_byte).collect();
+    // A superblock takes less than one bit, and one on the picture's edge less than a byte.
+    let tile_bytes = column_count * row_count / 8 + column_count + row_count;
+    frame.resize(frame.len() + COMPRESSED_HEADER_BYTES + tile_bytes as usize, 0);
+    frame
+}
+
 /// Skips `loop_filter_params` (6.2.8).
 fn skip_loop_filter(reader: &mut BitReader) -> Option<()> {
     reader.read_bits(9)?; // Level and sharpness.
@@ -160,7 +197,7 @@ fn skip_segmentation(reader: &mut BitReader) -> Option<()> {
 fn skip_tile_info(reader: &mut BitReader, width: u32) -> Option<()> {
     let superblock_count = width.div_ceil(64);
     let mut columns_log2 = superblock_count.div_ceil(64).next_power_of_two().ilog2();
-    while superblock_count >> (columns_log2 + 1) >= 4 && reader.read_flag()? {
+    while superblock_count >> (columns_log2 + 1) >= MIN_TILE_SUPERBLOCKS && reader.read_flag()? {
         columns_log2 += 1;
     }
     reader.skip_optional(1) // Tile rows.

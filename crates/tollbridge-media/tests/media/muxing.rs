@@ -92,13 +92,7 @@ fn audio_is_contiguous_across_skips() {
 
 #[test]
 fn stream_continues_through_a_restart_at_another_resolution() {
-    let clip = render_clip(CLIP_GRAPH, 5);
-    let enlarge_chunk = |raw: &tollbridge_media::encoder::RawChunk| {
-        let mut raw = raw.clone();
-        raw.pictures.iter_mut().for_each(|picture| *picture = picture.scale_to_height(720).into());
-        raw
-    };
-    let restarted = encode_clip(&clip.iter().map(enlarge_chunk).collect::<Vec<_>>(), |plan| {
+    let restarted = encode_clip(&scale_clip(&render_clip(CLIP_GRAPH, 5), 720), |plan| {
         plan.max_height = if plan.chunk < 2 { 720 } else { 540 };
         plan.chunk += 103;
     });
@@ -106,6 +100,22 @@ fn stream_continues_through_a_restart_at_another_resolution() {
     let expected: Vec<_> =
         hash_layer_frames(&chunks).into_iter().skip(LAYER_COUNT - 1).step_by(LAYER_COUNT).collect();
     assert_eq!(hash_pictures("vp9", &mux_chunks(&chunks, |_| LAYER_COUNT)), expected);
+}
+
+#[test]
+fn picture_is_held_at_every_resolution() {
+    let clip = render_clip(CLIP_GRAPH, 2);
+    for height in [360, 540, 720, 1080] {
+        let chunks = encode_clip(&scale_clip(&clip, height), |plan| {
+            plan.max_height = height;
+            plan.deadline = Some(Instant::now());
+        });
+        for (decoder, layer_count) in [("vp9", 1), ("vp9", 5), ("libvpx-vp9", 1), ("libvpx-vp9", 5)]
+        {
+            let pictures = hash_pictures(decoder, &mux_chunks(&chunks, |_| layer_count));
+            assert_eq!(pictures, vec![pictures[0].clone(); 10], "{decoder} at {height}p");
+        }
+    }
 }
 
 #[test]

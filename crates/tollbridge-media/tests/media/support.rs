@@ -47,6 +47,14 @@ pub fn render_clip(graph: &str, chunk_count: usize) -> Vec<RawChunk> {
     pictures.chunks(PICTURES_PER_CHUNK).map(build_chunk).collect()
 }
 
+pub fn scale_clip(clip: &[RawChunk], height: u32) -> Vec<RawChunk> {
+    let mut clip = clip.to_vec();
+    for picture in clip.iter_mut().flat_map(|raw| &mut raw.pictures) {
+        *picture = Arc::new(picture.scale_to_height(height));
+    }
+    clip
+}
+
 /// Encodes `clip` from chunk 0 with a keyframe every second, after `adjust_plan` for each chunk.
 pub fn encode_clip(clip: &[RawChunk], adjust_plan: impl Fn(&mut ChunkPlan)) -> Vec<EncodedChunk> {
     let mut encoder = ChunkEncoder::new(2, 5).unwrap();
