@@ -106,7 +106,9 @@ impl<S: Suite> Peer<S> {
     /// Returns the rate of children whose feedback fits a downlink that barely holds the base layer.
     fn get_feedback_limit(&self) -> Bitrate {
         let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
-        let is_thin = self.is_viewer() && self.link.get_downlink_capacity() < base_rate * 3 / 2;
+        let is_thin = self.is_viewer()
+            && !self.origins.is_pong_prompt
+            && self.link.get_downlink_capacity() < base_rate * 3 / 2;
         if is_thin { base_rate * THIN_DOWNLINK_CHILD_COUNT } else { Bitrate::MAX }
     }
 

@@ -1,7 +1,8 @@
 //! Decides how many layers a viewer subscribes to. Layers are taken and released whole.
 
 use super::Peer;
-use crate::allocation::{Price, Subscription, get_layers_wire_rate, get_stripe_wire_rate};
+use crate::allocation::path_cost::Supplier;
+use crate::allocation::{Subscription, get_layers_wire_rate, get_stripe_wire_rate};
 use crate::stream::{get_chunk_at, get_chunk_time};
 use crate::wire::{Pong, StripeSet};
 use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
@@ -284,12 +285,7 @@ impl<S: Suite> Peer<S> {
         let mechanisms = &self.config.mechanisms;
         let demand = self.get_demand(now, stripe, false);
         let own_slot_count = self.supply.get_spare().as_bps() / demand.rate.as_bps().max(1);
-        let is_priced_out = mechanisms.prices
-            && !Price::is_affordable(self.supply.price.get_value(), demand.get_value());
-        if is_priced_out {
-            return false;
-        }
-        let count_slots = |supplier: crate::allocation::path_cost::Supplier<'_>| {
+        let count_slots = |supplier: Supplier<'_>| {
             let advertisement = supplier.advertisement;
             if advertisement.get_distance(stripe).is_none() {
                 0

@@ -50,6 +50,8 @@ pub(super) struct OriginState {
     /// A wall clock reading, and when it was taken.
     pub unix_time: Option<(Instant, Duration)>,
     min_round_trip: Duration,
+    /// Whether the last pong met no long queue.
+    pub is_pong_prompt: bool,
     /// Until when a prompt pong shows that the downlink has no long queue.
     pub downlink_clear_until: Instant,
     pub is_unauthorized: bool,
@@ -69,6 +71,7 @@ impl OriginState {
             dial_index: random.u16(..).into(),
             unix_time: None,
             min_round_trip: Duration::MAX,
+            is_pong_prompt: true,
             downlink_clear_until: Instant::ZERO,
             is_unauthorized: false,
             is_feed_stalled: false,
@@ -258,8 +261,8 @@ impl<S: Suite> Peer<S> {
         self.origins.is_unauthorized = false;
         let round_trip = now - sent_at;
         self.origins.min_round_trip = self.origins.min_round_trip.min(round_trip);
-        let is_prompt = round_trip < self.origins.min_round_trip + PROMPT_PONG_MARGIN;
-        if is_prompt && self.is_viewer() && self.link.is_downlink_congested(now) {
+        self.origins.is_pong_prompt = round_trip < self.origins.min_round_trip + PROMPT_PONG_MARGIN;
+        if self.origins.is_pong_prompt && self.is_viewer() && self.link.is_downlink_congested(now) {
             self.origins.downlink_clear_until = now + DOWNLINK_CLEAR_DURATION;
         }
         if self.is_viewer() {

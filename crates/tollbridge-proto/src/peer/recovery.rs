@@ -18,6 +18,8 @@ const BLOCK_TIMEOUT: Duration = Duration::from_millis(160);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 /// Without a base segment for this long, a viewer turns to its other neighbours.
 const BASE_STALL_LIMIT: Duration = Duration::from_millis(500);
+/// A neighbour that has sent nothing for this long is unlikely to answer.
+const LIVENESS_LIMIT: Duration = Duration::from_millis(400);
 /// Whole segments of one stripe that may be requested at once.
 const STRIPE_FETCH_LIMIT: usize = 2;
 /// Whole segments of all stripes that may be requested at once, on a downlink with room.
@@ -27,7 +29,7 @@ const FOREIGN_REQUEST_COST: u64 = 2;
 /// Segments for neighbours that are not children may use half of the spare uplink, and displace
 /// this share of the enhancement layers. More would be a way around admission control.
 const FOREIGN_SHARE: f64 = 0.025;
-const FOREIGN_BASE_SHARE: f64 = 0.3;
+const FOREIGN_BASE_SHARE: f64 = 0.6;
 /// A whole segment is sent on request only while less than this waits in its layer and below.
 const CATCH_UP_BACKLOG_LIMIT: Duration = Duration::from_millis(500);
 /// Such segments may run ahead of their rate by this much.
@@ -212,7 +214,11 @@ impl<S: Suite> Peer<S> {
         let age = stream_time - get_chunk_time(repair.chunk);
         let failure_count = repair.failed_sources.len();
         let get_rank = |neighbour: &Neighbour| {
-            let is_live = now - neighbour.received_at < Duration::from_millis(400);
+            // A parent that is behind on its own stripes would be as slow with this request.
+            let is_behind =
+                |stripe: usize| !self.subscriptions[stripe].is_flowing(now, LIVENESS_LIMIT);
+            let is_live = now - neighbour.received_at < LIVENESS_LIMIT
+                && !neighbour.subscribed.iter().any(is_behind);
             let distance = neighbour.advertisement.get_distance(stripe);
             let rank = match neighbour.kind {
                 // An origin's uplink is the last resort, and is kept for the base layer.
