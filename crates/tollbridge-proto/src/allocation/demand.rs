@@ -80,6 +80,11 @@ impl Demand {
             * if is_restricted { RESTRICTED_WEIGHT_FACTOR } else { 1 }
     }
 
+    /// Returns whether the child relays the base layer, so that its segments leave before a leaf's.
+    pub fn is_base_relay(&self) -> bool {
+        self.layer == 0 && self.bid.claim.subtree_size > 1
+    }
+
     /// Returns the number of peers that may soon depend on the subscription.
     pub fn get_expected_subtree_size(&self) -> u32 {
         u32::from(self.bid.claim.subtree_size.max(1)) + u32::from(self.bid.spare_slot_count)

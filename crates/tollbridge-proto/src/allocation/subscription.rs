@@ -8,6 +8,8 @@ use crate::{Duration, Instant};
 
 /// Added to a distance per hop, for the risk that the hop fails.
 const HOP_PENALTY: Duration = Duration::from_millis(100);
+/// A longer time between two deliveries is a stall.
+const STALL_GAP: Duration = Duration::from_millis(650);
 
 /// The neighbour that pushes a stripe.
 #[derive(Debug, Clone)]
@@ -17,6 +19,8 @@ pub struct Parent {
     pub attached_at: Instant,
     /// When the parent last delivered a segment that was newer than its earlier ones.
     pub delivered_at: Instant,
+    /// When the parent last delivered after a stall. Its lag stays high while it catches up.
+    pub resumed_at: Instant,
     /// The chunk of that segment.
     pub delivered_chunk: u32,
     /// The parent has asked the viewer to move.
@@ -32,6 +36,7 @@ impl Parent {
             path,
             attached_at: now,
             delivered_at: now,
+            resumed_at: Instant::ZERO,
             delivered_chunk: 0,
             is_draining: false,
             is_failing: false,
@@ -117,6 +122,9 @@ impl Subscription {
         let Some(parent) = self.parent.as_mut().filter(|p| chunk > p.delivered_chunk) else {
             return;
         };
+        if now - parent.delivered_at > STALL_GAP {
+            parent.resumed_at = now;
+        }
         parent.delivered_at = now;
         parent.delivered_chunk = chunk;
         self.available_chunk = self.available_chunk.max(chunk);

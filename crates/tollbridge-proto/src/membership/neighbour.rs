@@ -64,6 +64,10 @@ pub struct Neighbour {
     pub has_expired_bid: bool,
     /// The neighbour is not to become a parent before this time.
     pub excluded_until: Instant,
+    /// The neighbour gets no request before this time, unless it is the parent.
+    pub declined_until: Instant,
+    /// Whether the neighbour has cast its one vote on the type of this peer's NAT.
+    pub has_reported_address: bool,
     /// The virtual time of the rate limit on actions.
     action_time: Instant,
     pub audience: Option<Box<AudienceSummary>>,
@@ -94,6 +98,8 @@ impl Neighbour {
             refusal_expires_at: now,
             has_expired_bid: false,
             excluded_until: Instant::ZERO,
+            declined_until: Instant::ZERO,
+            has_reported_address: false,
             action_time: Instant::ZERO,
             audience: None,
         }

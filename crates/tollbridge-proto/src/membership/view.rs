@@ -35,11 +35,16 @@ impl View {
         self.candidates.iter().filter(move |c| now - c.offered_at < Self::OFFER_LIFETIME)
     }
 
-    /// Adds `candidate` in place of its earlier offer, or of the oldest one.
+    /// Adds `candidate` in place of its earlier offer, or of the oldest one. An introducer that
+    /// holds half of the view replaces its own oldest offer, so it cannot evict all others.
     pub fn insert_candidate(&mut self, candidate: Candidate) {
         self.remove_candidate(&candidate.contact.key);
         if self.candidates.len() == CANDIDATE_CAPACITY {
-            self.candidates.pop_front();
+            let mut own_indices = (0..CANDIDATE_CAPACITY)
+                .filter(|&index| self.candidates[index].introducer == candidate.introducer);
+            let is_dominant = own_indices.clone().count() >= CANDIDATE_CAPACITY / 2;
+            let index = own_indices.next().filter(|_| is_dominant);
+            self.candidates.remove(index.unwrap_or(0));
         }
         self.candidates.push_back(candidate);
     }
@@ -62,5 +67,27 @@ impl View {
     pub fn get_exclusion_end(&self, key: &PublicKey) -> Instant {
         let ends = self.exclusions.iter().filter(|(other, _)| other == key).map(|(_, end)| *end);
         ends.max().unwrap_or(Instant::ZERO)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_introducer_cannot_evict_all_offers_of_another() {
+        let mut view = View::default();
+        for number in 0..200 {
+            let address = "203.0.113.1:7000".parse().unwrap();
+            view.insert_candidate(Candidate {
+                contact: Contact { key: PublicKey([number; 32]), address },
+                advertisement: Advertisement::default(),
+                offered_at: Instant::ZERO,
+                introducer: SessionId::from_index((number >= 4).into()),
+            });
+        }
+        let numbers: Vec<u8> =
+            view.iter_candidates(Instant::ZERO).map(|c| c.contact.key.0[0]).collect();
+        assert_eq!(numbers, (0..4).chain(180..200).collect::<Vec<u8>>());
     }
 }

@@ -209,6 +209,14 @@ impl<S: Suite> Peer<S> {
         self.neighbours.send_message(now, id, &Message::Offer { contact, advertisement });
     }
 
+    /// Returns whether a viewer may act on a `contact` that a neighbour supplied. Only the descriptor
+    /// names origins: a handshake with a false address would block the one with the true address.
+    fn is_contact_allowed(&self, contact: Contact) -> bool {
+        self.is_viewer()
+            && self.discovery.address_policy.is_allowed(contact.address)
+            && self.get_neighbour_kind(&contact.key) == NeighbourKind::Viewer
+    }
+
     pub(super) fn handle_offer(
         &mut self,
         now: Instant,
@@ -216,8 +224,7 @@ impl<S: Suite> Peer<S> {
         contact: Contact,
         advertisement: Advertisement,
     ) {
-        let is_usable = self.is_viewer()
-            && self.discovery.address_policy.is_allowed(contact.address)
+        let is_usable = self.is_contact_allowed(contact)
             && crate::wire::PeerTag::from(&contact.key) != self.tag
             && now >= self.discovery.view.get_exclusion_end(&contact.key);
         if !is_usable {
@@ -266,7 +273,7 @@ impl<S: Suite> Peer<S> {
     }
 
     pub(super) fn handle_punch(&mut self, now: Instant, contact: Contact) {
-        if !self.is_viewer() || !self.discovery.address_policy.is_allowed(contact.address) {
+        if !self.is_contact_allowed(contact) {
             return;
         }
         // A symmetric NAT maps a new port, which the other side learns only from a handshake.

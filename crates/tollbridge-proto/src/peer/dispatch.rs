@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Peer;
 use crate::link::Stamp;
 use crate::membership::{Neighbour, NeighbourKind};
-use crate::session::{Contact, SessionEvent, SessionId};
+use crate::session::{Contact, PublicKey, SessionEvent, SessionId};
 use crate::stream::count_elided_bytes;
 use crate::wire::{Message, get_ip_header_bytes};
 use crate::{Duration, Instant, Suite};
@@ -122,7 +122,11 @@ impl<S: Suite> Peer<S> {
             Message::Punch(contact) => self.handle_punch(now, contact),
             Message::Ping { sent_at } => self.handle_ping(now, id, sent_at),
             Message::Pong(pong) => self.handle_pong(now, id, &pong),
-            Message::ObservedAddress(address) => self.discovery.nat.record_observation(address),
+            Message::ObservedAddress(address) => {
+                if !std::mem::replace(&mut neighbour.has_reported_address, true) {
+                    self.discovery.nat.record_observation(address);
+                }
+            }
             Message::Audience(summary) => self.handle_audience(id, summary),
             Message::Close => self.remove_neighbour(now, id),
         }
@@ -142,15 +146,19 @@ impl<S: Suite> Peer<S> {
         Some(id)
     }
 
-    fn insert_neighbour(&mut self, now: Instant, id: SessionId, contact: Contact) {
+    pub(super) fn get_neighbour_kind(&self, key: &PublicKey) -> NeighbourKind {
         let descriptor = &self.config.descriptor;
-        let kind = if contact.key == descriptor.feed_key {
+        if *key == descriptor.feed_key {
             NeighbourKind::Publisher
-        } else if descriptor.origins.iter().any(|origin| origin.key == contact.key) {
+        } else if descriptor.origins.iter().any(|origin| origin.key == *key) {
             NeighbourKind::Origin
         } else {
             NeighbourKind::Viewer
-        };
+        }
+    }
+
+    fn insert_neighbour(&mut self, now: Instant, id: SessionId, contact: Contact) {
+        let kind = self.get_neighbour_kind(&contact.key);
         let mut neighbour = Neighbour::new(now, id, contact.key, kind);
         neighbour.keep_until(now + IDLE_TIMEOUT);
         neighbour.excluded_until = self.discovery.view.get_exclusion_end(&contact.key);

@@ -258,6 +258,7 @@ impl<S: Suite> Peer<S> {
         if now < self.target.upgrade_at
             || self.target.upgrade_started_at.is_some()
             || self.drain_deadline.is_some()
+            || self.origins.is_feed_stalled
             || !self.get_playing_stripes().iter().all(is_attached)
         {
             return;

@@ -63,6 +63,9 @@ impl<S: Suite> Peer<S> {
         };
         let is_last = stored.index + 1 == stored.block_count;
         match self.store.insert_block(now, id.get_index() as u32, stored) {
+            // Blocks that nobody asked for must not postpone a repair or become its source.
+            InsertOutcome::Pending if !is_parent && !self.is_requested(id, stripe, block.chunk) => {
+            }
             InsertOutcome::Pending => {
                 self.track_partial_segment(now, id, stripe, block.chunk, is_last)
             }
@@ -99,17 +102,21 @@ impl<S: Suite> Peer<S> {
         stripe: usize,
         chunk: u32,
     ) -> bool {
-        let neighbour = &self.neighbours[id];
-        if neighbour.is_closing || !self.is_viewer() {
+        if self.neighbours[id].is_closing || !self.is_viewer() {
             return false;
         }
-        let is_requested = neighbour.bidding.contains(stripe)
-            || self.repairs.get_repair(stripe, chunk).is_some_and(|r| r.source == Some(id));
-        if !is_requested && now - neighbour.sent_at > Duration::from_millis(150) {
+        let is_requested = self.is_requested(id, stripe, chunk);
+        if !is_requested && now - self.neighbours[id].sent_at > Duration::from_millis(150) {
             self.send_renewal(now, id);
         }
         self.target.stripes.contains(stripe) && now >= self.neighbours[id].excluded_until
             || is_requested
+    }
+
+    /// Returns whether this peer waits for `id` to answer a bid for `stripe`, or a request for `chunk`.
+    fn is_requested(&mut self, id: SessionId, stripe: usize, chunk: u32) -> bool {
+        self.neighbours[id].bidding.contains(stripe)
+            || self.repairs.get_repair(stripe, chunk).is_some_and(|r| r.source == Some(id))
     }
 
     /// Handles a segment that has just passed verification.
@@ -121,7 +128,7 @@ impl<S: Suite> Peer<S> {
         subscription.newest_chunk = subscription.newest_chunk.max(chunk);
         let parent = subscription.get_parent_id();
         if is_newest && stripe == 0 {
-            self.origins.is_feed_stalled = segment.get_header().is_last;
+            self.set_feed_stalled(now, segment.get_header().is_last);
         }
         if parent == Some(id) {
             self.record_delivery(now, stripe, chunk);
@@ -153,7 +160,9 @@ impl<S: Suite> Peer<S> {
         let Some(sent) = sent.filter(|_| !self.has_fault(Fault::Withhold)) else { return };
         for child in self.supply.iter_receivers(stripe) {
             if chunk >= child.demand.bid.first_chunk.max(self.first_useful_chunk) {
-                self.send_queue.push_transfer(Transfer::new(child.id, sent, u64::MAX, false));
+                let transfer = Transfer::new(child.id, sent, u64::MAX, false);
+                let is_expedited = child.demand.is_base_relay();
+                self.send_queue.push_transfer(Transfer { is_expedited, ..transfer });
             }
         }
     }
@@ -174,7 +183,7 @@ impl<S: Suite> Peer<S> {
         let Some(stream_time) = self.clock.get_time(now).filter(|_| self.is_viewer()) else {
             return;
         };
-        let skip_reason = self.get_skip_reason();
+        let skip_reason = self.get_skip_reason(now);
         while self.events.len() < EVENT_CAPACITY
             && let Some(event) = self.playout.poll_event(&self.store, now, stream_time, skip_reason)
         {
@@ -195,13 +204,13 @@ impl<S: Suite> Peer<S> {
         self.playout_at = due_time.map_or(Instant::NEVER, |due| now + (due - stream_time));
     }
 
-    fn get_skip_reason(&self) -> SkipReason {
+    fn get_skip_reason(&self, now: Instant) -> SkipReason {
         let has_parent = self.subscriptions[0].get_working_parent().is_some();
         let has_origin = self
             .origins
             .home
             .is_some_and(|home| self.neighbours[home].kind == NeighbourKind::Origin);
-        if self.origins.is_feed_stalled {
+        if self.origins.is_feed_stalled || now < self.origins.outage_due_until {
             SkipReason::NoFeed
         } else if has_parent {
             SkipReason::Late

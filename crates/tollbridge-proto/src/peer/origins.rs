@@ -57,6 +57,8 @@ pub(super) struct OriginState {
     pub is_unauthorized: bool,
     /// Whether the home origin receives nothing from the publisher.
     pub is_feed_stalled: bool,
+    /// Until when the chunks that are due belong to an outage of the feed that has ended.
+    pub outage_due_until: Instant,
 }
 
 impl OriginState {
@@ -75,6 +77,7 @@ impl OriginState {
             downlink_clear_until: Instant::ZERO,
             is_unauthorized: false,
             is_feed_stalled: false,
+            outage_due_until: Instant::ZERO,
         }
     }
 
@@ -240,11 +243,23 @@ impl<S: Suite> Peer<S> {
             self.origins.home_expires_at = now + self.randomize_delay(duration * 2 / 3);
         }
         if self.origins.home == Some(id) {
-            self.origins.is_feed_stalled = is_feed_stalled;
+            self.set_feed_stalled(now, is_feed_stalled);
             // One origin may have lost its feed alone, so a second one is asked at once.
             if is_feed_stalled && !was_stalled {
                 self.origins.home_expires_at = now;
             }
+        }
+    }
+
+    /// When the feed resumes, each parent gets the full time to deliver, as after a grant.
+    pub(super) fn set_feed_stalled(&mut self, now: Instant, is_stalled: bool) {
+        let was_stalled = std::mem::replace(&mut self.origins.is_feed_stalled, is_stalled);
+        let outage = now - self.subscriptions[0].parent.as_ref().map_or(now, |p| p.delivered_at);
+        // A shorter stall may be that of one origin, whose trees the viewer has to leave at once.
+        if was_stalled && !is_stalled && outage > FEED_STALL_LIMIT * 3 {
+            let parents = self.subscriptions.iter_mut().filter_map(|s| s.parent.as_mut());
+            parents.for_each(|parent| parent.delivered_at = now);
+            self.origins.outage_due_until = now + self.config.descriptor.playout_delay;
         }
     }
 

@@ -95,7 +95,7 @@ impl<S: Suite> Peer<S> {
             return true;
         }
         if self.is_downlink_busy(now) {
-            return undelivered > PARENT_TIMEOUT;
+            return undelivered > PARENT_TIMEOUT && !self.origins.is_feed_stalled;
         }
         let is_base = self.get_layer(stripe) == 0;
         if now - neighbour.received_at > if is_base { BASE_SILENCE_LIMIT } else { SILENCE_LIMIT } {
@@ -104,7 +104,7 @@ impl<S: Suite> Peer<S> {
         let outage = now - self.subscriptions[stripe].verified_at;
         let limit = match neighbour.stalled.contains(stripe) {
             // Without a feed every parent stalls, and another would be no better.
-            true if self.origins.is_feed_stalled => Duration::MAX,
+            _ if self.origins.is_feed_stalled => Duration::MAX,
             _ if is_base && outage > BASE_OUTAGE_LIMIT => FIRST_DELIVERY_LIMIT,
             true if outage < BASE_SILENCE_LIMIT => REPAIRED_STALL_HOLD,
             true => STALL_HOLD + STALL_HOLD_PER_HOP * parent.path.get_depth() as u64,

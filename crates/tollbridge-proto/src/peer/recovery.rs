@@ -36,6 +36,9 @@ const CATCH_UP_BACKLOG_LIMIT: Duration = Duration::from_millis(500);
 const FOREIGN_BURST_DURATION: Duration = Duration::from_millis(700);
 /// Neighbours stand in for a parent for this long at most. Then the viewer has to be admitted.
 const FOREIGN_REPAIR_DURATION: Duration = Duration::from_secs(4);
+/// An origin that declines a request gets no other for this long. When a large subtree stalls, the
+/// answers to immediate retries would take the uplink that its relays need.
+const ORIGIN_DECLINE_BACKOFF: Duration = Duration::from_millis(600);
 /// Requests for one enhancement segment to neighbours other than the parent.
 const FOREIGN_ATTEMPT_COUNT: u8 = 3;
 
@@ -244,7 +247,7 @@ impl<S: Suite> Peer<S> {
         let candidates = self.neighbours.iter().filter(|neighbour| {
             neighbour.is_connected
                 && is_untried(&neighbour.id)
-                && now >= neighbour.excluded_until
+                && now >= neighbour.excluded_until.max(neighbour.declined_until)
                 && !(neighbour.granted | neighbour.subscribed).contains(stripe)
         });
         let best =
@@ -265,6 +268,9 @@ impl<S: Suite> Peer<S> {
         {
             repair.has_progress = false;
             repair.deadline = now;
+            if self.neighbours[id].kind == NeighbourKind::Origin {
+                self.neighbours[id].declined_until = now + ORIGIN_DECLINE_BACKOFF;
+            }
         }
     }
 
@@ -279,12 +285,21 @@ impl<S: Suite> Peer<S> {
         if self.has_fault(Fault::Withhold) || self.has_fault(Fault::Replay) {
             return;
         }
-        if self.send_queue.contains_transfer(id, stripe, chunk) {
-            return;
+        let children = self.supply.auction.get_children(stripe.into()).iter();
+        let is_expedited =
+            children.filter(|child| child.id == id).any(|child| child.demand.is_base_relay());
+        // A request from before the grant may wait behind all expedited transfers.
+        match self.send_queue.find_transfer(id, stripe, chunk) {
+            Some(queued) if queued.is_expedited || !is_expedited => return,
+            Some(_) => self
+                .send_queue
+                .cancel_transfers(|t| (t.id, t.stripe, t.chunk) == (id, stripe, chunk)),
+            None => {}
         }
         let segment = self.store.get_segment(chunk, stripe.into());
         let transfer = segment.filter(|_| chunk >= self.first_useful_chunk).map(|segment| {
-            Transfer::new(id, segment, if blocks == 0 { u64::MAX } else { blocks }, true)
+            let blocks = if blocks == 0 { u64::MAX } else { blocks };
+            Transfer { is_expedited, ..Transfer::new(id, segment, blocks, true) }
         });
         match transfer.filter(|transfer| self.is_request_served(now, transfer)) {
             Some(transfer) => self.send_queue.push_transfer(transfer),
@@ -304,9 +319,10 @@ impl<S: Suite> Peer<S> {
         if neighbour.kind == NeighbourKind::Origin {
             return true;
         }
-        // Catching up must not build a backlog that would make every other child late.
+        // Catching up must not build a backlog that would make every other child late. A base
+        // relay is exempt, because its whole subtree would skip the segment.
         let is_whole = transfer.blocks.count_ones() as usize == transfer.segment.get_block_count();
-        if is_whole && backlog > CATCH_UP_BACKLOG_LIMIT {
+        if is_whole && !transfer.is_expedited && backlog > CATCH_UP_BACKLOG_LIMIT {
             return false;
         }
         if neighbour.granted.contains(stripe) {

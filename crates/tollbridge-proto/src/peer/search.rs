@@ -42,6 +42,11 @@ const MOVE_PROBABILITY: f32 = 0.02;
 const LATE_MOVE_PROBABILITY: f32 = 0.08;
 /// A subscription is not moved voluntarily before it is this old.
 const MOVE_HOLD: Duration = Duration::from_secs(2);
+/// Nor this soon after a stall, when every descendant of a lost relay sees a high lag.
+const RESUME_HOLD: Duration = Duration::from_secs(3);
+/// A refused viewer offers to adopt leaves only with this many slots. The first estimates of a thin
+/// uplink can be two slots too high, and such viewers would keep displacing each other.
+const MIN_ADOPTER_SLOT_COUNT: u64 = 3;
 
 /// Where a bid can go.
 #[derive(Debug, Clone, Copy)]
@@ -96,6 +101,8 @@ impl<S: Suite> Peer<S> {
         let is_base = demand.layer == 0;
         let is_rescue = is_base && age >= RESCUE_DELAY && !self.origins.is_feed_stalled;
         let is_slow = age > RESCUE_DURATION || self.origins.is_feed_stalled;
+        // A slow search does not bid at an origin that advertises no slot, so it gets no refusal.
+        self.target.is_base_refused |= is_rescue && is_slow && self.is_home_full(now, &demand);
         let max_bid_count =
             if is_rescue && !is_slow && !self.supply.is_muted { RESCUE_BID_COUNT } else { 1 };
         let mut has_idle_relay = !self.subscriptions[stripe].bids.is_empty();
@@ -127,6 +134,14 @@ impl<S: Suite> Peer<S> {
         }
     }
 
+    /// Returns whether the stripe of `demand` has no parent, and the home origin no slot for it.
+    fn is_home_full(&self, now: Instant, demand: &Demand) -> bool {
+        let Some(home) = self.origins.home.map(|id| &self.neighbours[id]) else { return false };
+        self.subscriptions[demand.get_stripe()].parent.is_none()
+            && now < home.advertisement_expires_at
+            && !get_supplier(home).has_slot_for(demand, &self.config.mechanisms)
+    }
+
     /// Now and then, bids for a cheaper parent while the present one keeps sending.
     fn consider_move(&mut self, now: Instant, stripe: usize) {
         let subscription = &self.subscriptions[stripe];
@@ -137,6 +152,7 @@ impl<S: Suite> Peer<S> {
         if !subscription.bids.is_empty()
             || self.is_downlink_busy(now)
             || has_damping && now - parent.attached_at < hold
+            || has_damping && !is_late && now - parent.resumed_at < RESUME_HOLD
         {
             return;
         }
@@ -202,7 +218,7 @@ impl<S: Suite> Peer<S> {
         let slot_count = self.supply.get_spare().as_bps() / demand.rate.as_bps().max(1);
         let preferred = self.supply.advertisement.preferred;
         let share = if self.target.is_base_refused {
-            if slot_count >= 3 { slot_count } else { 0 }
+            if slot_count >= MIN_ADOPTER_SLOT_COUNT { slot_count } else { 0 }
         } else if preferred.contains(demand.get_stripe()) {
             slot_count.div_ceil(preferred.len() as u64)
         } else {

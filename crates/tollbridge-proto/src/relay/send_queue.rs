@@ -24,6 +24,8 @@ pub struct Transfer {
     pub stripe: u8,
     pub layer: u8,
     pub is_repair: bool,
+    /// Whether the receiver relays the base layer, so that a delay would reach its whole subtree.
+    pub is_expedited: bool,
     /// Whether a block has been sent already.
     pub is_started: bool,
 }
@@ -39,6 +41,7 @@ impl Transfer {
             stripe: segment.get_stripe() as u8,
             layer: segment.get_layer() as u8,
             is_repair,
+            is_expedited: false,
             is_started: false,
         }
     }
@@ -49,10 +52,10 @@ impl Transfer {
     }
 }
 
-/// A transfer with its position: lowest layer, then earliest deadline, then arrival.
+/// A transfer with its position: lowest layer, then expedited, then earliest deadline, then arrival.
 #[derive(Debug)]
 struct Entry {
-    order: Reverse<(u8, u32, u64)>,
+    order: Reverse<(u8, bool, u32, u64)>,
     transfer: Transfer,
 }
 
@@ -104,7 +107,8 @@ impl SendQueue {
         }
         self.block_counts[usize::from(transfer.layer)] += u64::from(transfer.blocks.count_ones());
         self.next_sequence += 1;
-        let order = Reverse((transfer.layer, transfer.chunk, self.next_sequence));
+        let order =
+            Reverse((transfer.layer, !transfer.is_expedited, transfer.chunk, self.next_sequence));
         if transfer.layer == 0 {
             self.waiting.extend(self.current.take_if(|entry| entry.transfer.layer > 0));
         }
@@ -143,10 +147,10 @@ impl SendQueue {
         Some(result)
     }
 
-    /// Returns whether blocks of this segment already wait for `id`.
-    pub fn contains_transfer(&self, id: SessionId, stripe: u8, chunk: u32) -> bool {
+    /// Returns the transfer of this segment that waits for `id`.
+    pub fn find_transfer(&self, id: SessionId, stripe: u8, chunk: u32) -> Option<&Transfer> {
         let mut transfers = self.current.iter().chain(&self.waiting).map(|entry| &entry.transfer);
-        transfers.any(|t| t.id == id && t.stripe == stripe && t.chunk == chunk)
+        transfers.find(|t| t.id == id && t.stripe == stripe && t.chunk == chunk)
     }
 
     /// Removes the transfers for which `is_cancelled` holds.
@@ -195,6 +199,14 @@ mod tests {
             queue.push_transfer(build_transfer(chunk, stripe));
         }
         assert_eq!(drain_bursts(&mut queue), [(0, 9), (1, 2), (1, 3), (4, 1)]);
+    }
+
+    #[test]
+    fn expedited_transfer_leaves_before_older_chunks_of_its_layer() {
+        let mut queue = SendQueue::default();
+        queue.push_transfer(build_transfer(1, 0));
+        queue.push_transfer(Transfer { is_expedited: true, ..build_transfer(9, 0) });
+        assert_eq!(drain_bursts(&mut queue), [(0, 9), (0, 1)]);
     }
 
     #[test]
