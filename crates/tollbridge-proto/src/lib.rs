@@ -22,6 +22,7 @@ mod units;
 #[doc(hidden)]
 pub mod wire;
 
+pub use clock::StreamClock;
 pub use config::{Fault, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
 pub use event::{Event, PlayedChunk, SkipReason, Transmit};
 pub use peer::Peer;
