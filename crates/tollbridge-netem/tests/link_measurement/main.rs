@@ -38,6 +38,14 @@ fn list_relay_cases() -> Vec<(String, RelayCase)> {
             "origin",
             RelayCase { duration: Duration::from_secs(7), ..RelayCase::new(ORIGIN, Constant) },
         ),
+        (
+            "never idle",
+            RelayCase {
+                grant_factor: 1.2,
+                duration: Duration::from_secs(90),
+                ..RelayCase::new(Class { uplink_kbps: (10_000, 40_000), ..FIBER }, Constant)
+            },
+        ),
         ("relay stalls", RelayCase { relay_fault: Fault::Stalls, ..cable }),
         ("child stalls", RelayCase { child_fault: Fault::Stalls, ..cable }),
         ("false reports", RelayCase { child_fault: Fault::FalseReports, ..cable }),

@@ -241,9 +241,6 @@ impl Network {
         let local_time = node.read_clock(now);
         node.load.granted = node.flows.iter().map(|flow| flow.rate).sum();
         node.load.may_relay = !node.parents.is_empty();
-        node.load.backlog_bytes = (node.queues.iter().flatten())
-            .map(|burst| (burst.packet_count - burst.sent_count) * burst.packet_bytes)
-            .sum();
         node.link.update(local_time, &node.load);
         let mut sends = Vec::new();
         for (&neighbour, (path, control_time)) in &mut node.paths {

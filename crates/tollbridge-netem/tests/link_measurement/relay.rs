@@ -27,6 +27,8 @@ pub struct RelayCase {
     pub child_fault: Fault,
     /// Every third child receives more than its downlink carries.
     pub has_congested_children: bool,
+    /// The relay grants this multiple of its budget.
+    pub grant_factor: f64,
 }
 
 #[derive(Debug, Default)]
@@ -59,6 +61,7 @@ impl RelayCase {
             relay_fault: Fault::None,
             child_fault: Fault::None,
             has_congested_children: false,
+            grant_factor: 1.0,
         }
     }
 
@@ -159,7 +162,9 @@ impl RelayCase {
         let budget = relay.link.get_uplink_budget();
         let mut granted: Bitrate = relay.flows.iter().map(|flow| flow.rate).sum();
         let idle_count = idle_children.len();
-        while let Some(flow) = relay.flows.pop_if(|_| granted > budget.shedding_limit) {
+        while let Some(flow) =
+            relay.flows.pop_if(|_| granted > budget.shedding_limit.scale_by(self.grant_factor))
+        {
             granted -= flow.rate;
             idle_children.push(flow.child);
         }
@@ -169,7 +174,7 @@ impl RelayCase {
         {
             let stripe = stripes[network.nodes[RELAY].flows.len() % stripes.len()];
             granted += get_stripe_rate(stripe);
-            if granted > budget.admission_limit {
+            if granted > budget.admission_limit.scale_by(self.grant_factor) {
                 break;
             }
             let child = idle_children.pop().unwrap_or_else(|| self.add_child(network));

@@ -19,6 +19,9 @@ use uplink::Uplink;
 
 use crate::{Bitrate, Duration, Instant};
 
+/// A gap this long between updates means that the process was not running.
+const STALL_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// What a packet carries.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PacketKind {
@@ -51,8 +54,6 @@ pub enum Priority {
 pub struct LinkLoad {
     /// The mean rate of the subscriptions that children hold.
     pub granted: Bitrate,
-    /// Media that waits for the pacer.
-    pub backlog_bytes: u64,
     /// Whether bids were refused or children shed recently.
     pub is_in_demand: bool,
     /// Whether the peer relays, and has a parent to send padding to.
@@ -80,6 +81,8 @@ pub struct Link {
     uplink: Uplink,
     downlink: Downlink,
     last_path_id: u16,
+    /// If no update comes before this time, the process has stalled.
+    stall_time: Instant,
 }
 
 impl Link {
@@ -88,7 +91,12 @@ impl Link {
 
     /// Returns a link that has measured nothing.
     pub fn new(now: Instant) -> Self {
-        Self { uplink: Uplink::new(now), downlink: Downlink::new(now), last_path_id: 0 }
+        Self {
+            uplink: Uplink::new(now),
+            downlink: Downlink::new(now),
+            last_path_id: 0,
+            stall_time: now + STALL_TIMEOUT,
+        }
     }
 
     /// Accounts for a packet that is sent now, and returns its stamp.
@@ -118,6 +126,7 @@ impl Link {
         is_media: bool,
     ) {
         self.assign_path_id(path);
+        self.check_stall(now);
         let arrival = path.measure_arrival(now, stamp, wire_bytes as u32, is_media);
         self.downlink.handle_arrival(now, &arrival);
         path.handle_request(now, stamp, arrival.delay, self.downlink.get_busy_time(now));
@@ -160,6 +169,8 @@ impl Link {
 
     /// Updates the estimates. Call it every [`Self::UPDATE_INTERVAL`].
     pub fn update(&mut self, now: Instant, load: &LinkLoad) {
+        self.check_stall(now);
+        self.stall_time = now + STALL_TIMEOUT;
         self.downlink.update(now, load);
         self.uplink.update(now, load, self.downlink.is_congested(now));
     }
@@ -197,6 +208,14 @@ impl Link {
     /// Returns whether this peer's own downlink explains late or missing packets.
     pub fn is_downlink_congested(&self, now: Instant) -> bool {
         self.downlink.is_congested(now)
+    }
+
+    fn check_stall(&mut self, now: Instant) {
+        if now > self.stall_time {
+            self.stall_time = now + STALL_TIMEOUT;
+            self.uplink.handle_stall(now);
+            self.downlink.handle_stall(now);
+        }
     }
 
     fn assign_path_id(&mut self, path: &mut LinkPath) {

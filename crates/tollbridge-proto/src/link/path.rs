@@ -14,6 +14,8 @@ const CLOCK_JUMP_TICKS: u16 = 8_000;
 const REORDERING_GAP: u8 = 96;
 /// Packets are counted in windows of at least this length.
 const COUNT_WINDOW: Duration = Duration::from_millis(180);
+/// Packets that were lost in a gap this much longer than a window did not overflow a queue.
+const OUTAGE_DURATION: Duration = Duration::from_millis(500);
 /// The wait for the last packet of a burst before its first is reported alone.
 const BURST_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -104,8 +106,10 @@ impl LinkPath {
         let sender_ticks = (sender_delay.as_micros() / TICK.as_micros()) as u16;
         let gap = stamp.get_sequence().wrapping_sub(self.receive_sequence) % SEQUENCE_MODULUS;
         let is_in_order = gap < REORDERING_GAP;
-        let lost_count = if is_in_order && self.baseline.is_some() { gap } else { 0 };
-        if is_in_order || self.baseline.is_none() {
+        let is_after_outage =
+            self.baseline.is_none() || now > self.count_window_end + OUTAGE_DURATION;
+        let lost_count = if is_in_order && !is_after_outage { gap } else { 0 };
+        if is_in_order || is_after_outage {
             self.receive_sequence = stamp.get_sequence() + 1;
         }
         self.count_packet(now, lost_count, is_in_order);

@@ -57,7 +57,6 @@ impl<S: Suite> Peer<S> {
         let (subscribed, next_layer) = self.get_downlink_load();
         let load = LinkLoad {
             granted: self.supply.auction.get_granted(),
-            backlog_bytes: self.send_queue.get_backlog_bytes(),
             is_in_demand: self.supply.price.has_unmet_demand(),
             may_relay: self.may_relay() && !receivers.is_empty(),
             max_upload: self.config.limits.max_upload.filter(|_| self.supply.leaving.is_empty()),

@@ -12,7 +12,7 @@ const BUCKET_COUNT: usize = 16;
 const MIN_PACKET_COUNT: u16 = 12;
 
 /// The losses of the current window.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone)]
 pub struct LossDetector {
     window_start: Instant,
     bytes: u64,
@@ -29,6 +29,10 @@ pub struct LossSample {
 }
 
 impl LossDetector {
+    pub fn new(now: Instant) -> Self {
+        Self { window_start: now, bytes: 0, counts: Default::default() }
+    }
+
     pub fn handle_arrival(&mut self, arrival: &Arrival) {
         self.bytes += u64::from(arrival.wire_bytes);
         if arrival.is_media {
@@ -45,7 +49,7 @@ impl LossDetector {
         if now < self.window_start + WINDOW {
             return None;
         }
-        let window = std::mem::replace(self, Self { window_start: now, ..Self::default() });
+        let window = std::mem::replace(self, Self::new(now));
         let mut shares: SmallVec<[f64; BUCKET_COUNT]> = (window.counts.iter())
             .filter(|&&(total, _)| total >= MIN_PACKET_COUNT)
             .map(|&(total, lost)| f64::from(lost) / f64::from(total))

@@ -73,7 +73,7 @@ impl Downlink {
             congestion_end: now,
             dispersion: Dispersion::default(),
             overload: OverloadDetector::default(),
-            loss: LossDetector::default(),
+            loss: LossDetector::new(now),
             limit: Limit::default(),
         };
         downlink.set_capacity(INITIAL_CAPACITY);
@@ -131,6 +131,12 @@ impl Downlink {
             None => {}
         }
         self.limit.update(now, load, estimate, self.is_congested(now));
+    }
+
+    /// Forgets the evidence of overload, which would include a stall of this process.
+    pub fn handle_stall(&mut self, now: Instant) {
+        self.overload = OverloadDetector::default();
+        self.loss = LossDetector::new(now);
     }
 
     /// Returns the longest time that the last packet can have spent in the downlink.

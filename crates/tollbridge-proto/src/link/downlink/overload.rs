@@ -22,6 +22,8 @@ const SINGLE_PATH_DELAY: Duration = Duration::from_millis(350);
 
 /// Media from one path alone for this long means that there is one parent.
 const SINGLE_PATH_DURATION: Duration = Duration::from_millis(600);
+/// A punctual packet from another neighbour shows for this long that a single parent's delay is its own.
+const REFUTATION_DURATION: Duration = Duration::from_secs(2);
 
 /// The current run of arrivals that all waited in a queue.
 #[derive(Debug, Clone, Default)]
@@ -37,6 +39,7 @@ pub struct OverloadDetector {
     last_path_id: u16,
     path_switch_time: Instant,
     has_single_parent: bool,
+    refutation_end: Instant,
 }
 
 impl OverloadDetector {
@@ -53,12 +56,19 @@ impl OverloadDetector {
         {
             self.path_switch_time = now;
         }
-        self.has_single_parent = now > self.path_switch_time + SINGLE_PATH_DURATION;
+        self.has_single_parent =
+            now > self.path_switch_time + SINGLE_PATH_DURATION && now >= self.refutation_end;
         // The baseline of a new neighbour contains the queue, so its packets cannot refute a long one.
         if timing.excess <= timing.gap + MIN_WAIT + timing.jitter {
             if arrival.is_path_new && self.has_long_queue() && timing.gap <= SHORT_DELAY {
                 self.bytes += u64::from(arrival.wire_bytes);
             } else {
+                if arrival.path_id != self.path_id
+                    && self.delay >= LONG_DELAY
+                    && !arrival.is_path_new
+                {
+                    self.refutation_end = now + REFUTATION_DURATION;
+                }
                 self.checkpoints.clear();
                 (self.path_id, self.delay, self.other_delay) = (0, Duration::ZERO, None);
             }

@@ -8,23 +8,18 @@ use crate::Instant;
 const ADMITTED_SHARE: f32 = 0.97;
 /// Admission assumes a rate this many standard errors below the estimate.
 const ADMISSION_ERROR_COUNT: f32 = 1.0;
-/// The share of the estimate above which children are shed while the pacer's backlog clears.
-const TOLERATED_SHARE: f32 = 1.04;
-/// The same once the backlog has persisted for `PERSISTENT_UPDATE_COUNT` updates.
-const BACKLOGGED_SHARE: f32 = 0.98;
-const PERSISTENT_UPDATE_COUNT: u32 = 10;
-const PERSISTENT_BACKLOG_MS: f32 = 100.0;
+/// Children are shed only for a drop that lasts this number of updates. The pacer acts at once.
+const CONFIRMING_UPDATE_COUNT: usize = 2;
 /// The weight of one update in the mean control rate.
 const CONTROL_GAIN: f32 = 0.03;
 
-/// The state behind the budget.
+/// The state behind the budget. Rates are in bytes per millisecond.
 #[derive(Debug, Clone, Default)]
 pub struct BudgetPolicy {
-    /// Bytes per millisecond.
-    control_rate: f32,
     control_bytes: u32,
+    control_rate: f32,
     update_time: Instant,
-    backlogged_update_count: u32,
+    recent_rates: [f32; CONFIRMING_UPDATE_COUNT],
     max_rate: Option<f32>,
 }
 
@@ -39,27 +34,21 @@ impl BudgetPolicy {
         let control_rate =
             std::mem::take(&mut self.control_bytes) as f32 / convert_to_millis(elapsed);
         self.control_rate += CONTROL_GAIN * (control_rate - self.control_rate);
-        let is_backlogged = load.backlog_bytes as f32 > PERSISTENT_BACKLOG_MS * rate;
-        self.backlogged_update_count =
-            if is_backlogged { self.backlogged_update_count.saturating_add(1) } else { 0 };
+        self.recent_rates.rotate_right(1);
+        self.recent_rates[0] = rate;
         self.max_rate = load.max_upload.map(convert_to_bytes_per_ms);
     }
 
-    pub fn compute_budget(&self, rate: f32, rate_error: f32) -> UplinkBudget {
-        let admitted_share = ADMITTED_SHARE * (-ADMISSION_ERROR_COUNT * rate_error).exp();
-        let shedding_share = if self.backlogged_update_count >= PERSISTENT_UPDATE_COUNT {
-            BACKLOGGED_SHARE
-        } else {
-            TOLERATED_SHARE + rate_error
-        };
+    /// Returns the budget for `rate`. With `is_confirmed`, a drop sheds children without delay.
+    pub fn compute_budget(&self, rate: f32, rate_error: f32, is_confirmed: bool) -> UplinkBudget {
         let max_rate = self.max_rate.unwrap_or(f32::INFINITY);
+        let admitted_rate =
+            ADMITTED_SHARE * (rate * (-ADMISSION_ERROR_COUNT * rate_error).exp()).min(max_rate);
+        let tolerated_rate =
+            if is_confirmed { rate } else { self.recent_rates.into_iter().fold(rate, f32::max) };
         UplinkBudget {
-            admission_limit: convert_to_bitrate(
-                (rate * admitted_share).min(max_rate * ADMITTED_SHARE) - self.control_rate,
-            ),
-            shedding_limit: convert_to_bitrate(
-                (rate * shedding_share).min(max_rate) - self.control_rate,
-            ),
+            admission_limit: convert_to_bitrate(admitted_rate - self.control_rate),
+            shedding_limit: convert_to_bitrate(tolerated_rate.min(max_rate) - self.control_rate),
         }
     }
 }

@@ -18,6 +18,11 @@ const MIN_GAIN: f32 = 7.0;
 const STEP_COST: f32 = 1.5;
 /// From this number of reporting paths on, no single path can cause a change.
 const QUORUM_PATH_COUNT: usize = 3;
+/// An observation with a cost above this does not fit: it is about 3 noise scales off.
+const MISFIT_COST: f32 = 2.0;
+/// The model is wrong if all but one of the newest observations do not fit: the least number
+/// that must misfit, and the largest number that is examined.
+const UNEXPLAINED_COUNTS: (usize, usize) = (4, 10);
 
 /// A step in the rate before the log entry at `index`.
 #[derive(Debug, Clone, Copy)]
@@ -26,6 +31,15 @@ pub struct Change {
     pub initial_queue: InitialQueue,
     pub rate: f32,
     gain: f32,
+}
+
+/// The result of the test.
+#[derive(Debug, Clone, Copy)]
+pub enum Verdict {
+    Unchanged,
+    Changed(Change),
+    /// Neither the model nor a step in its rate explains the observations from this log index on.
+    Unexplained(usize),
 }
 
 /// An observed entry, scored under the unchanged model.
@@ -39,8 +53,8 @@ struct Score {
 
 type Scores = SmallVec<[Score; 64]>;
 
-/// Returns the change that explains the newest observations much better than `model`, if any.
-pub fn detect_change(log: &SendLog, model: Model) -> Option<Change> {
+/// Tests whether a change explains the newest observations much better than `model`.
+pub fn detect_change(log: &SendLog, model: Model) -> Verdict {
     let scores = score_log(log, 0, log.initial_queue, model);
     let mut best: Option<Change> = None;
     let mut previous_count = 0;
@@ -55,7 +69,15 @@ pub fn detect_change(log: &SendLog, model: Model) -> Option<Change> {
             }
         }
     }
-    best.filter(|change| has_quorum(log, model, &scores, change))
+    let newest = &scores[scores.len().saturating_sub(UNEXPLAINED_COUNTS.1)..];
+    let misfit_count = newest.iter().filter(|score| score.cost > MISFIT_COST).count();
+    match best.filter(|change| has_quorum(log, model, &scores, change)) {
+        Some(change) => Verdict::Changed(change),
+        None if misfit_count >= UNEXPLAINED_COUNTS.0 && misfit_count + 1 >= newest.len() => {
+            Verdict::Unexplained(newest[0].index)
+        }
+        None => Verdict::Unchanged,
+    }
 }
 
 fn sum_costs(scores: &[Score]) -> f32 {

@@ -1,7 +1,7 @@
 //! Tracks the uplink's model: a Bayesian filter between changes, and a restart at each change.
 
 use super::belief::Belief;
-use super::change::detect_change;
+use super::change::{Verdict, detect_change};
 use super::log::{InitialQueue, SendLog};
 use super::model::{Model, convert_to_millis};
 use crate::{Duration, Instant};
@@ -22,6 +22,9 @@ const RATE_DRIFT: f32 = 0.015;
 const DEPTH_DRIFT_BYTES: f32 = 150.0;
 const DEPTH_DRIFT_MS: f32 = 0.3;
 const DEPTH_DRIFT_SHARE: f32 = 0.02;
+/// A repeated rise, of at most `MAX_TREND` per block, adds this multiple of itself to the deviation.
+const TREND_FACTOR: f32 = 2.0;
+const MAX_TREND: f32 = 0.08;
 /// The deviation of the logarithmic rate just after a change.
 const CHANGE_DEVIATION: f32 = 0.35;
 /// The least relative deviation of the depth after a change, or while the rate only has lower bounds.
@@ -44,6 +47,8 @@ pub struct Estimator {
     prior: Belief,
     posterior: Belief,
     block_start: Instant,
+    /// The rise of the logarithmic rate in the last block.
+    last_rise: f32,
     fit_time: Instant,
     restart_time: Instant,
 }
@@ -54,6 +59,7 @@ impl Estimator {
             prior: INITIAL_BELIEF,
             posterior: INITIAL_BELIEF,
             block_start: now,
+            last_rise: 0.0,
             fit_time: now,
             restart_time: now,
         }
@@ -77,6 +83,7 @@ impl Estimator {
         self.fit_time
     }
 
+    /// Returns when the estimate was last found to be wrong.
     pub fn get_restart_time(&self) -> Instant {
         self.restart_time
     }
@@ -95,13 +102,21 @@ impl Estimator {
             self.posterior = self.prior;
         }
         self.update_posterior(log);
-        if let Some(change) = detect_change(log, self.get_model()) {
-            self.restart(now, log, change.index, change.initial_queue, change.rate);
-            self.update_posterior(log);
+        match detect_change(log, self.get_model()) {
+            Verdict::Unchanged => {}
+            Verdict::Changed(change) => {
+                self.restart(now, log, change.index, change.initial_queue, change.rate);
+                self.update_posterior(log);
+            }
+            Verdict::Unexplained(index) => {
+                self.reset(now, log, index);
+                self.update_posterior(log);
+            }
         }
         if log.lacks_predicted_queue() {
             self.start_block(now, log);
             self.widen_upward();
+            self.restart_time = now;
         } else if now >= self.block_start + BLOCK_DURATION {
             self.start_block(now, log);
         }
@@ -136,6 +151,15 @@ impl Estimator {
         self.restart_time = now;
     }
 
+    /// Forgets the depth as well as the rate, and refits the observations from `index` on.
+    fn reset(&mut self, now: Instant, log: &mut SendLog, index: usize) {
+        let model = self.get_model();
+        let (index, initial_queue) = log.find_start(index, 0.0);
+        self.restart(now, log, index, initial_queue, model.rate);
+        self.prior = Belief { log_rate: self.prior.log_rate, ..INITIAL_BELIEF };
+        self.posterior = self.prior;
+    }
+
     /// Narrows a restart that an overflow caused: the loss measures the rate, and the bursts were too long.
     pub fn handle_overflow(&mut self) {
         self.prior.log_rate_deviation = OVERFLOW_DEVIATION;
@@ -166,9 +190,12 @@ impl Estimator {
         let model = self.get_model();
         let depth_drift =
             DEPTH_DRIFT_BYTES + DEPTH_DRIFT_MS * model.rate + DEPTH_DRIFT_SHARE * model.depth.abs();
-        self.prior = self
-            .posterior
-            .add_noise(RATE_DRIFT.powi(2) * elapsed_s, depth_drift.powi(2) * elapsed_s);
+        // A rise too small for the change test moves the estimate in one direction, block after block.
+        let rise = (self.posterior.log_rate - self.prior.log_rate).clamp(0.0, MAX_TREND);
+        let rate_variance = RATE_DRIFT.powi(2) * elapsed_s
+            + (TREND_FACTOR * rise.min(self.last_rise * 2.0)).powi(2);
+        self.last_rise = rise;
+        self.prior = self.posterior.add_noise(rate_variance, depth_drift.powi(2) * elapsed_s);
         self.posterior = self.prior;
         self.block_start = now;
         set_consumed(log, true);

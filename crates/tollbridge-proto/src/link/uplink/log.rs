@@ -14,6 +14,9 @@ const SMALL_PACKET_BYTES: u32 = 200;
 const FIT_WINDOW: Duration = Duration::from_millis(1_200);
 /// A report that takes longer than this is ignored.
 const MAX_AGE: Duration = Duration::from_millis(2_500);
+/// A delay up to this is attributed to the packets of the preceding `BATCH_DURATION`.
+const MAX_BATCH_DELAY_MS: f32 = 100.0;
+const BATCH_DURATION: Duration = Duration::from_millis(200);
 const MAX_ENTRY_COUNT: usize = 768;
 
 /// Bytes that were sent at about one time.
@@ -133,6 +136,18 @@ impl SendLog {
             let bytes = self.replay_backlog(model, index, self.entries[index].time);
             self.truncate_front(index, InitialQueue { bytes, delay_ms: 0.0 });
         }
+    }
+
+    /// Returns a start for a replay that reaches the observation at `index` with the observed
+    /// queue, whatever the model said: the start of its batch of packets, or the observation itself.
+    pub fn find_start(&self, index: usize, depth: f32) -> (usize, InitialQueue) {
+        let entry = self.entries[index];
+        let delay_ms = entry.get_observation().map_or(0.0, |observation| observation.upper_ms);
+        if delay_ms > MAX_BATCH_DELAY_MS {
+            return (index, InitialQueue { bytes: depth - entry.bytes as f32, delay_ms });
+        }
+        let start_time = entry.time - BATCH_DURATION;
+        (self.entries.partition_point(|entry| entry.time < start_time), InitialQueue::default())
     }
 
     /// Makes the entry at `index` the first, with `initial_queue` before it.

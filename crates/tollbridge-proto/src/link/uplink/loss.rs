@@ -45,8 +45,8 @@ impl OverflowDetector {
         }
     }
 
-    /// Ignores the losses that preceded a reduction of the rate.
-    pub fn handle_rate_reduction(&mut self, now: Instant) {
+    /// Ignores the losses up to `now`, which have been explained.
+    pub fn ignore_past_losses(&mut self, now: Instant) {
         *self = Self { window_start: now + REPORTED_LOSS_AGE, ..Self::default() };
     }
 

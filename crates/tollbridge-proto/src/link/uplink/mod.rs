@@ -18,7 +18,7 @@ use estimator::Estimator;
 use feedback::RequestSchedule;
 use log::{InitialQueue, Probe, SendLog};
 use loss::OverflowDetector;
-use model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_duration, convert_to_millis};
+use model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_millis};
 use observer::Observer;
 use pacer::Pacer;
 use padding::Padding;
@@ -40,6 +40,10 @@ const MAX_HALVING_COUNT: f32 = 5.0;
 const COLLAPSE_DELAY_MS: f32 = 150.0;
 /// The rate that is assumed after a collapse without a measurement, relative to the old one.
 const COLLAPSE_FACTOR: f32 = 0.125;
+/// A silence this soon after a restart is the old queue, not another collapse.
+const COLLAPSE_INTERVAL: Duration = Duration::from_millis(1_500);
+/// One overflow scales the rate by at least this.
+const MIN_OVERFLOW_FACTOR: f32 = 0.5;
 /// A fit that scales the rate by less than this has found a drop.
 const DROP_FACTOR: f32 = 0.9;
 
@@ -54,6 +58,8 @@ pub(super) struct Uplink {
     observer: Observer,
     estimator: Estimator,
     has_new_observation: bool,
+    /// After a collapse, the next observation sets the modelled queue.
+    is_queue_unknown: bool,
     /// Since when no report has arrived although many are overdue.
     silence_start: Option<Instant>,
     overflow: OverflowDetector,
@@ -72,6 +78,7 @@ impl Uplink {
             observer: Observer::default(),
             estimator,
             has_new_observation: false,
+            is_queue_unknown: false,
             silence_start: None,
             overflow: OverflowDetector::default(),
             padding: Padding::default(),
@@ -104,7 +111,7 @@ impl Uplink {
         path.send_sequence = (sequence + 1) % SEQUENCE_MODULUS;
         let probe = Probe { path_id: path.id, sequence, predicted_ms, observation: None };
         self.log.record_packet(now, bytes, (request != Request::None).then_some(probe));
-        Stamp::new(now, sequence, convert_to_duration(predicted_ms), request)
+        Stamp::new(now, sequence, self.pacer.get_queue_delay(now), request)
     }
 
     pub fn handle_unstamped_packet(&mut self, now: Instant, bytes: u32) {
@@ -114,14 +121,24 @@ impl Uplink {
     }
 
     pub fn handle_report(&mut self, now: Instant, path: &mut LinkPath, report: &Report) {
-        let outcome = self.observer.record_report(&mut self.log, path, report);
-        if outcome.indexes == [None; 2] {
+        let outcome = self.observer.record_report(
+            now,
+            &mut self.log,
+            path,
+            report,
+            self.estimator.get_model(),
+        );
+        let Some(first_index) = outcome.indexes[0].or(outcome.indexes[1]) else {
             return;
-        }
+        };
         self.has_new_observation = true;
         self.overflow.record_report(now, report.counts);
         if let Some(silence_start) = self.silence_start.take() {
             self.end_silence(now, now - silence_start, outcome.indexes);
+            self.apply_estimate(now);
+        } else if std::mem::take(&mut self.is_queue_unknown) {
+            let (index, queue) = self.log.find_start(first_index, self.estimator.get_model().depth);
+            self.log.truncate_front(index, queue);
             self.apply_estimate(now);
         } else if outcome.is_surprising && now >= self.estimator.get_fit_time() + MIN_FIT_INTERVAL {
             self.fit_log(now);
@@ -157,6 +174,7 @@ impl Uplink {
         self.policy.update(now, load, model.rate);
         self.schedule.set_rates(model.rate, convert_to_bytes_per_ms(load.granted));
         self.apply_estimate(now);
+        self.observer.update(now, self.pacer.get_queue_delay(now));
         let queue_time = self.observer.queue_time;
         self.pacer.update(now, load, queue_time);
         self.padding.update(now, load, &self.estimator, self.pacer.get_backlog(now), queue_time);
@@ -174,6 +192,15 @@ impl Uplink {
         self.observer.queue_delay
     }
 
+    /// Forgets the unanswered probes, whose delays would include a stall of this process.
+    pub fn handle_stall(&mut self, now: Instant) {
+        for entry in &mut self.log.entries {
+            entry.probe.take_if(|probe| probe.observation.is_none());
+        }
+        self.silence_start = None;
+        self.overflow.ignore_past_losses(now);
+    }
+
     pub fn is_thin(&self) -> bool {
         self.get_capacity() < THIN_RATE
     }
@@ -183,7 +210,11 @@ impl Uplink {
             loss::is_silent(now, &self.log).then(|| self.silence_start.unwrap_or(now));
         if let Some(lost_share) = self.overflow.detect_overflow(now) {
             self.pacer.handle_overflow();
-            self.restart_estimate(now, self.estimator.get_model().rate * (1.0 - lost_share), 0.0);
+            self.restart_estimate(
+                now,
+                self.estimator.get_model().rate * (1.0 - lost_share).max(MIN_OVERFLOW_FACTOR),
+                0.0,
+            );
             self.estimator.handle_overflow();
         }
     }
@@ -196,14 +227,17 @@ impl Uplink {
         if let Some(observation) =
             observation.filter(|observation| observation.upper_ms > COLLAPSE_DELAY_MS)
         {
+            let is_repeated = now < self.estimator.get_restart_time() + COLLAPSE_INTERVAL;
+            let factor = if is_repeated { 1.0 } else { COLLAPSE_FACTOR };
             let rate = (first.zip(last))
                 .and_then(|(first, last)| loss::measure_dispersion(&self.log, first, last))
-                .unwrap_or(COLLAPSE_FACTOR * self.estimator.get_model().rate);
+                .unwrap_or(factor * self.estimator.get_model().rate);
             self.restart_estimate(
                 now,
                 rate,
                 (observation.upper_ms - convert_to_millis(duration)).max(0.0),
             );
+            self.is_queue_unknown = true;
         }
     }
 
@@ -215,7 +249,7 @@ impl Uplink {
         let entry_count = self.log.entries.len();
         self.estimator.restart(now, &mut self.log, entry_count, queue, rate.min(model.rate));
         self.log.record_packet(now, 0, None);
-        self.overflow.handle_rate_reduction(now);
+        self.overflow.ignore_past_losses(now);
     }
 
     fn fit_log(&mut self, now: Instant) {
@@ -224,7 +258,7 @@ impl Uplink {
         if self.estimator.get_restart_time() == now
             && self.estimator.get_model().rate < DROP_FACTOR * old_rate
         {
-            self.overflow.handle_rate_reduction(now);
+            self.overflow.ignore_past_losses(now);
         }
         self.has_new_observation = false;
     }
@@ -236,6 +270,6 @@ impl Uplink {
         self.pacer.is_silent = self.silence_start.is_some();
         let silence_ms = self.silence_start.map_or(0.0, |start| convert_to_millis(now - start));
         let rate = model.rate / (silence_ms / SILENT_HALVING_MS).min(MAX_HALVING_COUNT).exp2();
-        self.budget = self.policy.compute_budget(rate, rate_error);
+        self.budget = self.policy.compute_budget(rate, rate_error, self.pacer.is_silent);
     }
 }

@@ -3,11 +3,11 @@
 use super::super::report::DelaySample;
 use super::super::{LinkPath, Report, track_median};
 use super::log::{Entry, Observation, SendLog};
-use super::model::{convert_to_duration, convert_to_millis};
-use crate::{Duration, Instant};
+use super::model::{Model, convert_to_duration, convert_to_millis};
+use crate::{Duration, Instant, MAX_DATAGRAM_BYTES};
 
 /// The noise of a reported delay between two links without jitter.
-const MIN_NOISE_MS: f32 = 1.0;
+const MIN_NOISE_MS: f32 = 1.5;
 /// The noise that is assumed for a distrusted neighbour, which leaves it no influence.
 const DISTRUSTED_NOISE_MS: f32 = 10_000.0;
 /// A delay below this many noise scales is no evidence of a queue.
@@ -16,6 +16,13 @@ const MIN_QUEUE_NOISE_COUNT: f32 = 1.5;
 const CLEAR_QUEUE_MS: f32 = 12.0;
 /// A residual above this many noise scales contradicts the prediction.
 const SURPRISE_NOISE_COUNT: f32 = 3.5;
+const MIN_SURPRISE_MS: f32 = 12.0;
+/// Distrust is suspended once no trusted report has arrived for this long.
+const MAX_TRUSTED_GAP: Duration = Duration::from_millis(600);
+/// If this number of samples in a row, on several paths, have this delay, it is the uplink's.
+const SHARED_SAMPLE_COUNT: usize = 8;
+const MIN_SHARED_DELAY: Duration = Duration::from_millis(180);
+const MAX_REPORT_AGE: Duration = Duration::from_millis(400);
 const MAX_RESIDUAL: Duration = Duration::from_millis(4);
 const RESIDUAL_STEP: Duration = Duration::from_micros(100);
 
@@ -24,14 +31,20 @@ const RESIDUAL_STEP: Duration = Duration::from_micros(100);
 pub struct Observer {
     /// The median distance of a reported delay from its prediction.
     residual: Duration,
-    /// The median reported delay.
+    /// The median time that reported packets waited behind others.
     pub queue_delay: Duration,
+    /// The time that the link takes for one full packet.
+    packet_time: Duration,
+    report_time: Instant,
+    /// The paths and delays of the newest samples.
+    recent_delays: [(u16, Duration); SHARED_SAMPLE_COUNT],
     /// The send time of the newest answered probe.
     pub newest_time: Instant,
     /// The send time of the newest probe that clearly met a queue.
     pub queue_time: Instant,
-    /// The path of the last trusted report, if that agreed with the prediction.
-    agreeing_path_id: Option<u16>,
+    /// The paths of the last trusted reports, since one contradicted the prediction.
+    agreeing_path_ids: [Option<u16>; 2],
+    trusted_time: Instant,
 }
 
 /// The result of one report.
@@ -46,29 +59,66 @@ impl Observer {
     /// Stores the delays of `report` at their probes in `log`.
     pub fn record_report(
         &mut self,
+        now: Instant,
         log: &mut SendLog,
         path: &mut LinkPath,
         report: &Report,
+        model: Model,
     ) -> Outcome {
         path.is_thin = report.is_thin;
+        self.report_time = now;
+        self.packet_time = convert_to_duration(MAX_DATAGRAM_BYTES as f32 / model.rate);
+        // With no trusted neighbour left to hear from, the distrust itself is the likelier error.
+        let is_distrusted = path.is_distrusted() && now < self.trusted_time + MAX_TRUSTED_GAP;
         let mut is_surprising = false;
         let indexes = [report.first, report.last].map(|sample| {
             let index = log.find_probe(path.id, sample?.sequence)?;
             let entry = &mut log.entries[index];
             is_surprising |=
-                self.record_sample(entry, sample?, report.get_jitter(), path.is_distrusted())?;
+                self.record_sample(entry, sample?, report.get_jitter(), is_distrusted)?;
             Some(index)
         });
         if indexes != [None; 2] {
-            let is_trusted = !path.is_distrusted();
-            if !is_surprising || self.agreeing_path_id.is_some_and(|id| id != path.id) {
-                path.update_trust(is_surprising);
-            }
-            if is_trusted {
-                self.agreeing_path_id = (!is_surprising).then_some(path.id);
-            }
+            self.judge_path(now, path, is_surprising);
         }
         Outcome { indexes, is_surprising }
+    }
+
+    /// Counts a surprising report against `path` if two other neighbours just agreed with the model.
+    fn judge_path(&mut self, now: Instant, path: &mut LinkPath, is_surprising: bool) {
+        let is_outvoted =
+            self.agreeing_path_ids.iter().all(|id| id.is_some_and(|id| id != path.id));
+        if !path.is_distrusted() {
+            self.trusted_time = now;
+            self.agreeing_path_ids = match self.agreeing_path_ids {
+                _ if is_surprising => [None; 2],
+                ids if ids[0] == Some(path.id) => ids,
+                [newest, _] => [Some(path.id), newest],
+            };
+        }
+        if is_outvoted || !is_surprising {
+            path.update_trust(is_surprising);
+        }
+    }
+
+    /// Follows `modelled_delay` while no report arrives.
+    pub fn update(&mut self, now: Instant, modelled_delay: Duration) {
+        if now > self.report_time + MAX_REPORT_AGE {
+            self.queue_delay = (self.queue_delay + modelled_delay) / 2;
+        }
+    }
+
+    /// Returns the part of a long `delay` on the path `path_id` that all recent reports share.
+    ///
+    /// A child with one parent takes that parent's queue for its own downlink's.
+    fn find_shared_delay(&mut self, path_id: u16, delay: Duration) -> Duration {
+        self.recent_delays.rotate_left(1);
+        self.recent_delays[SHARED_SAMPLE_COUNT - 1] = (path_id, delay);
+        let has_other_path = self.recent_delays.iter().any(|&(id, _)| id != path_id);
+        let least_delay = self.recent_delays.iter().map(|&(_, delay)| delay).min();
+        least_delay
+            .filter(|&least| has_other_path && least >= MIN_SHARED_DELAY)
+            .map_or(Duration::ZERO, |least| delay.min(least * 2))
     }
 
     /// Returns whether `sample` contradicts the prediction of the probe in `entry`.
@@ -82,7 +132,8 @@ impl Observer {
         let probe = entry.probe.as_mut()?;
         // Subtracting the receiver's jitter would hide this peer's own error, which that contains.
         let upper = sample.get_delay();
-        let lower = upper - sample.get_downlink_delay();
+        let lower =
+            (upper - sample.get_downlink_delay()).max(self.find_shared_delay(probe.path_id, upper));
         let predicted = convert_to_duration(probe.predicted_ms);
         let residual = (lower - predicted).max(predicted - upper);
         let noise_ms =
@@ -105,8 +156,12 @@ impl Observer {
             }
             track_median(&mut self.residual, residual.min(MAX_RESIDUAL), RESIDUAL_STEP);
             let step = Duration::from_millis(2) + self.queue_delay / 8;
-            track_median(&mut self.queue_delay, lower, step);
+            track_median(
+                &mut self.queue_delay,
+                lower.max(predicted.min(upper)) - self.packet_time.max(jitter),
+                step,
+            );
         }
-        Some(convert_to_millis(residual) > SURPRISE_NOISE_COUNT * noise_ms)
+        Some(convert_to_millis(residual) > (SURPRISE_NOISE_COUNT * noise_ms).max(MIN_SURPRISE_MS))
     }
 }

@@ -105,6 +105,11 @@ impl Pacer {
         self.model.predict_delay_ms(self.backlog)
     }
 
+    /// Returns the time until the modelled queue is empty, without any constant delay.
+    pub fn get_queue_delay(&self, now: Instant) -> Duration {
+        convert_to_duration((self.get_backlog(now) - self.model.depth.max(0.0)) / self.model.rate)
+    }
+
     /// Returns whether `bytes` more would meet a queue.
     pub fn expects_queue(&self, bytes: u32) -> bool {
         self.backlog + bytes as f32

@@ -16,13 +16,14 @@ const FIRST_INTERVAL: Duration = Duration::from_millis(200);
 /// A train aims for a queue of this delay, and of at least this number of packets.
 const QUEUE_DELAY_MS: f32 = 60.0;
 const MIN_QUEUED_COUNT: u32 = 4;
-/// A later train is not sent if it needs more packets than this.
+/// Later trains are at most this long, which is too short to measure a link above this rate.
+const MAX_PADDED_RATE: Bitrate = Bitrate::from_kbps(8_000);
 const MAX_PACKET_COUNT: u32 = 72;
 /// Later trains follow this long without a reported queue. The time doubles while the rate holds.
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_INTERVAL: Duration = Duration::from_secs(16);
 /// Below this estimate a relay may attract no bid, so it sends trains without demand.
-const MAX_IDLE_RATE: Bitrate = Bitrate::from_kbps(500);
+const MAX_IDLE_RATE: Bitrate = Bitrate::from_kbps(900);
 /// The number of packets of a train that ask for a report.
 const PROBE_COUNT: u32 = 6;
 
@@ -54,12 +55,18 @@ impl Padding {
         if !load.may_relay || (self.train_count > 0 && now < self.train_time + FIRST_INTERVAL) {
             return;
         }
-        if estimator.get_restart_time() > self.train_time {
+        // A train that corrected the estimate without meeting a queue is followed up at once.
+        let restart_time = estimator.get_restart_time();
+        let is_unresolved = (self.train_time..self.train_time + MIN_INTERVAL)
+            .contains(&restart_time)
+            && queue_time < self.train_time;
+        if restart_time > self.train_time {
             self.repeat_count = 0;
         }
         let model = estimator.get_model();
         let count_packets = |bytes: f32| (bytes / PACKET_BYTES as f32) as u32;
-        let queued_count = count_packets(QUEUE_DELAY_MS * model.rate).max(MIN_QUEUED_COUNT);
+        let queued_count =
+            count_packets(QUEUE_DELAY_MS * model.rate + model.depth / 4.0).max(MIN_QUEUED_COUNT);
         let packet_count =
             queued_count + count_packets(model.depth + estimator.get_depth_error() - backlog);
         if let Some(&max_count) = FIRST_PACKET_COUNTS.get(self.train_count)
@@ -68,14 +75,20 @@ impl Padding {
             self.start_train(now, packet_count.min(max_count), max_count);
             return;
         }
-        let interval = (MIN_INTERVAL * (1 << self.repeat_count.min(4))).min(MAX_INTERVAL);
+        let interval = match is_unresolved {
+            true => FIRST_INTERVAL * 2,
+            false => (MIN_INTERVAL * (1 << self.repeat_count.min(4))).min(MAX_INTERVAL),
+        };
+        let is_queue_short = model.predict_delay_ms(backlog) < QUEUE_DELAY_MS / 2.0;
         let is_needed = load.is_in_demand || convert_to_bitrate(model.rate) < MAX_IDLE_RATE;
+        let is_measurable = convert_to_bitrate(model.rate) < MAX_PADDED_RATE;
         if is_needed
-            && packet_count <= MAX_PACKET_COUNT
+            && is_queue_short
+            && is_measurable
             && now >= queue_time.max(self.train_time) + interval
         {
             self.repeat_count += 1;
-            self.start_train(now, packet_count, queued_count);
+            self.start_train(now, packet_count.min(MAX_PACKET_COUNT), queued_count);
         }
     }
 
