@@ -47,6 +47,11 @@ fn list_relay_cases() -> Vec<(String, RelayCase)> {
             },
         ),
         ("relay stalls", RelayCase { relay_fault: Fault::Stalls, ..cable }),
+        ("cable outages", RelayCase { relay_fault: Fault::Outages, ..cable }),
+        (
+            "fiber outages",
+            RelayCase { relay_fault: Fault::Outages, ..RelayCase::new(FIBER, Constant) },
+        ),
         ("child stalls", RelayCase { child_fault: Fault::Stalls, ..cable }),
         ("false reports", RelayCase { child_fault: Fault::FalseReports, ..cable }),
         ("congested children", RelayCase { has_congested_children: true, ..cable }),
@@ -73,6 +78,15 @@ fn list_viewer_cases() -> Vec<(&'static str, ViewerCase)> {
         ("400 kbit/s", ViewerCase::new(DSL, (400, 400), Constant)),
         ("6,000 to 400 kbit/s", ViewerCase::new(DSL, (6_000, 6_000), Alternating(400.0 / 6_000.0))),
         ("viewer stalls", ViewerCase { viewer_fault: Fault::Stalls, ..dsl }),
+        ("dsl outages", ViewerCase { viewer_fault: Fault::Outages, ..dsl }),
+        ("fast dsl outages", ViewerCase { viewer_fault: Fault::Outages, ..fast }),
+        (
+            "4g outages",
+            ViewerCase {
+                viewer_fault: Fault::Outages,
+                ..ViewerCase::new(MOBILE, (3_000, 12_000), Constant)
+            },
+        ),
         ("false stamps", ViewerCase { parent_fault: Fault::FalseStamps, ..dsl }),
     ]
 }

@@ -33,6 +33,8 @@ pub enum Fault {
     FalseStamps,
     /// Stops for 5 to 30 ms, about twice a second.
     Stalls,
+    /// Runs on while its link passes nothing for 50 to 400 ms, about every 5 s.
+    Outages,
 }
 
 struct Packet {
@@ -76,6 +78,9 @@ pub struct Node {
     next_segment_time: Instant,
     next_update_time: Instant,
     stall_end: Instant,
+    outage_end: Instant,
+    /// Packets that wait for the end of an outage, with their sizes.
+    outbound: Vec<(usize, usize)>,
     wake_time: Instant,
     media_count: u64,
 }
@@ -126,6 +131,8 @@ impl Network {
             next_segment_time: self.now,
             next_update_time: self.now + Duration::from_micros(rng.u64(..100_000)),
             stall_end: Instant::ZERO,
+            outage_end: Instant::ZERO,
+            outbound: Vec::new(),
             wake_time: Instant::NEVER,
             media_count: 0,
         });
@@ -169,7 +176,9 @@ impl Network {
     fn run_node(&mut self, index: usize) -> Instant {
         let now = self.now;
         let node = &mut self.nodes[index];
-        while let Some((_, packet)) = node.inbound.pop_front_if(|(time, _)| *time <= now) {
+        while let Some((_, packet)) =
+            node.inbound.pop_front_if(|(time, _)| node.outage_end.max(*time) <= now)
+        {
             node.downlink.push_packet(
                 now,
                 self.packets[packet].as_ref().map_or(0, |packet| packet.wire_bytes),
@@ -184,6 +193,14 @@ impl Network {
             let node = &self.nodes[index];
             next_time = next_time.min(node.next_update_time).min(node.downlink.get_next_exit());
         }
+        let node = &mut self.nodes[index];
+        if now >= node.outage_end {
+            for (packet, wire_bytes) in node.outbound.drain(..) {
+                node.uplink.push_packet(now, wire_bytes, packet);
+            }
+        } else {
+            next_time = next_time.min(node.outage_end);
+        }
         while let Some((exit_time, packet)) = self.nodes[index].uplink.poll_departed(now) {
             let receiver = self.packets[packet].as_ref().map_or(0, |packet| packet.receiver);
             let (inbound, arrival_time) =
@@ -195,7 +212,8 @@ impl Network {
             self.schedule_wakeup(receiver, arrival_time);
         }
         let node = &self.nodes[index];
-        let inbound_time = node.inbound.front().map_or(Instant::NEVER, |&(time, _)| time);
+        let inbound_time =
+            node.inbound.front().map_or(Instant::NEVER, |&(time, _)| time.max(node.outage_end));
         next_time.min(inbound_time).min(node.uplink.get_next_departure())
     }
 
@@ -237,6 +255,9 @@ impl Network {
         node.next_update_time += Link::UPDATE_INTERVAL;
         if node.fault == Fault::Stalls && self.rng.u8(..5) == 0 {
             node.stall_end = now + Duration::from_millis(self.rng.u64(5..=30));
+        }
+        if node.fault == Fault::Outages && now >= node.outage_end && self.rng.u8(..50) == 0 {
+            node.outage_end = now + Duration::from_millis(self.rng.u64(50..=400));
         }
         let local_time = node.read_clock(now);
         node.load.granted = node.flows.iter().map(|flow| flow.rate).sum();
@@ -318,7 +339,11 @@ impl Network {
         });
         self.packets[packet_index] =
             Some(Packet { sender, receiver, stamp, wire_bytes, is_media, report });
-        node.uplink.push_packet(self.now, wire_bytes, packet_index);
+        if self.now < node.outage_end || !node.outbound.is_empty() {
+            node.outbound.push((packet_index, wire_bytes));
+        } else {
+            node.uplink.push_packet(self.now, wire_bytes, packet_index);
+        }
     }
 }
 

@@ -44,6 +44,7 @@ pub struct Dispersion {
     is_path_late: bool,
     /// The delay of the last packet of a path that was not late.
     excess: Duration,
+    last_excess: Duration,
     bytes: u32,
     duration: Duration,
     shared_wait_time: Option<Instant>,
@@ -60,15 +61,17 @@ impl Dispersion {
         subscribed: Bitrate,
     ) {
         let margin = MIN_WAIT + timing.jitter * 2 + arrival.sender_delay / 4;
-        let is_late = timing.excess > self.excess + timing.gap.min(MAX_DELAY_STEP) + margin * 2;
         let is_same_path = std::mem::replace(&mut self.path_id, arrival.path_id) == arrival.path_id;
+        let previous_excess = std::mem::replace(&mut self.last_excess, timing.excess);
+        let queue_delay = if is_same_path { self.excess } else { previous_excess };
+        let is_late = timing.excess > queue_delay + timing.gap.min(MAX_DELAY_STEP) + margin * 2;
         self.is_path_late =
             is_late || (self.is_path_late && is_same_path && timing.gap < MAX_DELAY_STEP);
         if self.is_path_late {
             return;
         }
         self.excess = timing.excess;
-        if timing.excess <= timing.gap + margin {
+        if timing.excess <= timing.gap + margin || timing.ends_outage {
             return;
         }
         if !is_same_path && timing.excess > timing.gap + margin + SHARED_WAIT {
@@ -86,6 +89,10 @@ impl Dispersion {
                 self.next_index = (self.next_index + 1) % SAMPLE_COUNT;
             }
         }
+    }
+
+    pub fn clear_samples(&mut self) {
+        (self.bytes, self.duration, self.samples) = Default::default();
     }
 
     /// Returns the median of the recent samples, unless there are too few.

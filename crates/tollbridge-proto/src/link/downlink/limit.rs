@@ -19,6 +19,10 @@ const INITIAL_TRIAL_FACTOR: u64 = 4;
 const CONFIRMED_TRIAL_DELAY: Duration = Duration::from_secs(45);
 /// The same once no estimate has been confirmed for this long.
 const UNCONFIRMED_TRIAL_DELAY: Duration = Duration::from_secs(3);
+/// A cut is reversed at once if, within this time, the queue drains at this multiple of the rate
+/// that caused the cut, and above the subscribed rate.
+const REVERSAL_WINDOW: Duration = Duration::from_millis(1_200);
+const REVERSAL_FACTOR: f64 = 1.2;
 /// An overload this soon after an upgrade shows that the upgrade was wrong.
 const PROBATION: Duration = Duration::from_secs(4);
 const MIN_BACKOFF: Duration = Duration::from_secs(3);
@@ -38,9 +42,18 @@ pub struct Limit {
     /// Zero until the first overload.
     backoff: Duration,
     overload_time: Instant,
+    last_cut: Option<Cut>,
     confirmed_time: Instant,
     /// The estimate withdraws nothing before this time.
     trial_end: Instant,
+}
+
+/// The state before an overload, and the capacity that it measured.
+#[derive(Debug, Clone, Copy)]
+struct Cut {
+    limit: Bitrate,
+    subscribed: Bitrate,
+    capacity: Bitrate,
 }
 
 impl Limit {
@@ -52,6 +65,9 @@ impl Limit {
         if self.upgrade_time >= self.overload_time {
             let factor = if now < self.upgrade_time + PROBATION { 2 } else { 0 };
             self.backoff = (self.backoff * factor).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        }
+        if self.subscribed <= self.rate && now > self.overload_time + REVERSAL_WINDOW {
+            self.last_cut = Some(Cut { limit: self.rate, subscribed: self.subscribed, capacity });
         }
         self.rate = self.rate.min(capacity.scale_by(OVERLOAD_SHARE));
         self.overload_time = now;
@@ -70,6 +86,17 @@ impl Limit {
         }
         if estimate.is_some_and(|estimate| estimate.is_confirmed) {
             self.confirmed_time = now;
+        }
+        if let Some(estimate) = estimate.filter(|_| now < self.overload_time + REVERSAL_WINDOW)
+            && let Some(cut) = self.last_cut.take_if(|cut| {
+                estimate.rate
+                    > cut
+                        .subscribed
+                        .scale_by(1.0 / UPGRADE_SHARE)
+                        .max(cut.capacity.scale_by(REVERSAL_FACTOR))
+            })
+        {
+            self.rate = cut.limit;
         }
         match load.next_layer {
             Some(next_layer) if next_layer > self.rate && load.subscribed > Bitrate::ZERO => {

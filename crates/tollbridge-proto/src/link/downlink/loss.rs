@@ -29,11 +29,14 @@ pub struct LossSample {
 }
 
 impl LossDetector {
-    pub fn new(now: Instant) -> Self {
-        Self { window_start: now, bytes: 0, counts: Default::default() }
+    pub fn new(window_start: Instant) -> Self {
+        Self { window_start, bytes: 0, counts: Default::default() }
     }
 
-    pub fn handle_arrival(&mut self, arrival: &Arrival) {
+    pub fn handle_arrival(&mut self, now: Instant, arrival: &Arrival) {
+        if now < self.window_start {
+            return;
+        }
         self.bytes += u64::from(arrival.wire_bytes);
         if arrival.is_media {
             let (total, lost) = &mut self.counts[usize::from(arrival.path_id) % BUCKET_COUNT];

@@ -27,6 +27,10 @@ const CONGESTION_DURATION: Duration = Duration::from_millis(500);
 
 /// A congested link delivers packets, so a longer gap has another cause.
 const MAX_CONGESTED_GAP: Duration = Duration::from_millis(200);
+/// A gap above this, longer than a packet takes at 150 kbit/s, is an outage and measures no rate.
+const MIN_OUTAGE: Duration = Duration::from_millis(70);
+/// The losses of an outage show for this long after it.
+const OUTAGE_LOSS_DURATION: Duration = Duration::from_millis(600);
 /// The loss on most paths that shows an overload, alone and with an estimate near the load.
 const MAX_LOSS: f64 = 0.15;
 const MAX_LOSS_WHEN_FULL: f64 = 0.04;
@@ -35,6 +39,7 @@ const MAX_LOSS_WHEN_FULL: f64 = 0.04;
 #[derive(Debug, Clone)]
 pub(super) struct Downlink {
     last_arrival_time: Instant,
+    last_gap: Duration,
     /// The current run of arrivals that came as fast as the link can deliver them.
     busy_start: Instant,
     busy_end: Instant,
@@ -58,12 +63,15 @@ struct Timing {
     /// The delay that the sender's uplink does not explain.
     excess: Duration,
     jitter: Duration,
+    /// The packet was held up by a silent gap that is much longer than the one before.
+    ends_outage: bool,
 }
 
 impl Downlink {
     pub fn new(now: Instant) -> Self {
         let mut downlink = Self {
             last_arrival_time: now,
+            last_gap: Duration::ZERO,
             busy_start: now,
             busy_end: now,
             busy_nanos_per_byte: 0,
@@ -97,9 +105,16 @@ impl Downlink {
             }
         }
         self.busy_end = self.busy_end.min(now + MAX_JITTER);
-        let timing = Timing { gap, excess, jitter: self.jitter };
+        let previous_gap = std::mem::replace(&mut self.last_gap, gap);
+        let ends_outage = gap > MIN_OUTAGE
+            && excess > gap / 2
+            && (previous_gap < gap / 3 || !self.is_congested(now));
+        if ends_outage {
+            self.loss = LossDetector::new(now + OUTAGE_LOSS_DURATION);
+        }
+        let timing = Timing { gap, excess, jitter: self.jitter, ends_outage };
         self.dispersion.handle_arrival(now, arrival, timing, self.subscribed);
-        self.loss.handle_arrival(arrival);
+        self.loss.handle_arrival(now, arrival);
         if let Some(rate) = self.overload.handle_arrival(now, arrival, timing, self.subscribed) {
             self.handle_overload(now, rate);
         }
@@ -136,7 +151,7 @@ impl Downlink {
     /// Forgets the evidence of overload, which would include a stall of this process.
     pub fn handle_stall(&mut self, now: Instant) {
         self.overload = OverloadDetector::default();
-        self.loss = LossDetector::new(now);
+        self.loss = LossDetector::new(now + OUTAGE_LOSS_DURATION);
     }
 
     /// Returns the longest time that the last packet can have spent in the downlink.
@@ -166,7 +181,7 @@ impl Downlink {
 
     fn handle_overload(&mut self, now: Instant, rate: Bitrate) {
         self.set_capacity(rate);
-        self.dispersion = Dispersion::default();
+        self.dispersion.clear_samples();
         self.limit.handle_overload(now, rate);
         self.congestion_end = now + CONGESTION_DURATION;
     }

@@ -11,7 +11,7 @@ const MIN_WAIT: Duration = Duration::from_millis(10);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_CHECKPOINT_COUNT: usize = 32;
 /// The shortest span that measures the rate.
-const MIN_SPAN: Duration = Duration::from_millis(70);
+const MIN_SPAN: Duration = Duration::from_millis(65);
 /// A queue this long is congestion, and is shed for any deficit. A keyframe builds a shorter one.
 const LONG_DELAY: Duration = Duration::from_millis(160);
 /// A queue this long is shed if the rate is below `COLLAPSE_SHARE` of the subscribed rate.
@@ -28,9 +28,10 @@ const REFUTATION_DURATION: Duration = Duration::from_secs(2);
 /// The current run of arrivals that all waited in a queue.
 #[derive(Debug, Clone, Default)]
 pub struct OverloadDetector {
-    /// Times within the run, with the run's bytes until then.
-    checkpoints: VecDeque<(Instant, u64)>,
+    checkpoints: VecDeque<Checkpoint>,
     bytes: u64,
+    /// The longest gap since the last checkpoint, with the bytes of the packet that ended it.
+    longest_gap: (Duration, u32),
     path_id: u16,
     /// The delay of the last media packets of the newest path and of the path before it.
     delay: Duration,
@@ -40,6 +41,15 @@ pub struct OverloadDetector {
     path_switch_time: Instant,
     has_single_parent: bool,
     refutation_end: Instant,
+}
+
+/// A point within a run.
+#[derive(Debug, Clone, Copy)]
+struct Checkpoint {
+    time: Instant,
+    bytes: u64,
+    /// The longest gap between the previous checkpoint and this one.
+    longest_gap: (Duration, u32),
 }
 
 impl OverloadDetector {
@@ -81,13 +91,18 @@ impl OverloadDetector {
             }
             (self.path_id, self.delay) = (arrival.path_id, timing.excess);
         }
-        if self.checkpoints.back().is_some_and(|&(time, _)| now < time + CHECKPOINT_INTERVAL) {
+        if timing.ends_outage {
+            self.checkpoints.clear();
+        }
+        self.longest_gap = self.longest_gap.max((timing.gap, arrival.wire_bytes));
+        if self.checkpoints.back().is_some_and(|last| now < last.time + CHECKPOINT_INTERVAL) {
             return None;
         }
         if self.checkpoints.len() == MAX_CHECKPOINT_COUNT {
             self.checkpoints.pop_front();
         }
-        self.checkpoints.push_back((now, self.bytes));
+        let longest_gap = std::mem::take(&mut self.longest_gap);
+        self.checkpoints.push_back(Checkpoint { time: now, bytes: self.bytes, longest_gap });
         let max_rate = if self.has_long_queue() {
             subscribed
         } else if self.other_delay.is_some() && self.delay >= SHORT_DELAY {
@@ -109,11 +124,22 @@ impl OverloadDetector {
         self.other_delay.map_or(only_delay, |other_delay| other_delay.min(self.delay))
     }
 
-    /// Returns the rate of the latest span whose rate is most certainly below `max_rate`.
+    /// Returns the rate of the span up to `now` whose rate is most certainly below `max_rate`.
+    ///
+    /// Each span is measured without its longest gap. That changes nothing on a slow link, which
+    /// delivers steadily, and removes a short outage of a fast one.
     fn find_deficit(&self, now: Instant, jitter: Duration, max_rate: Bitrate) -> Option<Bitrate> {
-        let timing_error = Duration::from_millis(3) + jitter * 3;
-        (self.checkpoints.iter())
-            .map(|&(time, bytes)| (now - time, self.bytes - bytes))
+        let timing_error = Duration::from_millis(3) + jitter * 2;
+        let mut longest_gap = (Duration::ZERO, 0);
+        (self.checkpoints.iter().rev())
+            .map(|start| {
+                let (gap, gap_bytes) = longest_gap;
+                longest_gap = longest_gap.max(start.longest_gap);
+                (
+                    now - start.time - gap,
+                    (self.bytes - start.bytes).saturating_sub(gap_bytes.into()),
+                )
+            })
             .filter(|&(span, _)| span >= MIN_SPAN)
             .map(|(span, bytes)| {
                 (

@@ -2,14 +2,19 @@
 
 use super::super::{Link, LinkLoad, UplinkBudget};
 use super::model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_millis};
-use crate::Instant;
+use crate::{Bitrate, Duration, Instant};
 
 /// The share of an exactly known capacity that is admitted. Repairs and keyframes use the rest.
 const ADMITTED_SHARE: f32 = 0.97;
 /// Admission assumes a rate this many standard errors below the estimate.
 const ADMISSION_ERROR_COUNT: f32 = 1.0;
 /// Children are shed only for a drop that lasts this number of updates. The pacer acts at once.
-const CONFIRMING_UPDATE_COUNT: usize = 2;
+const CONFIRMING_UPDATE_COUNT: usize = 4;
+/// A silence sheds nobody for this long, which outlasts a freeze of the host or a Wi-Fi scan.
+/// Then the shedding limit halves once per `SILENT_HALVING_MS`, at most `MAX_HALVING_COUNT` times.
+const SILENCE_GRACE: Duration = Duration::from_millis(300);
+const SILENT_HALVING_MS: f32 = 100.0;
+const MAX_HALVING_COUNT: f32 = 5.0;
 /// The weight of one update in the mean control rate.
 const CONTROL_GAIN: f32 = 0.03;
 
@@ -39,15 +44,25 @@ impl BudgetPolicy {
         self.max_rate = load.max_upload.map(convert_to_bytes_per_ms);
     }
 
-    /// Returns the budget for `rate`. With `is_confirmed`, a drop sheds children without delay.
-    pub fn compute_budget(&self, rate: f32, rate_error: f32, is_confirmed: bool) -> UplinkBudget {
+    /// Returns the budget for `rate`. `silence` is the time for which reports have been overdue.
+    pub fn compute_budget(
+        &self,
+        rate: f32,
+        rate_error: f32,
+        silence: Option<Duration>,
+    ) -> UplinkBudget {
         let max_rate = self.max_rate.unwrap_or(f32::INFINITY);
         let admitted_rate =
             ADMITTED_SHARE * (rate * (-ADMISSION_ERROR_COUNT * rate_error).exp()).min(max_rate);
-        let tolerated_rate =
-            if is_confirmed { rate } else { self.recent_rates.into_iter().fold(rate, f32::max) };
+        let halving_count =
+            convert_to_millis(silence.unwrap_or_default() - SILENCE_GRACE) / SILENT_HALVING_MS;
+        let tolerated_rate = self.recent_rates.into_iter().fold(rate, f32::max)
+            / halving_count.min(MAX_HALVING_COUNT).exp2();
         UplinkBudget {
-            admission_limit: convert_to_bitrate(admitted_rate - self.control_rate),
+            admission_limit: match silence {
+                Some(_) => Bitrate::ZERO,
+                None => convert_to_bitrate(admitted_rate - self.control_rate),
+            },
             shedding_limit: convert_to_bitrate(tolerated_rate.min(max_rate) - self.control_rate),
         }
     }

@@ -53,8 +53,8 @@ struct Score {
 
 type Scores = SmallVec<[Score; 64]>;
 
-/// Tests whether a change explains the newest observations much better than `model`.
-pub fn detect_change(log: &SendLog, model: Model) -> Verdict {
+/// Tests whether a change to at most `max_rate` explains the newest observations much better.
+pub fn detect_change(log: &SendLog, model: Model, max_rate: f32) -> Verdict {
     let scores = score_log(log, 0, log.initial_queue, model);
     let mut best: Option<Change> = None;
     let mut previous_count = 0;
@@ -63,7 +63,7 @@ pub fn detect_change(log: &SendLog, model: Model) -> Verdict {
         if std::mem::replace(&mut previous_count, count) == count || sum_costs(tested) < MIN_GAIN {
             continue;
         }
-        for change in fit_changes(log, model, tested) {
+        for change in fit_changes(log, model, max_rate, tested) {
             if change.gain > best.map_or(MIN_GAIN, |best| best.gain) {
                 best = Some(change);
             }
@@ -108,7 +108,12 @@ fn score_log(
 }
 
 /// Fits a change at the first of `tested`, once from the modelled queue and once from the observed.
-fn fit_changes(log: &SendLog, model: Model, tested: &[Score]) -> impl Iterator<Item = Change> {
+fn fit_changes(
+    log: &SendLog,
+    model: Model,
+    max_rate: f32,
+    tested: &[Score],
+) -> impl Iterator<Item = Change> {
     let Score { index, backlog, cost, .. } = tested[0];
     let entry = &log.entries[index];
     let bytes = entry.bytes as f32;
@@ -125,7 +130,7 @@ fn fit_changes(log: &SendLog, model: Model, tested: &[Score]) -> impl Iterator<I
                 cost + 1.0,
             )
         });
-    let rates = RATE_FACTORS.map(|factor| factor * model.rate);
+    let rates = RATE_FACTORS.map(|factor| (factor * model.rate).min(max_rate));
     let (inverse_rates, depths) = (rates.map(f32::recip), [model.depth; LANE_COUNT]);
     [Some(modelled), observed].into_iter().flatten().map(move |(initial_queue, base_cost)| {
         let mut costs = RATE_FACTORS.map(|factor| base_cost + STEP_COST * factor.ln().abs());

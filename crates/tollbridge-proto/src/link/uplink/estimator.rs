@@ -19,7 +19,7 @@ const LOG_RATE_RANGE: (f32, f32) = (2.1, 15.4);
 /// The random walk of the logarithmic rate, per square root of a second.
 const RATE_DRIFT: f32 = 0.015;
 /// The same for the depth: parts in bytes, in time at the current rate, and relative.
-const DEPTH_DRIFT_BYTES: f32 = 150.0;
+const DEPTH_DRIFT_BYTES: f32 = 60.0;
 const DEPTH_DRIFT_MS: f32 = 0.3;
 const DEPTH_DRIFT_SHARE: f32 = 0.02;
 /// A repeated rise, of at most `MAX_TREND` per block, adds this multiple of itself to the deviation.
@@ -37,6 +37,8 @@ const MAX_OBSERVATION_GAP: Duration = Duration::from_secs(2);
 const UNOBSERVED_DRIFT: f32 = 0.12;
 /// The range in which the deviation doubles each time that a predicted queue is missing.
 const UNBOUNDED_DEVIATIONS: (f32, f32) = (0.2, 0.8);
+/// The time after a long queue for which the rate cannot rise.
+const CEILING_DURATION: Duration = Duration::from_millis(1_500);
 /// Observations are refitted for this long before they become part of the prior.
 const BLOCK_DURATION: Duration = Duration::from_millis(700);
 
@@ -49,6 +51,8 @@ pub struct Estimator {
     block_start: Instant,
     /// The rise of the logarithmic rate in the last block.
     last_rise: f32,
+    /// A limit on the logarithmic rate, and its end.
+    ceiling: Option<(f32, Instant)>,
     fit_time: Instant,
     restart_time: Instant,
 }
@@ -60,6 +64,7 @@ impl Estimator {
             posterior: INITIAL_BELIEF,
             block_start: now,
             last_rise: 0.0,
+            ceiling: None,
             fit_time: now,
             restart_time: now,
         }
@@ -90,6 +95,7 @@ impl Estimator {
 
     /// Fits the model to `log`, which loses the entries before a detected change.
     pub fn fit_log(&mut self, now: Instant, log: &mut SendLog) {
+        self.ceiling.take_if(|(_, end)| now >= *end);
         let gap = now - std::mem::replace(&mut self.fit_time, now);
         if gap > MAX_OBSERVATION_GAP {
             self.prior = self.posterior;
@@ -102,7 +108,7 @@ impl Estimator {
             self.posterior = self.prior;
         }
         self.update_posterior(log);
-        match detect_change(log, self.get_model()) {
+        match detect_change(log, self.get_model(), self.clamp_log_rate(f32::INFINITY).exp()) {
             Verdict::Unchanged => {}
             Verdict::Changed(change) => {
                 self.restart(now, log, change.index, change.initial_queue, change.rate);
@@ -140,11 +146,11 @@ impl Estimator {
             .depth_deviation
             .max(CHANGE_DEPTH_SHARE * self.prior.depth.abs());
         self.prior = Belief {
-            log_rate: clamp_log_rate(rate.ln()),
+            log_rate: self.clamp_log_rate(rate.ln()),
             log_rate_deviation: CHANGE_DEVIATION.max(self.prior.log_rate_deviation),
             depth: self.prior.depth,
             depth_slope: 0.0,
-            depth_deviation: depth_deviation.hypot(1_000.0),
+            depth_deviation: depth_deviation.hypot(600.0),
         };
         self.posterior = self.prior;
         self.block_start = now;
@@ -160,6 +166,13 @@ impl Estimator {
         self.posterior = self.prior;
     }
 
+    /// Keeps the rate from rising above its present value for a while. A long queue that the link
+    /// then drops would otherwise look like a fast drain.
+    pub fn handle_long_queue(&mut self, now: Instant) {
+        let log_rate = self.ceiling.map_or(self.posterior.log_rate, |(log_rate, _)| log_rate);
+        self.ceiling = Some((log_rate, now + CEILING_DURATION));
+    }
+
     /// Narrows a restart that an overflow caused: the loss measures the rate, and the bursts were too long.
     pub fn handle_overflow(&mut self) {
         self.prior.log_rate_deviation = OVERFLOW_DEVIATION;
@@ -173,7 +186,7 @@ impl Estimator {
         let widened =
             (2.0 * deviation).clamp(UNBOUNDED_DEVIATIONS.0, UNBOUNDED_DEVIATIONS.1).max(deviation);
         self.prior = self.prior.add_noise(widened.powi(2) - deviation.powi(2), 0.0);
-        self.prior.log_rate = clamp_log_rate(self.prior.log_rate + widened - deviation);
+        self.prior.log_rate = self.clamp_log_rate(self.prior.log_rate + widened - deviation);
         self.prior.depth_deviation =
             self.prior.depth_deviation.max(CHANGE_DEPTH_SHARE * self.prior.depth.abs());
         self.posterior = self.prior;
@@ -181,7 +194,12 @@ impl Estimator {
 
     fn update_posterior(&mut self, log: &SendLog) {
         self.posterior = self.prior.compute_posterior(log, self.posterior);
-        self.posterior.log_rate = clamp_log_rate(self.posterior.log_rate);
+        self.posterior.log_rate = self.clamp_log_rate(self.posterior.log_rate);
+    }
+
+    fn clamp_log_rate(&self, log_rate: f32) -> f32 {
+        let ceiling = self.ceiling.map_or(f32::INFINITY, |(ceiling, _)| ceiling);
+        log_rate.min(ceiling).clamp(LOG_RATE_RANGE.0, LOG_RATE_RANGE.1)
     }
 
     fn start_block(&mut self, now: Instant, log: &mut SendLog) {
@@ -207,8 +225,4 @@ fn set_consumed(log: &mut SendLog, is_consumed: bool) {
     for observation in probes.filter_map(|probe| probe.observation.as_mut()) {
         observation.is_consumed = is_consumed;
     }
-}
-
-fn clamp_log_rate(log_rate: f32) -> f32 {
-    log_rate.clamp(LOG_RATE_RANGE.0, LOG_RATE_RANGE.1)
 }

@@ -85,10 +85,14 @@ pub fn is_silent(now: Instant, log: &SendLog) -> bool {
 }
 
 /// Returns the rate at which the link sent the entries after `start_index` up to `end_index`,
-/// if both are observed and the link was busy in between.
+/// if both are observed and the receiver's downlink did not space them.
 pub fn measure_dispersion(log: &SendLog, start_index: usize, end_index: usize) -> Option<f32> {
     let (start, end) = (log.entries.get(start_index)?, log.entries.get(end_index)?);
-    let delay_growth_ms = end.get_observation()?.upper_ms - start.get_observation()?.upper_ms;
+    let (first, last) = (start.get_observation()?, end.get_observation()?);
+    let delay_growth_ms = last.upper_ms - first.upper_ms;
+    if last.upper_ms - last.lower_ms > 0.5 * delay_growth_ms {
+        return None;
+    }
     let bytes =
         (start_index + 1..=end_index).map(|index| log.entries[index].bytes as f32).sum::<f32>();
     (bytes > 0.0)

@@ -33,15 +33,12 @@ const MIN_FIT_INTERVAL: Duration = Duration::from_millis(25);
 const THIN_RATE: Bitrate = Bitrate::from_kbps(700);
 /// The size of a typical burst, in packets.
 const BURST_PACKET_COUNT: u32 = 6;
-/// While reports are overdue, the budget halves once per this time, at most `MAX_HALVING_COUNT` times.
-const SILENT_HALVING_MS: f32 = 100.0;
-const MAX_HALVING_COUNT: f32 = 5.0;
 /// A report that ends a silence with a delay above this confirms a collapse.
 const COLLAPSE_DELAY_MS: f32 = 150.0;
 /// The rate that is assumed after a collapse without a measurement, relative to the old one.
 const COLLAPSE_FACTOR: f32 = 0.125;
-/// A silence this soon after a restart is the old queue, not another collapse.
-const COLLAPSE_INTERVAL: Duration = Duration::from_millis(1_500);
+/// Two silences within this time are one event.
+const COLLAPSE_INTERVAL: Duration = Duration::from_secs(2);
 /// One overflow scales the rate by at least this.
 const MIN_OVERFLOW_FACTOR: f32 = 0.5;
 /// A fit that scales the rate by less than this has found a drop.
@@ -62,6 +59,7 @@ pub(super) struct Uplink {
     is_queue_unknown: bool,
     /// Since when no report has arrived although many are overdue.
     silence_start: Option<Instant>,
+    unmeasured_silence_time: Option<Instant>,
     overflow: OverflowDetector,
     padding: Padding,
 }
@@ -80,6 +78,7 @@ impl Uplink {
             has_new_observation: false,
             is_queue_unknown: false,
             silence_start: None,
+            unmeasured_silence_time: None,
             overflow: OverflowDetector::default(),
             padding: Padding::default(),
         };
@@ -132,6 +131,10 @@ impl Uplink {
             return;
         };
         self.has_new_observation = true;
+        if outcome.shows_long_queue {
+            self.estimator.handle_long_queue(now);
+            self.overflow.ignore_past_losses(now);
+        }
         self.overflow.record_report(now, report.counts);
         if let Some(silence_start) = self.silence_start.take() {
             self.end_silence(now, now - silence_start, outcome.indexes);
@@ -227,11 +230,17 @@ impl Uplink {
         if let Some(observation) =
             observation.filter(|observation| observation.upper_ms > COLLAPSE_DELAY_MS)
         {
-            let is_repeated = now < self.estimator.get_restart_time() + COLLAPSE_INTERVAL;
-            let factor = if is_repeated { 1.0 } else { COLLAPSE_FACTOR };
-            let rate = (first.zip(last))
-                .and_then(|(first, last)| loss::measure_dispersion(&self.log, first, last))
-                .unwrap_or(factor * self.estimator.get_model().rate);
+            let dispersion = first
+                .zip(last)
+                .and_then(|(first, last)| loss::measure_dispersion(&self.log, first, last));
+            // One silence without a measured rate may be a short outage; the second is a collapse.
+            let previous_time = std::mem::replace(
+                &mut self.unmeasured_silence_time,
+                dispersion.is_none().then_some(now),
+            );
+            let is_repeated = previous_time.is_some_and(|time| now < time + COLLAPSE_INTERVAL);
+            let factor = if is_repeated { COLLAPSE_FACTOR } else { 1.0 };
+            let rate = dispersion.unwrap_or(factor * self.estimator.get_model().rate);
             self.restart_estimate(
                 now,
                 rate,
@@ -268,8 +277,7 @@ impl Uplink {
         let backlog = self.log.replay_backlog(model, self.log.entries.len(), now);
         self.pacer.set_model(now, model, backlog, rate_error, self.estimator.get_depth_error());
         self.pacer.is_silent = self.silence_start.is_some();
-        let silence_ms = self.silence_start.map_or(0.0, |start| convert_to_millis(now - start));
-        let rate = model.rate / (silence_ms / SILENT_HALVING_MS).min(MAX_HALVING_COUNT).exp2();
-        self.budget = self.policy.compute_budget(rate, rate_error, self.pacer.is_silent);
+        let silence = self.silence_start.map(|start| now - start);
+        self.budget = self.policy.compute_budget(model.rate, rate_error, silence);
     }
 }

@@ -22,6 +22,7 @@ const MAX_TRUSTED_GAP: Duration = Duration::from_millis(600);
 /// If this number of samples in a row, on several paths, have this delay, it is the uplink's.
 const SHARED_SAMPLE_COUNT: usize = 8;
 const MIN_SHARED_DELAY: Duration = Duration::from_millis(180);
+const LONG_QUEUE_MS: f32 = 80.0;
 const MAX_REPORT_AGE: Duration = Duration::from_millis(400);
 const MAX_RESIDUAL: Duration = Duration::from_millis(4);
 const RESIDUAL_STEP: Duration = Duration::from_micros(100);
@@ -53,6 +54,8 @@ pub struct Outcome {
     /// The log indexes of the report's first and last probe.
     pub indexes: [Option<usize>; 2],
     pub is_surprising: bool,
+    /// The delay is far above the prediction, so any loss is not that of a short queue.
+    pub shows_long_queue: bool,
 }
 
 impl Observer {
@@ -81,7 +84,14 @@ impl Observer {
         if indexes != [None; 2] {
             self.judge_path(now, path, is_surprising);
         }
-        Outcome { indexes, is_surprising }
+        let shows_long_queue =
+            indexes.iter().flatten().filter_map(|&index| log.entries[index].probe).any(|probe| {
+                !is_distrusted
+                    && probe.observation.is_some_and(|observation| {
+                        observation.lower_ms > probe.predicted_ms + LONG_QUEUE_MS
+                    })
+            });
+        Outcome { indexes, is_surprising, shows_long_queue }
     }
 
     /// Counts a surprising report against `path` if two other neighbours just agreed with the model.

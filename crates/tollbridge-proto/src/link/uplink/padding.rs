@@ -37,6 +37,7 @@ pub struct Padding {
     /// Packets of the current train that have not been polled, and not been sent.
     unpolled_count: u32,
     unsent_count: u32,
+    sent_count: u32,
     probe_spacing: u32,
 }
 
@@ -99,18 +100,25 @@ impl Padding {
         is_due
     }
 
-    /// Returns the request for the next packet of the train that is sent.
+    /// Returns the request for the next packet of the train that is sent. The first few ask too,
+    /// because a link that is much slower than its estimate drops the rest.
     pub fn take_request(&mut self) -> Request {
         self.unsent_count = self.unsent_count.saturating_sub(1);
         let is_probe = self.unsent_count.is_multiple_of(self.probe_spacing)
             && self.unsent_count < self.probe_spacing * PROBE_COUNT;
-        if is_probe { Request::Report } else { Request::None }
+        self.sent_count += 1;
+        if is_probe || self.sent_count <= MIN_QUEUED_COUNT {
+            Request::Report
+        } else {
+            Request::None
+        }
     }
 
     /// Starts a train whose probes are spread over its last `probed_count` packets.
     fn start_train(&mut self, now: Instant, packet_count: u32, probed_count: u32) {
         (self.unpolled_count, self.unsent_count) = (packet_count, packet_count);
         self.probe_spacing = probed_count.min(packet_count).div_ceil(PROBE_COUNT);
+        self.sent_count = 0;
         self.train_count += 1;
         self.train_time = now;
     }
