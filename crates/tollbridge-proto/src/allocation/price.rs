@@ -6,13 +6,13 @@ use crate::{Bitrate, Duration, LAYER_COUNT};
 /// Values are multiples of [`PLAYING_VALUE`], up to that of the base layer.
 const VALUE_CLASS_COUNT: usize = LAYER_COUNT * (LAYER_VALUE / PLAYING_VALUE) as usize + 2;
 /// Time constant with which unmet demand is forgotten.
-const DEMAND_MEMORY: Duration = Duration::from_millis(1500);
+const DEMAND_MEMORY: Duration = Duration::from_millis(1_000);
 /// Price change per second and per kbit/s of excess demand.
 const STEP_SIZE: f32 = 0.2;
 /// Bound on the price change per second, which keeps one step below [`TOLERANCE`].
 const MAX_SLOPE: f32 = 250.0;
 /// Price decrease per second that brings a full relay without excess demand back to zero.
-const DECAY_SLOPE: f32 = 20.0;
+const DECAY_SLOPE: f32 = 40.0;
 /// The price oscillates around the marginal value by less than this.
 const TOLERANCE: u16 = 40;
 
@@ -80,8 +80,8 @@ mod tests {
     #[test]
     fn price_settles_at_the_marginal_value() {
         let mut price = Price::default();
-        // The memory multiplies each rate by about 14: spare uplink covers the demand at 400 only.
-        run_steps(&mut price, &[(400, 20), (200, 100)], 600);
+        // The memory multiplies each rate by about 9: spare uplink covers the demand at 400 only.
+        run_steps(&mut price, &[(400, 30), (200, 150)], 600);
         assert!(Price::is_affordable(price.get_value(), 200));
         assert!(!Price::is_affordable(price.get_value(), 100));
     }

@@ -17,6 +17,12 @@ const UPGRADE_QUERY_INTERVAL: Duration = Duration::from_millis(1_000);
 const FAST_QUERY_COUNT: u32 = 5;
 /// The first keyframe must be due no sooner than this, for the time to fetch it.
 const JOIN_LEAD: Duration = Duration::from_millis(450);
+/// Losses from before a release are still being found for this long after it.
+const RELEASE_SETTLING: Duration = Duration::from_millis(2_000);
+/// A layer that overflowed the downlink is left for this long at least, unless the estimate
+/// exceeds its rate by [`OVERFLOW_RETRY_FACTOR`].
+const OVERFLOW_HOLD: Duration = Duration::from_secs(6);
+const OVERFLOW_RETRY_FACTOR: f64 = 1.12;
 /// A new viewer expects to reach every layer for this long.
 const RAMP_DURATION: Duration = Duration::from_secs(7);
 /// A relay keeps a stripe of a layer that it cannot complete, if this many peers depend on it.
@@ -40,6 +46,10 @@ pub(super) struct LayerTarget {
     pub unmet_layer: Option<usize>,
     /// Whether an origin has refused the base layer for lack of uplink.
     pub is_base_refused: bool,
+    /// When a layer was last released to relieve the downlink.
+    released_at: Instant,
+    /// The last layer that overflowed the downlink, and when it may be tried again.
+    overflow: Option<(usize, Instant)>,
     joined_at: Instant,
 }
 
@@ -56,6 +66,8 @@ impl LayerTarget {
             query_count: 0,
             unmet_layer: None,
             is_base_refused: false,
+            released_at: Instant::ZERO,
+            overflow: None,
             joined_at: now,
         }
     }
@@ -177,6 +189,7 @@ impl<S: Suite> Peer<S> {
             .last();
         tracing::debug!(limit_kbps = limit.as_kbps(), ?fitting_count, "downlink limit reached");
         self.release_layers(now, fitting_count.unwrap_or(1), false);
+        self.target.released_at = now;
     }
 
     /// Keeps `layer_count` layers, and with `keeps_relayed`, the stripes that others depend on.
@@ -204,11 +217,9 @@ impl<S: Suite> Peer<S> {
         if self.target.get_layer_count() > max_count {
             self.release_layers(now, max_count, false);
         }
-        if self.loss_meter.detect_shared_loss() && self.target.get_layer_count() > 1 {
-            let layer = self.target.get_layer_count() - 1;
-            tracing::debug!(layer, "layer released for loss");
-            self.release_layers(now, layer, false);
-            self.target.upgrade_at = now + self.randomize_delay(MAX_BACKOFF);
+        let is_settled = now - self.target.released_at > RELEASE_SETTLING;
+        if self.loss_meter.detect_overflow() && is_settled && self.target.get_layer_count() > 1 {
+            self.release_overflowing_layer(now);
         } else if let Some(layer) = self.find_starved_layer(now) {
             tracing::debug!(layer, "layer starved");
             self.release_layers(now, layer, true);
@@ -223,6 +234,25 @@ impl<S: Suite> Peer<S> {
             }
             self.consider_upgrade(now);
         }
+    }
+
+    fn release_overflowing_layer(&mut self, now: Instant) {
+        let layer = self.target.get_layer_count() - 1;
+        tracing::debug!(layer, "layer released for loss");
+        self.release_layers(now, layer, false);
+        self.target.released_at = now;
+        let is_repeated = self.target.overflow.is_some_and(|(other, _)| other == layer);
+        let hold = self.randomize_delay(OVERFLOW_HOLD * if is_repeated { 4 } else { 1 });
+        self.target.overflow = Some((layer, now + hold));
+    }
+
+    /// Returns whether the downlink is cleared for `layer`, whose cumulative wire rate is `rate`.
+    fn fits_downlink(&self, now: Instant, layer: usize, rate: Bitrate) -> bool {
+        let is_held =
+            self.target.overflow.is_some_and(|(other, until)| other == layer && now < until);
+        let has_grown = now - self.target.released_at > RELEASE_SETTLING
+            && self.link.get_downlink_capacity() > rate.scale_by(OVERFLOW_RETRY_FACTOR);
+        rate <= self.link.get_downlink_limit() && (!is_held || has_grown)
     }
 
     /// Returns the lowest enhancement layer with a stripe that has found no parent in time for
@@ -249,7 +279,7 @@ impl<S: Suite> Peer<S> {
     pub(super) fn consider_upgrade(&mut self, now: Instant) {
         let layer = self.target.playing_count;
         let (_, next_rate) = self.get_downlink_load();
-        if next_rate.is_none_or(|rate| rate > self.link.get_downlink_limit()) || layer == 0 {
+        if !next_rate.is_some_and(|rate| self.fits_downlink(now, layer, rate)) || layer == 0 {
             self.target.unmet_layer = None;
             self.target.query_count = 0;
             return;

@@ -101,7 +101,8 @@ impl<S: Suite> Peer<S> {
         let first_repairable_chunk = self.get_first_repairable_chunk(now);
         let last_urgent_chunk = self.get_last_urgent_chunk(stream_time);
         let mut fetch_count = self.repairs.iter_repairs().filter(|r| r.is_fetching).count();
-        let fetch_limit = if is_congested { 1 } else { FETCH_LIMIT };
+        // The fewer layers a congested downlink carries, the less room a release has made in it.
+        let fetch_limit = if is_congested { self.target.playing_count.max(1) } else { FETCH_LIMIT };
         let expects_chunks = !self.origins.is_feed_stalled && self.is_viewer();
         for stripe in self.get_needed_stripes().iter() {
             let is_stalled = expects_chunks && self.is_base_stalled(now, stripe);
@@ -147,6 +148,11 @@ impl<S: Suite> Peer<S> {
             {
                 continue;
             }
+            if self.is_repair_deferred(now, repair.stripe) {
+                repair.deadline = now + REQUEST_TIMEOUT / 2;
+                self.repairs.restore_repair(repair);
+                continue;
+            }
             if let Some(source) = repair.source.filter(|_| !repair.has_progress) {
                 repair.record_failure(source);
             }
@@ -162,6 +168,16 @@ impl<S: Suite> Peer<S> {
         }
     }
 
+    /// On a congested downlink, the top layer's repairs wait for those of the layers below it.
+    fn is_repair_deferred(&self, now: Instant, stripe: usize) -> bool {
+        let layer = self.get_layer(stripe);
+        let is_lower =
+            |repair: &Repair| !repair.has_progress && self.get_layer(repair.stripe) < layer;
+        layer + 1 >= self.target.playing_count
+            && self.is_downlink_busy(now)
+            && self.repairs.iter_repairs().any(is_lower)
+    }
+
     fn send_request(
         &mut self,
         now: Instant,
@@ -173,8 +189,9 @@ impl<S: Suite> Peer<S> {
         let missing = self.store.get_missing_blocks(chunk, stripe, id.get_index() as u32);
         let blocks = missing.map_or(0, |missing| missing.mask);
         repair.is_fetching = blocks == 0;
-        if has_progress {
-            self.loss_meter.record_lost_blocks(self.get_layer(stripe) == 0, blocks.count_ones());
+        if has_progress || self.is_downlink_busy(now) {
+            let (is_base, is_congested) = (self.get_layer(stripe) == 0, self.is_downlink_busy(now));
+            self.loss_meter.record_lost_blocks(is_base, blocks.count_ones(), is_congested);
         }
         tracing::debug!(stripe, chunk, blocks, source = ?self.get_address(id), is_parent = self.neighbours[id].subscribed.contains(stripe), "request");
         repair.was_fetched |= repair.is_fetching;
