@@ -6,9 +6,11 @@ TEST_PACKAGES := chromium curl iproute2 jq nftables python3-venv shellcheck
 
 VENV := .venv/installed
 NODE_MODULES := node_modules/.package-lock.json
+BENCH := benches/p2p-media-loader
+BENCH_MODULES := $(BENCH)/node_modules/.package-lock.json
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/node_modules/.bin:$(PATH)
 
-.PHONY: build demo test lint lint-rust lint-scripts test-rust test-web deb
+.PHONY: build demo test lint lint-rust lint-scripts test-rust test-web deb side-by-side
 .PHONY: install-build-packages install-test-packages
 # The real-time tests need the machine to themselves.
 .NOTPARALLEL:
@@ -22,6 +24,9 @@ demo: build
 deb: build
 	packaging/build-deb
 
+side-by-side: build $(BENCH_MODULES)
+	$(BENCH)/compare
+
 test: lint test-rust test-web
 
 lint: lint-rust lint-scripts
@@ -32,7 +37,7 @@ lint-rust: install-build-packages
 	RUSTDOCFLAGS='-D warnings' cargo doc --locked --workspace --no-deps --all-features
 	scripts/check-viewer-build
 
-lint-scripts: $(VENV) $(NODE_MODULES)
+lint-scripts: $(VENV) $(NODE_MODULES) $(BENCH_MODULES)
 	ruff format --check
 	ruff check
 	mypy
@@ -64,3 +69,7 @@ $(VENV): requirements-dev.txt | install-test-packages
 
 $(NODE_MODULES): package-lock.json | install-test-packages
 	npm ci --no-audit --no-fund
+
+# The install scripts would download WebRTC for Node.js, which the tracker's server does not use.
+$(BENCH_MODULES): $(BENCH)/package-lock.json | install-test-packages
+	npm ci --no-audit --no-fund --ignore-scripts --prefix $(BENCH)
