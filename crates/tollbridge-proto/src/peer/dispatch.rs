@@ -90,7 +90,8 @@ impl<S: Suite> Peer<S> {
             Message::Block(block) => self.handle_block(now, id, &block),
             Message::Padding(_) => {}
             Message::Report(report) => self.link.handle_report(now, &mut neighbour.path, &report),
-            Message::Heartbeat { stalled } => neighbour.stalled = stalled,
+            // Only a block ends a stall: a parent that has reattached still has to catch up.
+            Message::Heartbeat { stalled } => neighbour.stalled = neighbour.stalled | stalled,
             Message::Bid(bid) => self.handle_bid(now, id, bid),
             Message::Grant { stripe, path, newest_chunk } => {
                 self.handle_grant(now, id, stripe.into(), path, newest_chunk);

@@ -1,5 +1,7 @@
 //! The periodic work of a peer: estimates, heartbeats, renewals and timeouts.
 
+use std::ops::Range;
+
 use super::Peer;
 use crate::membership::{Neighbour, NeighbourKind};
 use crate::session::SessionId;
@@ -15,6 +17,9 @@ const WINDOW_LEAD_CHUNK_COUNT: u32 = 8;
 const BASE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(240);
 /// The same for other children, whose segments wait longer in the pacer.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(350);
+/// While its newest base segment has such an age, a parent tells even the children that get other
+/// packets from it, and therefore no heartbeats.
+const STALL_NOTICE_AGES: Range<Duration> = Duration::from_millis(600)..Duration::from_millis(800);
 /// A child renews every second, so this much silence means that it is gone.
 const CHILD_TIMEOUT: Duration = Duration::from_millis(3_500);
 /// Any other neighbour is dropped after this much silence.
@@ -84,6 +89,7 @@ impl<S: Suite> Peer<S> {
 
     fn maintain_neighbours(&mut self, now: Instant) {
         let mut stalled = None;
+        let is_stall_new = STALL_NOTICE_AGES.contains(&(now - self.subscriptions[0].verified_at));
         for index in 0..self.neighbours.get_slot_count() {
             let Some(neighbour) = self.neighbours.get_slot(index).filter(|n| n.is_connected) else {
                 continue;
@@ -96,7 +102,8 @@ impl<S: Suite> Peer<S> {
             }
             let interval =
                 if granted.contains(0) { BASE_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
-            let needs_heartbeat = !granted.is_empty() && now - neighbour.sent_at >= interval;
+            let needs_heartbeat = !granted.is_empty() && now - neighbour.sent_at >= interval
+                || granted.contains(0) && is_stall_new;
             let needs_renewal = now >= neighbour.renew_at;
             if now >= neighbour.needed_until && !self.is_needed(neighbour) {
                 self.close_neighbour(now, id);
