@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
-use crate::wire::Reachability;
+use crate::wire::{PeerTag, Reachability};
 
 /// Number of recent observations that vote on the mapping.
 const OBSERVATION_COUNT: usize = 4;
@@ -15,20 +15,26 @@ const OPEN_EVIDENCE_COUNT: u8 = 2;
 /// Classifies a NAT by its mapping and filtering behaviour (RFC 4787).
 #[derive(Debug, Default)]
 pub struct NatDetector {
-    /// The newest addresses at which neighbours saw this peer.
-    observations: VecDeque<SocketAddr>,
+    /// The newest observers, each with the address at which it saw this peer.
+    observations: VecDeque<(PeerTag, SocketAddr)>,
     contacted: VecDeque<IpAddr>,
     unsolicited_count: u8,
 }
 
 impl NatDetector {
     pub fn get_reachability(&self) -> Reachability {
-        let Some(newest) = self.observations.back() else {
+        let Some((_, newest)) = self.observations.back() else {
             return Reachability::Cone;
         };
         // A symmetric NAT shows each neighbour another port, so a lie or a rebinding, which leaves
         // two equal observations, is not mistaken for one.
-        let ports = || self.observations.iter().filter(|a| a.ip() == newest.ip()).map(|a| a.port());
+        let ports = || {
+            self.observations
+                .iter()
+                .map(|(_, a)| a)
+                .filter(|a| a.ip() == newest.ip())
+                .map(|a| a.port())
+        };
         let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
         if ports().count() >= 2 && ports().all(is_unique) {
             Reachability::Symmetric
@@ -40,8 +46,10 @@ impl NatDetector {
     }
 
     /// Records the address at which a new neighbour sees this peer.
-    pub fn record_observation(&mut self, address: SocketAddr) {
-        push_bounded(&mut self.observations, address, OBSERVATION_COUNT);
+    pub fn record_observation(&mut self, observer: PeerTag, address: SocketAddr) {
+        // A second session with one observer reuses the mapping, even behind a symmetric NAT.
+        self.observations.retain(|(other, _)| *other != observer);
+        push_bounded(&mut self.observations, (observer, address), OBSERVATION_COUNT);
     }
 
     /// Records that this peer sent to `address` first, which opens a filter for it.
@@ -67,11 +75,12 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, capacity: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::session::PublicKey;
 
     fn classify_observations(addresses: &[&str]) -> Reachability {
         let mut detector = NatDetector::default();
-        for address in addresses {
-            detector.record_observation(address.parse().unwrap());
+        for (index, address) in (0..).zip(addresses) {
+            detector.record_observation((&PublicKey([index; 32])).into(), address.parse().unwrap());
         }
         detector.get_reachability()
     }
@@ -91,7 +100,7 @@ mod tests {
     #[test]
     fn only_unsolicited_sessions_show_an_open_peer() {
         let mut detector = NatDetector::default();
-        detector.record_observation("192.0.2.1:2000".parse().unwrap());
+        detector.record_observation(PeerTag::default(), "192.0.2.1:2000".parse().unwrap());
         let punched = "198.51.100.1:2000".parse().unwrap();
         detector.record_contact(punched);
         for _ in 0..3 {

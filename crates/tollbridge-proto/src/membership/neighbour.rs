@@ -60,6 +60,8 @@ pub struct Neighbour {
     /// Stripes not to bid for at the neighbour before `refusal_expires_at`.
     refused: StripeSet,
     refusal_expires_at: Instant,
+    /// Times that a renewal is still to be repeated, one tick apart.
+    pub release_repeat_count: u8,
     /// Whether a bid has timed out there, so that a grant may still arrive.
     pub has_expired_bid: bool,
     /// The neighbour is not to become a parent before this time.
@@ -96,6 +98,7 @@ impl Neighbour {
             advertisement_expires_at: now,
             refused: StripeSet::EMPTY,
             refusal_expires_at: now,
+            release_repeat_count: 0,
             has_expired_bid: false,
             excluded_until: Instant::ZERO,
             declined_until: Instant::ZERO,

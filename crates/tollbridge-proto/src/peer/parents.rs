@@ -32,6 +32,7 @@ const REPAIRED_STALL_HOLD: Duration = Duration::from_millis(2_500);
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// A viewer that an origin still refuses after searching this long concludes that uplink is short.
 const BASE_REFUSAL_DELAY: Duration = Duration::from_millis(1_500);
+const RELEASE_REPEAT_COUNT: u8 = 2;
 /// A parent that was left for missing what it granted is avoided for this long.
 const FAILURE_EXCLUSION: Duration = Duration::from_secs(20);
 /// Time for which a neighbour that refused or revoked a stripe gets no bid for it.
@@ -242,6 +243,11 @@ impl<S: Suite> Peer<S> {
         if let Some(id) = self.subscriptions[stripe].get_parent_id() {
             self.detach_parent(stripe);
             self.send_renewal(now, id);
+            // If the release were lost, the stripe would go on filling a congested downlink.
+            if self.is_downlink_busy(now) {
+                self.neighbours[id].release_repeat_count = RELEASE_REPEAT_COUNT;
+                self.neighbours[id].renew_at = now;
+            }
         }
     }
 

@@ -269,7 +269,7 @@ impl<S: Suite> Peer<S> {
                 return None;
             }
             let session_cost = match seller {
-                Seller::Candidate(_) if is_base_recovery => BASE_SESSION_COST,
+                Seller::Candidate(_) if is_base_recovery || is_rescue => BASE_SESSION_COST,
                 Seller::Candidate(_) => SESSION_COST,
                 Seller::Neighbour(id)
                     if is_base_recovery && !self.is_base_independent(&self.neighbours[id]) =>

@@ -260,7 +260,10 @@ impl<S: Suite> Peer<S> {
         // An empty renewal without subscriptions keeps a standby session warm.
         if claims.is_empty() && granted.is_empty() {
             self.neighbours[id].keep_until(now + IDLE_TIMEOUT * 2);
-            self.send_advertisement(now, id);
+            // A repeated release looks the same, and its sender has no room for answers.
+            if now - self.neighbours[id].sent_at > Duration::from_secs(1) {
+                self.send_advertisement(now, id);
+            }
         }
     }
 }

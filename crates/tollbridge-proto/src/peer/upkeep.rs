@@ -132,7 +132,11 @@ impl<S: Suite> Peer<S> {
 
     /// Sends `id` what keeps its soft state alive, and schedules the next time.
     fn send_periodic_messages(&mut self, now: Instant, id: SessionId) {
-        let neighbour = &self.neighbours[id];
+        let neighbour = &mut self.neighbours[id];
+        if neighbour.release_repeat_count > 0 {
+            neighbour.release_repeat_count -= 1;
+            return self.send_renewal(now, id);
+        }
         let is_parent =
             !neighbour.subscribed.is_empty() && neighbour.kind != NeighbourKind::Publisher;
         let is_child = !neighbour.granted.is_empty();
