@@ -91,6 +91,78 @@ fn list_viewer_cases() -> Vec<(&'static str, ViewerCase)> {
     ]
 }
 
+fn run_relay_case(name: &str, seed_count: u64) -> RelayResult {
+    let (_, case) =
+        list_relay_cases().into_iter().find(|case| case.0 == name).expect("the case exists");
+    case.run(0..seed_count)
+}
+
+fn run_viewer_case(name: &str, seed_count: u64) -> ViewerResult {
+    let (_, case) =
+        list_viewer_cases().into_iter().find(|case| case.0 == name).expect("the case exists");
+    case.run(0..seed_count)
+}
+
+#[test]
+fn constant_uplink_is_nearly_all_granted_without_shedding() {
+    for (name, seed_count) in [("fiber", 1), ("cable", 4), ("dsl", 8), ("4g", 8)] {
+        let result = run_relay_case(&format!("{name} constant"), seed_count);
+        assert!(result.estimate.get_share_near_one(0.1) > 0.95, "{name}: {result}");
+        assert!(result.budget.get_mean() > 0.93, "{name}: {result}");
+        assert!(result.queue_ms.get_quantile(0.95) < 60.0, "{name}: {result}");
+        assert!(result.shed_frequency.get_mean() < 0.2, "{name}: {result}");
+    }
+}
+
+#[test]
+fn uplink_estimate_follows_halvings_and_doublings() {
+    for (name, seed_count) in [("fiber", 1), ("cable", 6), ("4g", 10)] {
+        let result = run_relay_case(&format!("{name} halved"), seed_count);
+        assert!(result.estimate.get_share_near_one(0.15) > 0.9, "{name}: {result}");
+        assert!(result.drop_s.get_quantile(0.5) <= 0.6, "{name}: {result}");
+        assert!(result.rise_s.get_quantile(0.5) <= 2.0, "{name}: {result}");
+    }
+}
+
+#[test]
+fn uplink_estimate_survives_disturbances() {
+    for name in ["false reports", "congested children", "relay stalls", "cable outages"] {
+        let result = run_relay_case(name, 4);
+        assert!(result.estimate.get_share_near_one(0.15) > 0.9, "{name}: {result}");
+    }
+}
+
+#[test]
+fn short_queue_does_not_overflow_persistently() {
+    for name in ["25 ms queue", "never idle", "fiber to 4 %"] {
+        let result = run_relay_case(name, 1);
+        assert!(result.estimate.get_share_near_one(0.15) > 0.9, "{name}: {result}");
+        assert!(result.overflow_share.get_mean() < 0.06, "{name}: {result}");
+    }
+}
+
+#[test]
+fn viewer_holds_the_layer_that_its_downlink_allows() {
+    for name in ["cable", "fast 4g", "dsl constant", "400 kbit/s", "dsl outages"] {
+        let result = run_viewer_case(name, 6);
+        assert!(result.efficiency.get_mean() > 0.98, "{name}: {result}");
+        assert!(result.start_s.get_quantile(0.5) < 4.0, "{name}: {result}");
+        assert!(result.switch_frequency.get_mean() < 2.0, "{name}: {result}");
+    }
+}
+
+#[test]
+fn downlink_collapse_lowers_the_limit_at_once() {
+    let result = run_viewer_case("6,000 to 400 kbit/s", 4);
+    assert!(result.drop_s.get_quantile(0.5) < 0.2, "{result}");
+}
+
+#[test]
+fn false_stamps_of_one_parent_cost_little() {
+    let result = run_viewer_case("false stamps", 6);
+    assert!(result.efficiency.get_mean() > 0.9, "{result}");
+}
+
 /// Returns the seeds of a table's row. Fast uplinks take long to run, and get fewer.
 fn select_seeds(class: &Class) -> std::ops::Range<u64> {
     let seed_count = (400_000 / class.uplink_kbps.1).clamp(2, 40);

@@ -9,6 +9,8 @@ mod downlink;
 mod path;
 mod report;
 mod stamp;
+#[cfg(test)]
+mod tests;
 mod uplink;
 
 use downlink::Downlink;

@@ -19,7 +19,7 @@ const MIN_SUBSCRIBED_SHARE: f64 = 0.85;
 const SAMPLE_COUNT: usize = 15;
 const MIN_SAMPLE_COUNT: usize = 3;
 /// Samples up to the first age are used if there are enough, and otherwise those up to the second.
-const MAX_SAMPLE_AGES: [Duration; 2] = [Duration::from_millis(1_200), Duration::from_secs(3)];
+const MAX_SAMPLE_AGES: [Duration; 2] = [Duration::from_millis(1_200), Duration::from_secs(4)];
 
 /// A packet that waited this long, plus noise, behind another path's shows that the queue is local.
 const SHARED_WAIT: Duration = Duration::from_millis(6);
@@ -82,7 +82,8 @@ impl Dispersion {
         if self.bytes >= SAMPLE_BYTES
             || (self.duration >= SAMPLE_DURATION && self.bytes >= MIN_SAMPLE_BYTES)
         {
-            let rate = Bitrate::from_transfer(self.bytes.into(), self.duration);
+            // Jitter makes packets look queued when it compresses them, which shortens a sample.
+            let rate = Bitrate::from_transfer(self.bytes.into(), self.duration + timing.jitter / 4);
             (self.bytes, self.duration) = (0, Duration::ZERO);
             if rate >= subscribed.scale_by(MIN_SUBSCRIBED_SHARE) {
                 self.samples[self.next_index] = (now, rate);

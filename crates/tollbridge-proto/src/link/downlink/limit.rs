@@ -25,9 +25,14 @@ const REVERSAL_WINDOW: Duration = Duration::from_millis(1_200);
 const REVERSAL_FACTOR: f64 = 1.2;
 /// An overload this soon after an upgrade shows that the upgrade was wrong.
 const PROBATION: Duration = Duration::from_secs(4);
+/// Each failed upgrade lowers the usable share of the estimate by this.
+const FAILURE_MARGIN: f64 = 0.06;
+const MAX_FAILURE_COUNT: u64 = 4;
+/// The capacity that a failed upgrade measured confirms an estimate within these multiples of it.
+const AGREEMENT_RANGE: std::ops::Range<f64> = 0.85..1.4;
 const MIN_BACKOFF: Duration = Duration::from_secs(3);
 const MAX_BACKOFF: Duration = Duration::from_secs(10);
-/// An upgrade that an estimate supports waits for this fraction of the backoff.
+/// An upgrade that an estimate supports waits for this fraction of the backoff, until two have failed.
 const SUPPORTED_BACKOFF_DIVISOR: u64 = 3;
 
 /// The current limit, and when it may rise.
@@ -42,6 +47,9 @@ pub struct Limit {
     /// Zero until the first overload.
     backoff: Duration,
     overload_time: Instant,
+    overload_capacity: Bitrate,
+    /// The number of upgrades in a row that ended in an overload.
+    failure_count: u64,
     last_cut: Option<Cut>,
     confirmed_time: Instant,
     /// The estimate withdraws nothing before this time.
@@ -63,14 +71,17 @@ impl Limit {
 
     pub fn handle_overload(&mut self, now: Instant, capacity: Bitrate) {
         if self.upgrade_time >= self.overload_time {
-            let factor = if now < self.upgrade_time + PROBATION { 2 } else { 0 };
-            self.backoff = (self.backoff * factor).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            let has_failed = now < self.upgrade_time + PROBATION;
+            self.failure_count =
+                if has_failed { (self.failure_count + 1).min(MAX_FAILURE_COUNT) } else { 0 };
+            self.backoff = (MIN_BACKOFF * self.failure_count.max(1)).min(MAX_BACKOFF);
         }
         if self.subscribed <= self.rate && now > self.overload_time + REVERSAL_WINDOW {
             self.last_cut = Some(Cut { limit: self.rate, subscribed: self.subscribed, capacity });
         }
         self.rate = self.rate.min(capacity.scale_by(OVERLOAD_SHARE));
         self.overload_time = now;
+        self.overload_capacity = capacity;
         self.blocked_time = now;
     }
 
@@ -84,6 +95,17 @@ impl Limit {
         if load.subscribed > std::mem::replace(&mut self.subscribed, load.subscribed) {
             self.upgrade_time = now;
         }
+        if self.upgrade_time > self.overload_time && now > self.upgrade_time + PROBATION {
+            self.failure_count = 0;
+        }
+        let estimate = estimate.map(|Estimate { rate, is_confirmed }| {
+            let ratio = rate.as_bps() as f64 / self.overload_capacity.as_bps().max(1) as f64;
+            Estimate {
+                rate,
+                is_confirmed: is_confirmed
+                    || (self.failure_count > 0 && AGREEMENT_RANGE.contains(&ratio)),
+            }
+        });
         if estimate.is_some_and(|estimate| estimate.is_confirmed) {
             self.confirmed_time = now;
         }
@@ -119,11 +141,11 @@ impl Limit {
     fn raise_rate(&mut self, now: Instant, next_layer: Bitrate, estimate: Option<Estimate>) {
         let blocked_duration = now - self.blocked_time;
         let recovery_duration = now - self.overload_time;
-        match estimate
-            .map(|estimate| (estimate.rate.scale_by(UPGRADE_SHARE), estimate.is_confirmed))
-        {
+        let share = UPGRADE_SHARE - FAILURE_MARGIN * self.failure_count as f64;
+        match estimate.map(|estimate| (estimate.rate.scale_by(share), estimate.is_confirmed)) {
             Some((rate, _)) if rate >= next_layer => {
-                if recovery_duration >= self.backoff / SUPPORTED_BACKOFF_DIVISOR {
+                let divisor = if self.failure_count <= 1 { SUPPORTED_BACKOFF_DIVISOR } else { 1 };
+                if recovery_duration >= self.backoff / divisor {
                     self.rate = rate;
                 }
             }

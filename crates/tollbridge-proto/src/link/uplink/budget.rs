@@ -44,6 +44,11 @@ impl BudgetPolicy {
         self.max_rate = load.max_upload.map(convert_to_bytes_per_ms);
     }
 
+    /// Returns the highest rate of the last few updates.
+    pub fn get_recent_rate(&self) -> f32 {
+        self.recent_rates.into_iter().fold(0.0, f32::max)
+    }
+
     /// Returns the budget for `rate`. `silence` is the time for which reports have been overdue.
     pub fn compute_budget(
         &self,
@@ -56,8 +61,8 @@ impl BudgetPolicy {
             ADMITTED_SHARE * (rate * (-ADMISSION_ERROR_COUNT * rate_error).exp()).min(max_rate);
         let halving_count =
             convert_to_millis(silence.unwrap_or_default() - SILENCE_GRACE) / SILENT_HALVING_MS;
-        let tolerated_rate = self.recent_rates.into_iter().fold(rate, f32::max)
-            / halving_count.min(MAX_HALVING_COUNT).exp2();
+        let tolerated_rate =
+            self.get_recent_rate().max(rate) / halving_count.min(MAX_HALVING_COUNT).exp2();
         UplinkBudget {
             admission_limit: match silence {
                 Some(_) => Bitrate::ZERO,

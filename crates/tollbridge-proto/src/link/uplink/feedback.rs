@@ -15,6 +15,9 @@ const RESERVED_DURATION: Duration = Duration::from_millis(250);
 /// The least time between two requests to one neighbour, and to one that is thin or distrusted.
 const PATH_INTERVAL: Duration = Duration::from_millis(120);
 const SPARSE_PATH_INTERVAL: Duration = Duration::from_millis(900);
+/// Control packets ask for a report above this predicted delay, at most this often.
+const CONTROL_DELAY_MS: f32 = 150.0;
+const CONTROL_INTERVAL: Duration = Duration::from_millis(80);
 
 /// The schedule of report requests.
 #[derive(Debug, Clone, Default)]
@@ -66,6 +69,25 @@ impl RequestSchedule {
         } else {
             Request::None
         }
+    }
+
+    /// Returns the request for a control packet. Control traffic is not paced, so it can exceed an
+    /// estimate that is too low; that estimate admits no media, and only this corrects it.
+    pub fn choose_control_request(
+        &mut self,
+        now: Instant,
+        path: &mut LinkPath,
+        predicted_ms: f32,
+    ) -> Request {
+        let is_due = predicted_ms > CONTROL_DELAY_MS
+            && now >= self.last_time + CONTROL_INTERVAL
+            && now >= path.next_request_time;
+        if !is_due {
+            return Request::None;
+        }
+        self.last_time = now;
+        path.next_request_time = now + PATH_INTERVAL;
+        Request::Report
     }
 
     fn is_request_due(&self, now: Instant, path: &LinkPath, expects_queue: bool) -> bool {

@@ -19,7 +19,7 @@ const MIN_LOST_SHARE: f32 = 0.06;
 const MIN_LOSSY_REPORT_SHARE: f32 = 0.3;
 const MIN_LOSSY_REPORT_COUNT: u32 = 4;
 /// Reports still count the losses from before a correction of the rate for this long.
-const REPORTED_LOSS_AGE: Duration = Duration::from_millis(650);
+const REPORTED_LOSS_AGE: Duration = Duration::from_millis(400);
 
 /// The losses that children have reported in the current window.
 ///
@@ -47,7 +47,15 @@ impl OverflowDetector {
 
     /// Ignores the losses up to `now`, which have been explained.
     pub fn ignore_past_losses(&mut self, now: Instant) {
-        *self = Self { window_start: now + REPORTED_LOSS_AGE, ..Self::default() };
+        *self = Self {
+            window_start: self.window_start.max(now + REPORTED_LOSS_AGE),
+            ..Self::default()
+        };
+    }
+
+    /// Ignores the losses of an outage or a long queue, which is still draining at `now`.
+    pub fn ignore_episode(&mut self, now: Instant) {
+        self.ignore_past_losses(now + REPORTED_LOSS_AGE);
     }
 
     /// At the end of a window, returns the share of lost packets if the uplink overflowed.

@@ -41,8 +41,6 @@ const COLLAPSE_FACTOR: f32 = 0.125;
 const COLLAPSE_INTERVAL: Duration = Duration::from_secs(2);
 /// One overflow scales the rate by at least this.
 const MIN_OVERFLOW_FACTOR: f32 = 0.5;
-/// A fit that scales the rate by less than this has found a drop.
-const DROP_FACTOR: f32 = 0.9;
 
 /// The sending side of a link.
 #[derive(Debug, Clone)]
@@ -98,7 +96,7 @@ impl Uplink {
         let request = match kind {
             PacketKind::Control => {
                 self.policy.record_control_packet(bytes);
-                Request::None
+                self.schedule.choose_control_request(now, path, predicted_ms)
             }
             PacketKind::Media { .. } => {
                 let expects_queue = self.pacer.expects_queue(bytes * (BURST_PACKET_COUNT - 1));
@@ -133,7 +131,7 @@ impl Uplink {
         self.has_new_observation = true;
         if outcome.shows_long_queue {
             self.estimator.handle_long_queue(now);
-            self.overflow.ignore_past_losses(now);
+            self.overflow.ignore_episode(now);
         }
         self.overflow.record_report(now, report.counts);
         if let Some(silence_start) = self.silence_start.take() {
@@ -201,7 +199,7 @@ impl Uplink {
             entry.probe.take_if(|probe| probe.observation.is_none());
         }
         self.silence_start = None;
-        self.overflow.ignore_past_losses(now);
+        self.overflow.ignore_episode(now);
     }
 
     pub fn is_thin(&self) -> bool {
@@ -212,13 +210,13 @@ impl Uplink {
         self.silence_start =
             loss::is_silent(now, &self.log).then(|| self.silence_start.unwrap_or(now));
         if let Some(lost_share) = self.overflow.detect_overflow(now) {
-            self.pacer.handle_overflow();
-            self.restart_estimate(
-                now,
-                self.estimator.get_model().rate * (1.0 - lost_share).max(MIN_OVERFLOW_FACTOR),
-                0.0,
-            );
-            self.estimator.handle_overflow();
+            // The losses are those of the recent rate, which the fit may have lowered since.
+            let rate = self.policy.get_recent_rate() * (1.0 - lost_share).max(MIN_OVERFLOW_FACTOR);
+            if rate < self.estimator.get_model().rate {
+                self.pacer.handle_overflow();
+                self.restart_estimate(now, rate, 0.0);
+                self.estimator.handle_overflow();
+            }
         }
     }
 
@@ -262,13 +260,7 @@ impl Uplink {
     }
 
     fn fit_log(&mut self, now: Instant) {
-        let old_rate = self.estimator.get_model().rate;
         self.estimator.fit_log(now, &mut self.log);
-        if self.estimator.get_restart_time() == now
-            && self.estimator.get_model().rate < DROP_FACTOR * old_rate
-        {
-            self.overflow.ignore_past_losses(now);
-        }
         self.has_new_observation = false;
     }
 

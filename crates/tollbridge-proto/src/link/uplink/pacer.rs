@@ -71,8 +71,7 @@ impl Pacer {
         depth_error: f32,
     ) {
         self.model = model;
-        self.backlog = backlog.min(model.depth + MAX_DELAY_MS * model.rate);
-        self.backlog_time = now;
+        self.set_backlog(now, backlog);
         let exploration = (EXPLORATION_MS * model.rate).min(MAX_EXPLORATION_BYTES)
             * rate_error.min(1.0)
             + depth_error.min(MAX_EXPLORATION_BYTES) * (4.0 * rate_error).min(1.0);
@@ -97,8 +96,7 @@ impl Pacer {
 
     /// Adds a packet to the backlog, and returns its predicted delay in milliseconds.
     pub fn record_packet(&mut self, now: Instant, bytes: u32, is_media: bool) -> f32 {
-        self.backlog = self.get_backlog(now) + bytes as f32;
-        self.backlog_time = now;
+        self.set_backlog(now, self.get_backlog(now) + bytes as f32);
         if is_media {
             self.last_media_time = now;
         }
@@ -138,6 +136,11 @@ impl Pacer {
             send_time = send_time.max(self.last_media_time + SILENT_BURST_INTERVAL);
         }
         send_time
+    }
+
+    fn set_backlog(&mut self, now: Instant, backlog: f32) {
+        self.backlog = backlog.min(self.model.depth.max(0.0) + MAX_DELAY_MS * self.model.rate);
+        self.backlog_time = now;
     }
 
     pub fn get_backlog(&self, now: Instant) -> f32 {
