@@ -20,7 +20,7 @@ pub(super) struct LayerFormat {
 /// are compared in journal/video-layers.md.
 pub(super) fn get_layer_formats(height: u32) -> [LayerFormat; LAYER_COUNT] {
     let formats = match round_height_down(height) {
-        1080 => [(540, 5), (540, 5), (540, 7), (1080, 7), (1080, 7)],
+        1080 => [(540, 5), (540, 7), (540, 7), (1080, 7), (1080, 7)],
         720 => [(360, 5), (720, 7), (720, 7), (720, 7), (720, 7)],
         540 => [(540, 7); LAYER_COUNT],
         _ => [(360, 7); LAYER_COUNT],
@@ -41,8 +41,8 @@ pub(super) fn list_scaled_heights(height: u32) -> impl DoubleEndedIterator<Item 
 pub(super) fn get_height_for_cores(core_count: usize) -> u32 {
     match core_count {
         ..=2 => 360,
-        3 => 540,
-        4..=7 => 720,
+        3..=4 => 540,
+        5..=7 => 720,
         8.. => 1080,
     }
 }

@@ -10,7 +10,7 @@ use super::vpx::VpxEncoder;
 use super::{EncoderError, Picture, ladder};
 
 /// libvpx gives each thread rows of 64 pixels in turn, so small pictures keep few threads busy.
-const ROWS_PER_THREAD: usize = 128;
+const ROWS_PER_THREAD: usize = 90;
 
 /// Where a picture is in the stream.
 #[derive(Debug, Clone, Copy)]

@@ -57,7 +57,7 @@ impl VpxEncoder {
             (Control::VP9E_SET_SVC_GF_TEMPORAL_REF, 0),
             (Control::VP9E_SET_AQ_MODE, 0),
             (Control::VP9E_SET_ROW_MT, 1),
-            (Control::VP9E_SET_TILE_COLUMNS, 1),
+            (Control::VP9E_SET_TILE_COLUMNS, 2),
             (Control::VP9E_SET_COLOR_SPACE, vpx_color_space::VPX_CS_BT_709 as c_int),
         ] {
             // SAFETY: each of these controls takes an int.

@@ -115,6 +115,7 @@ impl Worker {
         let encoding_time =
             (start_time.elapsed() * picture_count).checked_div(report.encoded_picture_count);
         self.governor.record_chunk(report.height, encoding_time.unwrap_or(Duration::MAX));
+        self.ingest.set_height_limit(self.governor.get_height());
 
         let status = &mut lock_mutex(&self.controls).status;
         status.height = report.height;

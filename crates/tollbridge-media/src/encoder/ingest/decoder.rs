@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::process::{Child, ExitStatus};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 
 use webm_iterable::WebmIterator;
@@ -109,7 +110,11 @@ fn read_media(output: impl Read, feed: &Feed) -> Option<i64> {
                 if block.track != VIDEO_TRACK {
                     let samples = data.as_chunks().0.iter().map(|&pair| i16::from_le_bytes(pair));
                     lock_mutex(&feed.buffer).push_audio(time_ms, samples);
-                } else if let Some(picture) = Picture::new(height, data.to_vec()) {
+                } else if let Some(mut picture) = Picture::new(height, data.to_vec()) {
+                    let height_limit = feed.height_limit.load(Ordering::Relaxed);
+                    if height > height_limit {
+                        picture = picture.scale_to_height(height_limit);
+                    }
                     lock_mutex(&feed.buffer).push_picture(time_ms, picture);
                     last_picture_ms = Some(time_ms);
                 }

@@ -15,7 +15,7 @@ mod udp;
 
 use std::fs::File;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ pub(super) enum FeedRead {
 struct Feed {
     source: Source,
     max_height: u32,
+    /// Taller pictures are scaled to this height as they arrive.
+    height_limit: AtomicU32,
     buffer: Mutex<FeedBuffer>,
     fatal_error: Mutex<Option<EncoderError>>,
     is_stopping: AtomicBool,
@@ -74,6 +76,7 @@ impl Ingest {
         let feed = Arc::new(Feed {
             source,
             max_height: ladder::round_height_down(config.get_max_height()),
+            height_limit: AtomicU32::new(u32::MAX),
             buffer: Mutex::new(FeedBuffer::new(is_live)),
             fatal_error: Mutex::default(),
             is_stopping: AtomicBool::new(false),
@@ -88,6 +91,11 @@ impl Ingest {
 
     pub(super) fn get_source(&self) -> &Source {
         &self.feed.source
+    }
+
+    /// Scales later pictures down on an ingest thread, so that an overloaded encoder need not.
+    pub(super) fn set_height_limit(&self, height: u32) {
+        self.feed.height_limit.store(height, Ordering::Relaxed);
     }
 
     /// Takes the next 200 ms of the feed, without blocking.

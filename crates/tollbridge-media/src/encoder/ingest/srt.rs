@@ -166,6 +166,7 @@ unsafe extern "C" fn forward_log(
     let message = unsafe { CStr::from_ptr(message) }.to_string_lossy();
     match message.split_once("rsp(REJECT): ") {
         Some((_, reason)) => tracing::warn!("refused an SRT caller: {}", reason.trim()),
+        None if message.contains("no pending connection") => {} // Every poll logs this.
         None => tracing::debug!("libsrt: {}", message.trim()),
     }
 }
