@@ -6,6 +6,7 @@
 //! which measures the sender's uplink. `docs/link-measurement.md` describes the method.
 
 mod downlink;
+mod downlink_queue;
 mod path;
 mod report;
 mod stamp;
@@ -14,6 +15,7 @@ mod tests;
 mod uplink;
 
 use downlink::Downlink;
+pub use downlink_queue::DownlinkQueue;
 pub use path::LinkPath;
 pub use report::Report;
 pub use stamp::Stamp;

@@ -20,7 +20,7 @@ const BACKLOG_TICK_COUNT: usize = 10;
 /// Grants may exceed a fallen estimate for this long, in case the fall is noise.
 const OVERCOMMIT_DURATION: Duration = Duration::from_millis(1_500);
 /// Children that a viewer keeps when its downlink barely holds the base layer.
-const THIN_DOWNLINK_CHILD_COUNT: u64 = 5;
+const THIN_DOWNLINK_CHILD_COUNT: u64 = 4;
 /// By this time without the base layer, a viewer with a working uplink has reached an origin.
 const MUTE_DELAY: Duration = Duration::from_millis(900);
 /// An uplink with a longer queue is blocked.
@@ -64,6 +64,7 @@ impl<S: Suite> Peer<S> {
             next_layer,
         };
         self.link.update(now, &load);
+        self.downlink_queue.update(now, &self.link);
         for &id in receivers.iter().cycle() {
             let Some(wire_bytes) = self.link.poll_padding(now) else { break };
             self.supply.padding.push_back((id, wire_bytes));
@@ -84,7 +85,7 @@ impl<S: Suite> Peer<S> {
         } else if now - self.supply.history.within_capacity_at > OVERCOMMIT_DURATION {
             measured.shedding_limit = measured.shedding_limit.min(capacity);
         }
-        let feedback_limit = self.get_feedback_limit();
+        let feedback_limit = self.get_feedback_limit(now);
         measured.admission_limit = measured.admission_limit.min(feedback_limit / 2);
         measured.shedding_limit = measured.shedding_limit.min(feedback_limit);
         self.supply.budget = if self.has_fault(Fault::FalseCapacity) {
@@ -103,12 +104,17 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Returns the rate of children whose feedback fits a downlink that barely holds the base layer.
-    fn get_feedback_limit(&self) -> Bitrate {
+    fn get_feedback_limit(&self, now: Instant) -> Bitrate {
         let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
         let is_thin = self.is_viewer()
-            && !self.origins.is_pong_prompt
+            && self.downlink_queue.is_suspected()
             && self.link.get_downlink_capacity() < base_rate * 3 / 2;
-        if is_thin { base_rate * THIN_DOWNLINK_CHILD_COUNT } else { Bitrate::MAX }
+        match is_thin {
+            false => Bitrate::MAX,
+            // The queue would make every child late too.
+            true if self.is_downlink_busy(now) => Bitrate::ZERO,
+            true => base_rate * THIN_DOWNLINK_CHILD_COUNT,
+        }
     }
 
     /// Returns the rate that the user's limits leave for children, beside control traffic.

@@ -48,10 +48,12 @@ impl<S: Suite> Peer<S> {
                 Some(Message::Padding(filler)) => filler.len() * (S::PAYLOAD_SCALE - 1),
                 _ => 0,
             };
+        tracing::trace!(source = ?self.get_address(id), wire_bytes, first = ?message, "packet");
         self.counters.received_bytes += wire_bytes as u64;
         let is_media = matches!(message, Some(Message::Block(_)));
         let neighbour = &mut self.neighbours[id];
         neighbour.received_at = now;
+        self.downlink_queue.record_arrival(now);
         let stamp = Stamp::from_bytes(*stamp);
         self.link.handle_packet(now, &mut neighbour.path, stamp, wire_bytes, is_media);
         if let Some(deadline) = neighbour.path.get_report_deadline() {

@@ -188,6 +188,9 @@ impl<S: Suite> Peer<S> {
             .take_while(|&count| get_layers_wire_rate(&layout, count) <= limit)
             .last();
         tracing::debug!(limit_kbps = limit.as_kbps(), ?fitting_count, "downlink limit reached");
+        if fitting_count.is_none() && limit < get_layers_wire_rate(&layout, 1) * 2 {
+            self.downlink_queue.record_collapse(now);
+        }
         self.release_layers(now, fitting_count.unwrap_or(1), false);
         self.target.released_at = now;
     }

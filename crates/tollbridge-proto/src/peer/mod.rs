@@ -27,7 +27,7 @@ use self::origins::OriginState;
 use self::supply::Supply;
 use crate::allocation::Subscription;
 use crate::clock::StreamClock;
-use crate::link::Link;
+use crate::link::{DownlinkQueue, Link};
 use crate::membership::Neighbours;
 use crate::relay::{LossMeter, Repairs, SendQueue};
 use crate::session::{SessionConfig, SessionId, Sessions};
@@ -44,6 +44,7 @@ pub struct Peer<S: Suite> {
     sessions: Sessions<S>,
     neighbours: Neighbours,
     link: Link,
+    downlink_queue: DownlinkQueue,
     store: SegmentStore<S>,
     send_queue: SendQueue,
     repairs: Repairs,
@@ -95,6 +96,7 @@ impl<S: Suite> Peer<S> {
             sessions: Sessions::new(SessionConfig::from(&config), seed, now),
             neighbours: Neighbours::default(),
             link: Link::new(now),
+            downlink_queue: DownlinkQueue::default(),
             store: SegmentStore::new(config.descriptor.verifying_key),
             send_queue: SendQueue::default(),
             repairs: Repairs::default(),

@@ -28,9 +28,8 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(300);
 const HOME_DURATION: Duration = Duration::from_secs(120);
 /// An origin without a base segment for this long has no feed, and a viewer asks whether it has.
 const FEED_STALL_LIMIT: Duration = Duration::from_millis(500);
-/// A pong within this of the fastest one has met no long queue, which holds for some time.
-const PROMPT_PONG_MARGIN: Duration = Duration::from_millis(100);
-const DOWNLINK_CLEAR_DURATION: Duration = Duration::from_secs(1);
+/// Interval between pings that check whether a thin downlink really has a queue.
+const BUSY_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// While no origin has a feed, a viewer tries another about this often.
 const STALLED_HOME_DURATION: Duration = Duration::from_secs(5);
 
@@ -49,11 +48,6 @@ pub(super) struct OriginState {
     dial_index: usize,
     /// A wall clock reading, and when it was taken.
     pub unix_time: Option<(Instant, Duration)>,
-    min_round_trip: Duration,
-    /// Whether the last pong met no long queue.
-    pub is_pong_prompt: bool,
-    /// Until when a prompt pong shows that the downlink has no long queue.
-    pub downlink_clear_until: Instant,
     pub is_unauthorized: bool,
     /// Whether the home origin receives nothing from the publisher.
     pub is_feed_stalled: bool,
@@ -72,9 +66,7 @@ impl OriginState {
             dial_at: Instant::ZERO,
             dial_index: random.u16(..).into(),
             unix_time: None,
-            min_round_trip: Duration::MAX,
-            is_pong_prompt: true,
-            downlink_clear_until: Instant::ZERO,
+
             is_unauthorized: false,
             is_feed_stalled: false,
             outage_due_until: Instant::ZERO,
@@ -103,7 +95,7 @@ impl<S: Suite> Peer<S> {
         let interval = if is_stall_unexplained && self.is_in_rescue(now) {
             PING_RETRY_INTERVAL
         } else if is_busy && self.target.playing_count <= 2 {
-            DOWNLINK_CLEAR_DURATION
+            BUSY_PING_INTERVAL
         } else {
             Duration::MAX
         };
@@ -111,7 +103,7 @@ impl<S: Suite> Peer<S> {
             && now >= self.origins.ping_at.min(self.origins.pinged_at + interval)
         {
             self.origins.pinged_at = now;
-            self.origins.ping_at = now + PING_RETRY_INTERVAL + self.get_own_queue_delay(now);
+            self.origins.ping_at = now + PING_RETRY_INTERVAL + self.get_own_queue_delay();
             self.origins.unanswered_since.get_or_insert(now);
             self.send_ping(now, home);
         }
@@ -127,7 +119,7 @@ impl<S: Suite> Peer<S> {
     fn replace_home(&mut self, now: Instant, is_base_lost: bool) {
         let silence = self.origins.unanswered_since.map_or(Duration::ZERO, |since| now - since);
         let timeout = if is_base_lost { RESCUE_HOME_TIMEOUT } else { HOME_TIMEOUT };
-        if silence >= timeout + self.get_own_queue_delay(now) {
+        if silence >= timeout + self.get_own_queue_delay() {
             self.origins.home = None;
             self.origins.unanswered_since = None;
         }
@@ -274,12 +266,7 @@ impl<S: Suite> Peer<S> {
             self.sessions.set_unix_time(now, unix_time);
         }
         self.origins.is_unauthorized = false;
-        let round_trip = now - sent_at;
-        self.origins.min_round_trip = self.origins.min_round_trip.min(round_trip);
-        self.origins.is_pong_prompt = round_trip < self.origins.min_round_trip + PROMPT_PONG_MARGIN;
-        if self.origins.is_pong_prompt && self.is_viewer() && self.link.is_downlink_congested(now) {
-            self.origins.downlink_clear_until = now + DOWNLINK_CLEAR_DURATION;
-        }
+        self.downlink_queue.record_round_trip(now, now - sent_at, &self.link);
         if self.is_viewer() {
             self.select_home(now, id, pong.is_feed_stalled);
         }

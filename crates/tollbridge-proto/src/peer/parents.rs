@@ -12,7 +12,7 @@ use crate::{Duration, Fault, Instant, Suite};
 const BASE_SILENCE_LIMIT: Duration = Duration::from_millis(650);
 /// The same for the parent of an enhancement stripe.
 const SILENCE_LIMIT: Duration = Duration::from_millis(850);
-/// A parent that is silent for this long is gone, whatever the state of the downlink.
+/// A parent that is silent for this long is gone.
 const PARENT_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// A parent that delivers nothing for this long is left, even without a replacement.
 const STALL_TIMEOUT: Duration = Duration::from_millis(2_800);
@@ -28,8 +28,6 @@ const STALL_HOLD: Duration = Duration::from_millis(1_400);
 const STALL_HOLD_PER_HOP: Duration = Duration::from_millis(100);
 /// The wait while neighbours supply the missing segments.
 const REPAIRED_STALL_HOLD: Duration = Duration::from_millis(2_500);
-/// A downlink with a longer queue delays and drops packets enough to resemble a failing parent.
-const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// A viewer that an origin still refuses after searching this long concludes that uplink is short.
 const BASE_REFUSAL_DELAY: Duration = Duration::from_millis(1_500);
 const RELEASE_REPEAT_COUNT: u8 = 2;
@@ -41,20 +39,12 @@ pub(super) const REFUSAL_BACKOFF: Duration = Duration::from_millis(1_000);
 impl<S: Suite> Peer<S> {
     /// Returns whether this peer's own downlink, not a parent, explains what is missing.
     pub(super) fn is_downlink_busy(&self, now: Instant) -> bool {
-        self.get_downlink_queue_delay(now) > BUSY_QUEUE_DELAY
-            || self.link.is_downlink_congested(now) && now >= self.origins.downlink_clear_until
-    }
-
-    /// With one parent, that parent's queue or clock resembles a queue on the downlink. A prompt
-    /// pong from an origin tells them apart.
-    fn get_downlink_queue_delay(&self, now: Instant) -> Duration {
-        let is_refuted = now < self.origins.downlink_clear_until;
-        if is_refuted { Duration::ZERO } else { self.link.get_downlink_queue_delay(now) }
+        self.downlink_queue.is_busy(now, &self.link)
     }
 
     /// Returns the delay that this peer's own link adds to a round trip.
-    pub(super) fn get_own_queue_delay(&self, now: Instant) -> Duration {
-        self.link.get_uplink_queue_delay() + self.get_downlink_queue_delay(now)
+    pub(super) fn get_own_queue_delay(&self) -> Duration {
+        self.link.get_uplink_queue_delay() + self.downlink_queue.get_delay()
     }
 
     /// Returns whether `stripe` arrives so late that a repair or another hop might miss playout.
@@ -63,16 +53,19 @@ impl<S: Suite> Peer<S> {
     }
 
     pub(super) fn check_parents(&mut self, now: Instant) {
+        let queue_delay = self.downlink_queue.get_delay();
         for stripe in self.target.stripes.iter() {
             let Some(parent) = &self.subscriptions[stripe].parent else { continue };
             let id = parent.id;
-            if now - self.neighbours[id].received_at > PARENT_TIMEOUT {
+            if now - self.neighbours[id].received_at > PARENT_TIMEOUT + queue_delay {
                 self.close_neighbour(now, id);
                 self.detach_parent(stripe);
                 continue;
             }
             // Stalled peers can attach to each other, and no block would show them the loop.
-            if now - parent.delivered_at > STALL_TIMEOUT && !self.origins.is_feed_stalled {
+            if now - parent.delivered_at > STALL_TIMEOUT + queue_delay * 2
+                && !self.origins.is_feed_stalled
+            {
                 self.leave_parent(now, stripe);
                 continue;
             }
@@ -96,7 +89,11 @@ impl<S: Suite> Peer<S> {
             return true;
         }
         if self.is_downlink_busy(now) {
-            return undelivered > PARENT_TIMEOUT && !self.origins.is_feed_stalled;
+            // Another parent's packets would wait in the same queue.
+            let queue_delay = self.downlink_queue.get_delay();
+            let is_overdue =
+                undelivered > PARENT_TIMEOUT + queue_delay && !self.origins.is_feed_stalled;
+            return is_overdue || now - neighbour.received_at > SILENCE_LIMIT + queue_delay;
         }
         let is_base = self.get_layer(stripe) == 0;
         if now - neighbour.received_at > if is_base { BASE_SILENCE_LIMIT } else { SILENCE_LIMIT } {

@@ -74,15 +74,18 @@ impl<S: Suite> Peer<S> {
 
     /// Returns the oldest chunk for which an answer can pass this peer's own queues before playout.
     /// Asking for an older one would only keep those queues full.
-    fn get_first_repairable_chunk(&self, now: Instant) -> u32 {
-        let delay = self.get_own_queue_delay(now).as_micros() / CHUNK_DURATION.as_micros();
+    fn get_first_repairable_chunk(&self) -> u32 {
+        let delay = self.get_own_queue_delay().as_micros() / CHUNK_DURATION.as_micros();
         self.first_useful_chunk + delay as u32 + u32::from(delay > 0)
     }
 
     /// Sends the waiting requests for the base layer again, because an origin has just answered.
     pub(super) fn retry_base_requests(&mut self, now: Instant) {
         if self.is_base_stalled(now, 0) {
-            self.repairs.expire_stripe(now, 0);
+            let is_origin = |id: SessionId| self.neighbours[id].kind == NeighbourKind::Origin;
+            self.repairs.expire_requests(now, |repair| {
+                repair.stripe == 0 && !repair.source.is_some_and(is_origin)
+            });
         }
     }
 
@@ -98,7 +101,7 @@ impl<S: Suite> Peer<S> {
             return;
         };
         let is_congested = self.is_downlink_busy(now);
-        let first_repairable_chunk = self.get_first_repairable_chunk(now);
+        let first_repairable_chunk = self.get_first_repairable_chunk();
         let last_urgent_chunk = self.get_last_urgent_chunk(stream_time);
         let mut fetch_count = self.repairs.iter_repairs().filter(|r| r.is_fetching).count();
         // The fewer layers a congested downlink carries, the less room a release has made in it.
@@ -143,7 +146,7 @@ impl<S: Suite> Peer<S> {
 
     pub(super) fn send_due_requests(&mut self, now: Instant) {
         while let Some(mut repair) = self.repairs.pop_due_repair(now) {
-            if repair.chunk < self.get_first_repairable_chunk(now)
+            if repair.chunk < self.get_first_repairable_chunk()
                 || !self.get_needed_stripes().contains(repair.stripe)
             {
                 continue;
@@ -198,7 +201,7 @@ impl<S: Suite> Peer<S> {
         let is_foreign = !self.neighbours[id].subscribed.contains(stripe);
         repair.foreign_request_count =
             repair.foreign_request_count.saturating_add(is_foreign.into());
-        repair.deadline = now + REQUEST_TIMEOUT + self.get_own_queue_delay(now);
+        repair.deadline = now + REQUEST_TIMEOUT + self.get_own_queue_delay();
         self.neighbours[id].keep_until(now + IDLE_TIMEOUT);
         self.neighbours.send_message(
             now,

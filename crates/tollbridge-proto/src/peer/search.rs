@@ -20,6 +20,8 @@ const OFFER_WAIT: Duration = Duration::from_millis(180);
 /// A viewer that has lacked the base layer for this long bids in parallel and dials every origin.
 const RESCUE_DELAY: Duration = Duration::from_millis(250);
 const RESCUE_BID_COUNT: usize = 3;
+/// Behind a longer downlink queue, a viewer makes one bid at a time and no query.
+const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// After this long, a rescue slows down: the viewer is cut off, or there is no uplink for it.
 const RESCUE_DURATION: Duration = Duration::from_secs(3);
 /// Cost of a rescue bid at a neighbour whose advertisement is missing or promises nothing.
@@ -103,8 +105,11 @@ impl<S: Suite> Peer<S> {
         let is_slow = age > RESCUE_DURATION || self.origins.is_feed_stalled;
         // A slow search does not bid at an origin that advertises no slot, so it gets no refusal.
         self.target.is_base_refused |= is_rescue && is_slow && self.is_home_full(now, &demand);
+        // Answers would add to the queue that is the problem.
+        let is_constrained =
+            self.supply.is_muted || self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
         let max_bid_count =
-            if is_rescue && !is_slow && !self.supply.is_muted { RESCUE_BID_COUNT } else { 1 };
+            if is_rescue && !is_slow && !is_constrained { RESCUE_BID_COUNT } else { 1 };
         let mut has_idle_relay = !self.subscriptions[stripe].bids.is_empty();
         while self.subscriptions[stripe].bids.len() < max_bid_count
             && let Some(choice) = self.select_seller(now, &demand, is_rescue && !is_slow, None)
@@ -117,7 +122,7 @@ impl<S: Suite> Peer<S> {
             }
         }
         if (!has_idle_relay || is_rescue)
-            && !self.supply.is_muted
+            && !is_constrained
             && now >= self.subscriptions[stripe].next_query_at
         {
             let interval = match (is_slow, self.target.is_base_refused) {
@@ -316,7 +321,7 @@ impl<S: Suite> Peer<S> {
                 _ => return false,
             },
         };
-        let queue_delay = self.get_own_queue_delay(now);
+        let queue_delay = self.get_own_queue_delay();
         let neighbour = &mut self.neighbours[id];
         let connect_delay = if neighbour.is_connected { Duration::ZERO } else { CONNECT_TIMEOUT };
         let expires_at = now + BID_TIMEOUT + connect_delay + queue_delay;

@@ -99,9 +99,9 @@ impl Repairs {
         Some(self.0.swap_remove(index))
     }
 
-    /// Makes the entries of `stripe` due whose source has sent nothing.
-    pub fn expire_stripe(&mut self, now: Instant, stripe: usize) {
-        for repair in self.0.iter_mut().filter(|r| r.stripe == stripe && !r.has_progress) {
+    /// Makes the entries due that are `selected` and whose source has sent nothing.
+    pub fn expire_requests(&mut self, now: Instant, is_selected: impl Fn(&Repair) -> bool) {
+        for repair in self.0.iter_mut().filter(|r| !r.has_progress && is_selected(r)) {
             repair.deadline = now;
         }
     }

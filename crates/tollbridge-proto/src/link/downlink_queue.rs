@@ -1,0 +1,99 @@
+//! The queue on a viewer's own downlink, as failure detection needs it.
+
+use super::Link;
+use crate::{Duration, Instant};
+
+/// A longer queue delays and drops packets enough to resemble a failing parent.
+const BUSY_DELAY: Duration = Duration::from_millis(250);
+/// A link with a queue delivers packets at least this often.
+const MAX_ARRIVAL_GAP: Duration = Duration::from_millis(150);
+/// A queue that is not seen for a moment is assumed to drain by this share of the elapsed time.
+const DRAIN_SHARE: f64 = 0.5;
+/// After a collapse the queue is full at once, but its delay shows only as the old packets leave.
+/// For this long, it is assumed to be at least [`COLLAPSE_DELAY`].
+const COLLAPSE_DURATION: Duration = Duration::from_millis(1_800);
+const COLLAPSE_DELAY: Duration = Duration::from_millis(1_200);
+/// A round trip within this of the fastest one has met no long queue.
+const PROMPT_MARGIN: Duration = Duration::from_millis(100);
+/// Such a round trip overrules the estimator for this long.
+const REFUTATION_DURATION: Duration = Duration::from_secs(1);
+
+/// Combines the estimator's one-way delays with round trips to an origin.
+///
+/// With one parent, that parent's queue or clock resembles a queue on the downlink. A prompt
+/// answer from an origin tells them apart.
+#[derive(Debug, Clone)]
+pub struct DownlinkQueue {
+    delay: Duration,
+    arrived_at: Instant,
+    min_round_trip: Duration,
+    refuted_until: Instant,
+    collapse_end: Instant,
+    /// Whether the last evidence showed a long queue.
+    is_suspected: bool,
+}
+
+impl Default for DownlinkQueue {
+    fn default() -> Self {
+        Self {
+            delay: Duration::ZERO,
+            arrived_at: Instant::ZERO,
+            min_round_trip: Duration::MAX,
+            refuted_until: Instant::ZERO,
+            collapse_end: Instant::ZERO,
+            is_suspected: false,
+        }
+    }
+}
+
+impl DownlinkQueue {
+    /// Records that a packet has arrived.
+    pub fn record_arrival(&mut self, now: Instant) {
+        self.arrived_at = now;
+    }
+
+    /// Records a round trip to an origin.
+    pub fn record_round_trip(&mut self, now: Instant, round_trip: Duration, link: &Link) {
+        self.min_round_trip = self.min_round_trip.min(round_trip);
+        self.is_suspected = round_trip >= self.min_round_trip + PROMPT_MARGIN;
+        if !self.is_suspected && self.is_busy(now, link) {
+            self.delay = Duration::ZERO;
+            self.refuted_until = now + REFUTATION_DURATION;
+            self.collapse_end = now;
+        }
+    }
+
+    /// Records that the estimator has seen the capacity collapse.
+    pub fn record_collapse(&mut self, now: Instant) {
+        self.collapse_end = now + COLLAPSE_DURATION;
+        self.delay = self.delay.max(COLLAPSE_DELAY);
+        self.is_suspected = true;
+        self.refuted_until = Instant::ZERO;
+    }
+
+    /// Follows the estimator. Call it every [`Link::UPDATE_INTERVAL`].
+    pub fn update(&mut self, now: Instant, link: &Link) {
+        let drained = self.delay - Link::UPDATE_INTERVAL.scale_by(DRAIN_SHARE);
+        let is_empty = now < self.refuted_until || now - self.arrived_at > MAX_ARRIVAL_GAP;
+        self.delay =
+            if is_empty { Duration::ZERO } else { drained.max(link.get_downlink_queue_delay(now)) };
+        if now < self.collapse_end {
+            self.delay = self.delay.max(COLLAPSE_DELAY);
+        }
+    }
+
+    /// Returns the time that a packet waits in the queue.
+    pub fn get_delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// Returns whether the downlink, not a parent, explains what is late or missing.
+    pub fn is_busy(&self, now: Instant, link: &Link) -> bool {
+        self.delay > BUSY_DELAY || link.is_downlink_congested(now) && now >= self.refuted_until
+    }
+
+    /// Returns whether no round trip has come back promptly since the last sign of a long queue.
+    pub fn is_suspected(&self) -> bool {
+        self.is_suspected
+    }
+}
