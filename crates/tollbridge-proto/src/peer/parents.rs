@@ -22,6 +22,8 @@ const BASE_OUTAGE_LIMIT: Duration = Duration::from_millis(1_300);
 const FIRST_DELIVERY_LIMIT: Duration = Duration::from_millis(450);
 /// A parent that is alive and claims a working upstream must deliver within this time.
 const DELIVERY_LIMIT: Duration = Duration::from_millis(1_100);
+/// Added to each limit while a base segment is arriving, which takes that long on a thin downlink.
+const TRANSFER_GRACE: Duration = Duration::from_millis(400);
 /// A child waits this long for a stalled parent to reattach.
 const STALL_HOLD: Duration = Duration::from_millis(1_400);
 /// Added to the wait per hop, so that the peers nearest to the fault move first.
@@ -100,15 +102,20 @@ impl<S: Suite> Peer<S> {
             return true;
         }
         let outage = now - self.subscriptions[stripe].verified_at;
+        let is_receiving = self
+            .repairs
+            .iter_repairs()
+            .any(|r| r.stripe == stripe && r.source == Some(parent.id) && r.has_progress);
+        let grace = if is_base && is_receiving { TRANSFER_GRACE } else { Duration::ZERO };
         let limit = match neighbour.stalled.contains(stripe) {
             // Without a feed every parent stalls, and another would be no better.
             _ if self.origins.is_feed_stalled => Duration::MAX,
-            _ if is_base && outage > BASE_OUTAGE_LIMIT => FIRST_DELIVERY_LIMIT,
+            _ if is_base && outage > BASE_OUTAGE_LIMIT + grace => FIRST_DELIVERY_LIMIT,
             true if outage < BASE_SILENCE_LIMIT => REPAIRED_STALL_HOLD,
             true => STALL_HOLD + STALL_HOLD_PER_HOP * parent.path.get_depth() as u64,
             false => DELIVERY_LIMIT,
         };
-        undelivered > limit
+        undelivered > limit + grace
     }
 
     /// Applies the path in a block from the parent, and leaves the parent if it closes a loop.
