@@ -1,10 +1,14 @@
 //! A neighbour with valid sessions sends arbitrary plaintext to a live origin and its viewers.
 
 use proptest::prelude::*;
+use tollbridge_proto::session::{Contact, PublicKey};
+use tollbridge_proto::wire::Message;
 use tollbridge_proto::{Duration, LAYER_COUNT, Phase};
 
-use crate::common::script::{Script, run_script};
-use crate::common::swarm::{NODE_COUNT, ORIGIN};
+use crate::common::script::{Script, build_ideal_advertisement, run_script};
+use crate::common::swarm::{NODE_COUNT, ORIGIN, STEP};
+
+const VIEWER: usize = ORIGIN + 1;
 
 fn generate_bytes(seed: u64, size: usize) -> Vec<u8> {
     let mut bytes = vec![0; size];
@@ -27,7 +31,7 @@ proptest! {
         let mut script = run_script(&generate_bytes(seed, size));
         script.swarm.restart_hostile_node(0);
         run_for(&mut script, Duration::from_secs(20));
-        for node in &script.swarm.nodes[ORIGIN + 1..] {
+        for node in &script.swarm.nodes[VIEWER..] {
             let status = node.peer.get_status(script.swarm.now);
             prop_assert_eq!((status.phase, status.played_layer_count), (Phase::Live, LAYER_COUNT));
         }
@@ -39,6 +43,37 @@ fn memory_does_not_grow_under_a_lasting_attack() {
     let mut script = run_script(&generate_bytes(1, 300_000));
     let bytes = generate_bytes(2, 2_000_000);
     let growth_bytes = allocation_counter::measure(|| script.run_actions(&bytes)).bytes_current;
-    // The attack sends each node about 10 MB in 100,000 datagrams.
     assert!(growth_bytes < 100_000 * NODE_COUNT as i64, "the heap grew by {growth_bytes} bytes");
+}
+
+#[test]
+fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
+    let mut script = run_script(&[]);
+    for key_number in 10..30 {
+        script.swarm.restart_hostile_node(key_number);
+        for _ in 0..30 {
+            script.send_message(VIEWER, &build_ideal_advertisement());
+            run_for(&mut script, Duration::from_millis(100));
+        }
+    }
+    let counters = script.swarm.nodes[VIEWER].peer.get_status(script.swarm.now).counters;
+    assert!(counters.base_parent_change_count >= 2, "the viewer never took the false parent");
+    assert_eq!(counters.skipped_chunk_count, 0);
+}
+
+#[test]
+fn punch_requests_are_reflected_only_up_to_the_action_limit() {
+    let mut script = run_script(&[]);
+    let address = "203.0.113.9:7000".parse().unwrap();
+    let mut reflected_count = 0;
+    for _ in 0..Duration::from_secs(10).as_micros() / STEP.as_micros() {
+        for number in 0..20 {
+            let contact = Contact { key: PublicKey([number; 32]), address };
+            script.send_message(VIEWER, &Message::Punch(contact));
+        }
+        script.run_step();
+        reflected_count += script.swarm.foreign_destinations.len();
+    }
+    // Of 20,000 requests, a neighbour is allowed 40 a second and a burst of 64.
+    assert!((1..=10 * 40 + 64 + 1).contains(&reflected_count), "{reflected_count} datagrams");
 }

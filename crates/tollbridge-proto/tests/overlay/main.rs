@@ -1,4 +1,5 @@
 //! The overlay's messages, and live peers under a hostile neighbour, with real cryptography.
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod common;
 mod hostile_neighbour;

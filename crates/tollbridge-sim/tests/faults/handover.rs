@@ -1,8 +1,8 @@
 //! A viewer that exits, lowers its limits or is suspended.
 
+use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
-use tollbridge_netem::{LinkId, convert_seconds};
 use tollbridge_proto::{Bitrate, Phase, SkipReason, ViewerLimits};
 
 use crate::harness::{AllLayersRun, BaseLayerRun, PLAYOUT_DELAY_S, build_audience, build_options};
@@ -72,7 +72,7 @@ fn viewers_that_wake_after_five_minutes_are_live_within_3_s() {
     sleepers.truncate(8);
     run.simulation.apply_operation(&sleepers, Operation::Pause { duration_s: 300.0 });
 
-    run.simulation.run_until(convert_seconds(wake_s + 3.0)).unwrap();
+    run.run_until(wake_s + 3.0);
     for &link in &sleepers {
         assert_eq!(run.get_status(link).phase, Phase::Live, "{link:?}");
         let log = run.get_log(link);

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tollbridge_netem::records::PeerRole;
+use tollbridge_netem::scenario::{self, EventKind};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
 use tollbridge_proto::stream::{Segment, get_chunk_time};
 use tollbridge_proto::{
@@ -205,7 +206,7 @@ impl<const MAX_LAYER_COUNT: usize> Run<MAX_LAYER_COUNT> {
     }
 }
 
-/// Returns the first `viewer_count` viewers of `scenarios/matchday.toml`, on links that keep
+/// Returns `scenarios/matchday.toml` rescaled to `viewer_count` viewers, on links that keep
 /// changing. They join in the first 5 s, and no other event follows.
 pub fn build_audience(viewer_count: u32, duration_s: f64) -> Scenario {
     load_audience(include_str!("../../../../scenarios/matchday.toml"), viewer_count, duration_s)
@@ -220,9 +221,8 @@ pub fn load_audience(text: &str, viewer_count: u32, duration_s: f64) -> Scenario
     scenario
 }
 
-pub fn build_join(at_s: f64, fraction: f64, over_s: f64) -> tollbridge_netem::scenario::Event {
-    let kind = tollbridge_netem::scenario::EventKind::Join { fraction, over_s };
-    tollbridge_netem::scenario::Event { at_s, kind }
+pub fn build_join(at_s: f64, fraction: f64, over_s: f64) -> scenario::Event {
+    scenario::Event { at_s, kind: EventKind::Join { fraction, over_s } }
 }
 
 /// Tests run in parallel, so each small simulation gets one thread.

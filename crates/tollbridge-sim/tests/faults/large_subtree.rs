@@ -37,7 +37,7 @@ queue_ms = 250
 
 const MIN_DESCENDANT_COUNT: usize = 2_000;
 const ORIGIN_OPEN_S: f64 = 9.0;
-const FAILURE_S: f64 = 30.0;
+const FAILURE_S: f64 = 32.0;
 /// The time after the failure over which gaps, skips and parent changes count.
 const OBSERVED_S: f64 = 5.0;
 /// One in this many leaves has a thin downlink, if any has.
@@ -62,7 +62,7 @@ fn list_waves() -> Vec<Wave> {
     let root = repeat_wave(0.5, 1, 1, 20_000.0);
     let inner_relays = repeat_wave(4.0, 16, 3, 40_000.0);
     let outer_relays = repeat_wave(ORIGIN_OPEN_S + 1.0, 2, 1, 20_000.0);
-    let leaves = repeat_wave(ORIGIN_OPEN_S + 2.0, 48, 50, 800.0);
+    let leaves = repeat_wave(ORIGIN_OPEN_S + 2.0, 56, 50, 800.0);
     root.chain(inner_relays).chain(outer_relays).chain(leaves).collect()
 }
 
@@ -74,6 +74,7 @@ struct Outcome {
     longest_gap_s: f64,
     /// Among all viewers, because the rescue may displace others.
     skipping_viewer_count: usize,
+    max_skip_count: usize,
     /// Descendants that changed a base parent.
     moved_viewer_count: usize,
     /// The mean rate into the thin downlinks before the failure, in whole IP packets.
@@ -159,12 +160,14 @@ fn measure_failure(failure: Operation, options: Options, thin_kbps: Option<f64>)
     let logs: Vec<_> = descendants.keys().map(|&link| run.get_log(link)).collect();
     let gaps_s = logs.iter().map(|log| log.find_longest_gap_s(&interval_s));
     let viewers = run.list_links(PeerRole::Viewer).into_iter().filter(|&link| link != relay);
-    let skipping = viewers.filter(|&link| run.get_log(link).count_unplayed_chunks(&interval_s) > 0);
+    let skip_counts: Vec<_> =
+        viewers.map(|link| run.get_log(link).count_unplayed_chunks(&interval_s)).collect();
     Outcome {
         descendant_count: descendants.len(),
         child_count: descendants.values().filter(|&&hop_count| hop_count == 1).count(),
         longest_gap_s: gaps_s.fold(0.0, f64::max),
-        skipping_viewer_count: skipping.count(),
+        skipping_viewer_count: skip_counts.iter().filter(|&&count| count > 0).count(),
+        max_skip_count: skip_counts.into_iter().max().unwrap(),
         moved_viewer_count: earlier_counts
             .iter()
             .zip(later_counts)
@@ -174,8 +177,8 @@ fn measure_failure(failure: Operation, options: Options, thin_kbps: Option<f64>)
     }
 }
 
-fn check_failure(failure: Operation, thin_kbps: Option<f64>) {
-    let outcome = measure_failure(failure, Options::default(), thin_kbps);
+fn check_failure(failure: Operation) {
+    let outcome = measure_failure(failure, Options::default(), None);
     println!("{outcome:?}");
     assert!(outcome.descendant_count >= MIN_DESCENDANT_COUNT, "{outcome:?}");
     assert!(outcome.child_count <= outcome.descendant_count / 20, "{outcome:?}");
@@ -186,12 +189,23 @@ fn check_failure(failure: Operation, thin_kbps: Option<f64>) {
 
 #[test]
 fn crash_is_hidden_from_all_descendants() {
-    check_failure(Operation::Crash, None);
+    check_failure(Operation::Crash);
 }
 
 #[test]
 fn pause_is_hidden_from_all_descendants() {
-    check_failure(Operation::Pause { duration_s: 4.0 }, None);
+    check_failure(Operation::Pause { duration_s: 4.0 });
+}
+
+/// The stricter targets above are not met on such links: see `journal/base-protection.md`.
+#[test]
+fn crash_keeps_promise_3_on_400_kbps_downlinks() {
+    let outcome = measure_failure(Operation::Crash, Options::default(), Some(400.0));
+    assert!(outcome.descendant_count >= MIN_DESCENDANT_COUNT, "{outcome:?}");
+    assert!(outcome.longest_gap_s <= 3.0, "{outcome:?}");
+    assert!(outcome.max_skip_count <= 15, "{outcome:?}");
+    // A downlink that is full before the failure could never catch up.
+    assert!(outcome.thin_downlink_kbps.is_some_and(|kbps| kbps < 380.0), "{outcome:?}");
 }
 
 #[test]
@@ -207,11 +221,10 @@ fn compare_base_protection() {
     ] {
         let mechanisms = Mechanisms { standby, neighbour_repair, ..Mechanisms::default() };
         let options = Options { base_stripe_count, mechanisms, ..Options::default() };
-        let outcome = measure_failure(Operation::Crash, options, Some(400.0));
-        let thin_kbps = outcome.thin_downlink_kbps.unwrap();
-        println!(
-            "stripes {base_stripe_count}, standby {standby}, neighbour repair {neighbour_repair}: \
-             {thin_kbps:.0} kbit/s, {outcome:?}"
-        );
+        println!("stripes {base_stripe_count}, standby {standby}, repair {neighbour_repair}");
+        for thin_kbps in [None, Some(400.0)] {
+            let outcome = measure_failure(Operation::Crash, options, thin_kbps);
+            println!("  {outcome:.2?}");
+        }
     }
 }

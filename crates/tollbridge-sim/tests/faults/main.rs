@@ -1,4 +1,5 @@
 //! Failures of relays, origins and the publisher, judged by what each viewer's player receives.
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod broadcast;
 mod handover;
