@@ -155,6 +155,9 @@ impl<S: Suite> Peer<S> {
         }
         tracing::debug!(stripe, parent = ?self.get_address(id), depth = path.get_depth(), "granted");
         self.withdraw_bids(now, stripe);
+        // A draining parent still sends the newest chunk, so a request would only duplicate it.
+        let is_handover = self.subscriptions[stripe].parent.as_ref().is_some_and(|p| p.is_draining);
+        let newest_chunk = newest_chunk.saturating_sub(is_handover.into());
         if let Some(old) = self.subscriptions[stripe].parent.as_ref() {
             let old_id = old.id;
             let is_at_fault =

@@ -46,9 +46,9 @@ const LATE_MOVE_PROBABILITY: f32 = 0.08;
 const MOVE_HOLD: Duration = Duration::from_secs(2);
 /// Nor this soon after a stall, when every descendant of a lost relay sees a high lag.
 const RESUME_HOLD: Duration = Duration::from_secs(3);
-/// A refused viewer offers to adopt leaves only with this many slots. The first estimates of a thin
-/// uplink can be two slots too high, and such viewers would keep displacing each other.
-const MIN_ADOPTER_SLOT_COUNT: u64 = 3;
+/// Where base uplink is short, adopting a leaf takes this many slots. The first estimates of a thin
+/// uplink can be three slots too high, and such viewers would keep displacing each other.
+pub(super) const MIN_ADOPTER_SLOT_COUNT: u64 = 4;
 
 /// Where a bid can go.
 #[derive(Debug, Clone, Copy)]

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use super::Peer;
 use super::budget::LoadHistory;
 use super::dispatch::IDLE_TIMEOUT;
+use super::search::MIN_ADOPTER_SLOT_COUNT;
 use crate::allocation::{Auction, Child, Decision, Demand, Price};
 use crate::link::UplinkBudget;
 use crate::session::SessionId;
@@ -171,9 +172,13 @@ impl<S: Suite> Peer<S> {
     /// Stops sending `stripe` to `id`.
     pub(super) fn release_child(&mut self, id: SessionId, stripe: usize) {
         self.supply.auction.remove_child(id, stripe);
-        self.supply.leaving.retain(|c| (c.id, c.demand.get_stripe()) != (id, stripe));
+        let is_released = |c: &mut Child| (c.id, c.demand.get_stripe()) == (id, stripe);
+        let is_handed_over = self.supply.leaving.extract_if(.., is_released).count() > 0;
         self.neighbours[id].granted.remove(stripe);
-        self.send_queue.cancel_transfers(|t| t.id == id && usize::from(t.stripe) == stripe);
+        // The segments that wait for a child that is handed over bridge the time to its new parent.
+        if !is_handed_over {
+            self.send_queue.cancel_transfers(|t| t.id == id && usize::from(t.stripe) == stripe);
+        }
     }
 
     pub(super) fn handle_bid(&mut self, now: Instant, id: SessionId, mut bid: Bid) {
@@ -182,7 +187,9 @@ impl<S: Suite> Peer<S> {
         if self.neighbours[id].granted.contains(stripe) {
             self.release_child(id, stripe);
         }
-        if !self.config.mechanisms.insertion {
+        let is_base_only = self.supply.auction.get_enhancement_rate() == Bitrate::ZERO;
+        let is_doubtful = is_base_only && u64::from(bid.spare_slot_count) < MIN_ADOPTER_SLOT_COUNT;
+        if !self.config.mechanisms.insertion || is_doubtful {
             bid.spare_slot_count = 0;
         }
         let demand = self.layout.and_then(|layout| Demand::new(bid, &layout));
