@@ -127,9 +127,7 @@ impl<S: Suite> Peer<S> {
             Message::Pong(pong) => self.handle_pong(now, id, &pong),
             Message::ObservedAddress(address) => {
                 if !std::mem::replace(&mut neighbour.has_reported_address, true) {
-                    {
-                        self.discovery.nat.record_observation((&neighbour.key).into(), address);
-                    };
+                    self.discovery.nat.record_observation((&neighbour.key).into(), address);
                 }
             }
             Message::Audience(summary) => self.handle_audience(id, summary),

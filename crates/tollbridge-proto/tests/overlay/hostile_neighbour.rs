@@ -67,6 +67,8 @@ fn punch_requests_are_reflected_only_up_to_the_action_limit() {
     let address = "203.0.113.9:7000".parse().unwrap();
     let mut reflected_count = 0;
     for _ in 0..Duration::from_secs(10).as_micros() / STEP.as_micros() {
+        // The limit is per session, and a session without renewals ends after 4 s.
+        script.send_message(VIEWER, &Message::Renew(Default::default()));
         for number in 0..20 {
             let contact = Contact { key: PublicKey([number; 32]), address };
             script.send_message(VIEWER, &Message::Punch(contact));
@@ -74,6 +76,6 @@ fn punch_requests_are_reflected_only_up_to_the_action_limit() {
         script.run_step();
         reflected_count += script.swarm.foreign_destinations.len();
     }
-    // Of 20,000 requests, a neighbour is allowed 40 a second and a burst of 64.
+    // Of 20,000 requests, a session is allowed 40 a second and a burst of 64.
     assert!((1..=10 * 40 + 64 + 1).contains(&reflected_count), "{reflected_count} datagrams");
 }
