@@ -11,7 +11,8 @@ const streamStartMs = Date.now() - playlistS * 1000;
 
 function formatMasterPlaylist() {
   const variants = layerKbps.map(
-    (kbps) => `#EXT-X-STREAM-INF:BANDWIDTH=${kbps * 1000},CODECS="avc1.42c00a"\n${kbps}/live.m3u8`,
+    (kbps) =>
+      `#EXT-X-STREAM-INF:BANDWIDTH=${kbps * 1000},CODECS="avc1.42c00a,mp4a.40.2"\n${kbps}/live.m3u8`,
   );
   return ["#EXTM3U", "#EXT-X-INDEPENDENT-SEGMENTS", ...variants, ""].join("\n");
 }

@@ -69,6 +69,7 @@ export async function startLoader({ origin, directory, layerKbps, durationS, log
 
 /**
  * Encodes a picture so small that decoding it costs nothing. The origin pads it to each rate.
+ * The audio track is required: without one, Chromium's clock runs on through an empty buffer.
  *
  * @param {string} directory
  * @param {number} segmentS
@@ -76,6 +77,7 @@ export async function startLoader({ origin, directory, layerKbps, durationS, log
  */
 function encodeSegments(directory, segmentS, durationS) {
   const command = `-v error -f lavfi -i testsrc2=size=64x36:rate=10:duration=${durationS}
+    -f lavfi -i anullsrc=r=48000:cl=mono -shortest -c:a aac -b:a 8k
     -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 5 -f hls -hls_time ${segmentS}
     -hls_list_size 0 -hls_segment_type fmp4 -hls_segment_filename %d.m4s unused.m3u8`;
   execFileSync("ffmpeg", command.split(/\s+/), { cwd: directory });

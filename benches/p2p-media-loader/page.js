@@ -11,8 +11,13 @@ const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
 const HlsWithP2P = HlsJsP2PEngine.injectMixin(Hls);
 const hls = new HlsWithP2P({ ...options.hls, p2p: { core: options.core } });
 
-const statistics = { httpBytes: 0, p2pBytes: 0, playingS: 0 };
+const statistics = { httpBytes: 0, p2pBytes: 0, playingS: 0, unbufferedS: 0 };
 let [startS, isPlaying, level] = [Date.now() / 1000, false, 0];
+
+function isBuffered() {
+  const { buffered, currentTime } = video;
+  return buffered.length > 0 && currentTime <= buffered.end(buffered.length - 1) + 0.1;
+}
 
 /** Logs the interval since the previous call. */
 function logPlayback() {
@@ -20,6 +25,7 @@ function logPlayback() {
   if (isPlaying && hls.playingDate) {
     const delayS = nowS - hls.playingDate.getTime() / 1000;
     const sample = { startS, durationS: nowS - startS, layerCount: level + 1, delayS };
+    statistics.unbufferedS += isBuffered() ? 0 : sample.durationS;
     statistics.playingS += sample.durationS;
     console.log(`playback ${JSON.stringify(sample)}`);
   }
