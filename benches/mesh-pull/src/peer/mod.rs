@@ -284,7 +284,6 @@ impl MeshPeer {
         self.upload.update_sent_rate(self.transport.counters.sent.media);
         let load = LinkLoad {
             granted: self.upload.sent_rate,
-            backlog_bytes: self.upload.queue.get_backlog_bytes(),
             is_in_demand: now < self.upload.demand_end,
             may_relay: self.config.limits.relay && self.select_padding_destination().is_some(),
             subscribed: layout.map_or(Bitrate::ZERO, |layout| get_wire_rate(&layout, target_count)),
