@@ -102,6 +102,14 @@ impl<T> Link<T> {
         self.rate = rate.max(Bitrate::from_bps(1));
         let nominal_bytes = self.settings.nominal_rate.get_transfer_bytes(self.settings.queue_time);
         self.queue_limit_bytes = nominal_bytes.min(rate.get_transfer_bytes(MAX_QUEUE_TIME));
+        // The limit applies to the packets that already wait, too.
+        while self.queued_bytes > self.queue_limit_bytes
+            && self.entries.len() - self.departed_count > MIN_QUEUE_PACKETS
+            && let Some(entry) = self.entries.pop_back()
+        {
+            self.queued_bytes -= u64::from(entry.wire_bytes);
+            self.counters.overflow_packet_count += 1;
+        }
         self.update_next_departure();
     }
 
