@@ -23,6 +23,9 @@ const RELEASE_SETTLING: Duration = Duration::from_millis(2_000);
 /// exceeds its rate by [`OVERFLOW_RETRY_FACTOR`].
 const OVERFLOW_HOLD: Duration = Duration::from_secs(6);
 const OVERFLOW_RETRY_FACTOR: f64 = 1.12;
+/// After its downlink has collapsed, a viewer climbs slowly for this long. A token bucket and a
+/// deep queue could otherwise admit several layers before the first sign of overload.
+const CAUTION_DURATION: Duration = Duration::from_secs(30);
 /// A new viewer expects to reach every layer for this long.
 const RAMP_DURATION: Duration = Duration::from_secs(7);
 /// A relay keeps a stripe of a layer that it cannot complete, if this many peers depend on it.
@@ -48,6 +51,8 @@ pub(super) struct LayerTarget {
     pub is_base_refused: bool,
     /// When a layer was last released to relieve the downlink.
     released_at: Instant,
+    /// Until when each new layer must prove itself before the next is tried.
+    cautious_until: Instant,
     /// The last layer that overflowed the downlink, and when it may be tried again.
     overflow: Option<(usize, Instant)>,
     joined_at: Instant,
@@ -67,6 +72,7 @@ impl LayerTarget {
             unmet_layer: None,
             is_base_refused: false,
             released_at: Instant::ZERO,
+            cautious_until: Instant::ZERO,
             overflow: None,
             joined_at: now,
         }
@@ -190,6 +196,7 @@ impl<S: Suite> Peer<S> {
         tracing::debug!(limit_kbps = limit.as_kbps(), ?fitting_count, "downlink limit reached");
         if fitting_count.is_none() && limit < get_layers_wire_rate(&layout, 1) * 2 {
             self.downlink_queue.record_collapse(now);
+            self.target.cautious_until = now + CAUTION_DURATION;
         }
         self.release_layers(now, fitting_count.unwrap_or(1), false);
         self.target.released_at = now;
@@ -349,6 +356,9 @@ impl<S: Suite> Peer<S> {
         self.target.playing_count += 1;
         self.target.upgrade_started_at = None;
         self.target.backoff = MIN_BACKOFF;
+        if now < self.target.cautious_until {
+            self.target.upgrade_at = now + RELEASE_SETTLING;
+        }
         self.target.unmet_layer = None;
         self.target.query_count = 0;
         // The layer can start at the last switch point, if the few segments since are fetched.

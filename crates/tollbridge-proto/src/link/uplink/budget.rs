@@ -5,9 +5,9 @@ use super::model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_milli
 use crate::{Bitrate, Duration, Instant};
 
 /// The share of an exactly known capacity that is admitted. Repairs and keyframes use the rest.
-const ADMITTED_SHARE: f32 = 0.97;
+const ADMITTED_SHARE: f32 = 0.985;
 /// Admission assumes a rate this many standard errors below the estimate.
-const ADMISSION_ERROR_COUNT: f32 = 1.0;
+const ADMISSION_ERROR_COUNT: f32 = 0.6;
 /// Children are shed only for a drop that lasts this number of updates. The pacer acts at once.
 const CONFIRMING_UPDATE_COUNT: usize = 4;
 /// A silence sheds nobody for this long, which outlasts a freeze of the host or a Wi-Fi scan.
