@@ -26,6 +26,8 @@ const STRIPE_FETCH_LIMIT: usize = 2;
 const FETCH_LIMIT: usize = 6;
 /// A request from a neighbour that is not a child counts as this many actions.
 const FOREIGN_REQUEST_COST: u64 = 2;
+/// The same for a base relay's request during a backlog. It holds a false relay to 8 segments a second.
+const EXEMPT_REQUEST_COST: u64 = 4;
 /// Segments for neighbours that are not children may use half of the spare uplink, and displace
 /// this share of the enhancement layers. More would be a way around admission control.
 const FOREIGN_SHARE: f64 = 0.025;
@@ -342,7 +344,10 @@ impl<S: Suite> Peer<S> {
         // Catching up must not build a backlog that would make every other child late. A base
         // relay is exempt, because its whole subtree would skip the segment.
         let is_whole = transfer.blocks.count_ones() as usize == transfer.segment.get_block_count();
-        if is_whole && !transfer.is_expedited && backlog > CATCH_UP_BACKLOG_LIMIT {
+        if is_whole
+            && backlog > CATCH_UP_BACKLOG_LIMIT
+            && !(transfer.is_expedited && neighbour.charge_actions(now, EXEMPT_REQUEST_COST))
+        {
             return false;
         }
         if neighbour.granted.contains(stripe) {
