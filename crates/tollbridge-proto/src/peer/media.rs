@@ -122,14 +122,14 @@ impl<S: Suite> Peer<S> {
     /// Handles a segment that has just passed verification.
     fn handle_segment(&mut self, now: Instant, id: SessionId, segment: &Arc<Segment>) {
         let (stripe, chunk) = (segment.get_stripe(), segment.get_chunk());
-        let subscription = &mut self.subscriptions[stripe];
-        subscription.verified_at = now;
-        let is_newest = chunk > subscription.newest_chunk;
-        subscription.newest_chunk = subscription.newest_chunk.max(chunk);
-        let parent = subscription.get_parent_id();
+        let is_newest = chunk > self.subscriptions[stripe].newest_chunk;
         if is_newest && stripe == 0 {
             self.set_feed_stalled(now, segment.get_header().is_last);
         }
+        let subscription = &mut self.subscriptions[stripe];
+        subscription.verified_at = now;
+        subscription.newest_chunk = subscription.newest_chunk.max(chunk);
+        let parent = subscription.get_parent_id();
         if parent == Some(id) {
             self.record_delivery(now, stripe, chunk);
         } else if let Some(parent) = parent.filter(|_| is_newest) {

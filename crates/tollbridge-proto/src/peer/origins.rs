@@ -246,7 +246,7 @@ impl<S: Suite> Peer<S> {
     /// When the feed resumes, each parent gets the full time to deliver, as after a grant.
     pub(super) fn set_feed_stalled(&mut self, now: Instant, is_stalled: bool) {
         let was_stalled = std::mem::replace(&mut self.origins.is_feed_stalled, is_stalled);
-        let outage = now - self.subscriptions[0].parent.as_ref().map_or(now, |p| p.delivered_at);
+        let outage = now - self.subscriptions[0].verified_at;
         // A shorter stall may be that of one origin, whose trees the viewer has to leave at once.
         if was_stalled && !is_stalled && outage > FEED_STALL_LIMIT * 3 {
             let parents = self.subscriptions.iter_mut().filter_map(|s| s.parent.as_mut());
