@@ -6,7 +6,7 @@ default steps are factors of 1.7 to 2.3, so an audience just below a layer loses
 The publisher must choose the three middle rates from a summary of fixed size.
 
 ## Options
-All figures are computed on a model, not on a running overlay. Each of 500 audiences has 1,000
+The figures in this section are computed on a model, not on a running overlay. Each of 500 audiences has 1,000
 downlinks from one to four log-normal clusters (medians 500 to 8,000 kbit/s, sigma 0.05 to 0.65) and
 ample uplink. A method sees the histogram, and is scored by total played rate on the exact downlinks.
 `cargo test -p tollbridge-proto --lib greedy_choice -- --nocapture` prints the table.
@@ -33,6 +33,18 @@ Two audiences that the default rates fit badly:
 
 The second row overstates the gain in total rate: under the default rates, the spare uplink would
 carry a higher layer to part of the audience. The new layer spreads it evenly.
+
+## On a running overlay
+Measured in the simulator at commit `04d362a`, on one seed:
+`tollbridge simulate scenarios/rate-mismatch.toml --viewers 300`, with and without
+`--adapt-layer-rates`. The played rate is the mean over all viewers from 70 s to the end at 240 s.
+
+| Rates | Layers in kbit/s | Played rate | `base_skip_ratio` | `wire_overhead` |
+|---|---|---|---|---|
+| Pinned | 300, 700, 1,400, 2,600, 4,500 | 2,167 kbit/s | 0 | 0.145 |
+| Adapted, once, at 60 s | 300, 900, 2,000, 3,550, 4,500 | 2,694 kbit/s (+24 %) | 0 | 0.121 |
+
+No viewer skipped a chunk at the change. The test `layout_change_causes_no_skip` checks that on 40 viewers.
 
 ## Wrong guess
 Reinsertion was expected to stay within 5 % of exhaustive search. The worst audience loses 5.7 %,
