@@ -20,7 +20,7 @@ const SKIP_DETAILS = {
 const ERRORS = {
   offline: ["The viewer is not running", "Start “tollbridge view” again. This page reconnects."],
   unauthorized: ["Access was refused", "This broadcast needs a valid, unexpired viewer token."],
-  unsupported: ["This browser cannot play the stream", "Open live.webm in mpv or VLC instead."],
+  unsupported: ["This browser cannot play the stream", "Open live.webm in mpv or ffplay instead."],
   no_video: ["This stream has no video", "It carries synthetic data for tests."],
 };
 

@@ -140,7 +140,12 @@ fn test_pattern_follows_the_clock_and_the_controls() {
     let layer_kbps = [300, 900, 1800, 3000, 4500];
     encoder.set_layer_kbps(layer_kbps).unwrap();
     assert!(encoder.set_layer_kbps([300, 300, 1800, 3000, 4500]).is_err());
-    let chunks = read_chunks(&mut encoder, 10);
+    let mut chunks = Vec::new();
+    for _ in 0..3 {
+        encoder.request_keyframe();
+        chunks.extend(read_chunks(&mut encoder, 3));
+    }
+    assert!(chunks.iter().any(|encoded| encoded.chunk % 5 != 0 && encoded.switch_mask != 0));
     let changed = chunks.iter().find(|encoded| encoded.layer_kbps == layer_kbps).unwrap();
     assert_eq!(changed.switch_mask, 0b11111);
 
