@@ -166,7 +166,7 @@ fn false_stamps_of_one_parent_cost_little() {
 /// Returns the seeds of a table's row. Fast uplinks take long to run, and get fewer.
 fn select_seeds(class: &Class) -> std::ops::Range<u64> {
     let seed_count = (400_000 / class.uplink_kbps.1).clamp(2, 40);
-    100..100 + seed_count
+    1_000..1_000 + seed_count
 }
 
 #[test]
@@ -184,7 +184,7 @@ fn print_uplink_table() {
 fn print_downlink_table() {
     println!("{:20} | {}", "downlink", ViewerResult::HEADER);
     for (name, case) in list_viewer_cases() {
-        let seeds = 100..140;
+        let seeds = 1_000..1_040;
         println!("{name:20} | {}", case.run(seeds));
     }
 }

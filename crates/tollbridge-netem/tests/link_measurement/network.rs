@@ -77,6 +77,7 @@ pub struct Node {
     last_run_time: Instant,
     next_segment_time: Instant,
     next_update_time: Instant,
+    reporting_paths: Vec<usize>,
     stall_end: Instant,
     outage_end: Instant,
     /// Packets that wait for the end of an outage, with their sizes.
@@ -130,6 +131,7 @@ impl Network {
             last_run_time: self.now,
             next_segment_time: self.now,
             next_update_time: self.now + Duration::from_micros(rng.u64(..100_000)),
+            reporting_paths: Vec::new(),
             stall_end: Instant::ZERO,
             outage_end: Instant::ZERO,
             outbound: Vec::new(),
@@ -189,7 +191,10 @@ impl Network {
         if now >= node.stall_end {
             self.receive_packets(index);
             self.update_node(index);
-            next_time = self.nodes[index].queue_segments(now).min(self.send_media(index));
+            next_time = self.nodes[index]
+                .queue_segments(now)
+                .min(self.send_reports(index))
+                .min(self.send_media(index));
             let node = &self.nodes[index];
             next_time = next_time.min(node.next_update_time).min(node.downlink.get_next_exit());
         }
@@ -235,16 +240,35 @@ impl Network {
                 node.report_count += 1;
                 node.link.handle_report(local_time, path, report);
             }
+            if path.get_report_deadline().is_some()
+                && !node.reporting_paths.contains(&packet.sender)
+            {
+                node.reporting_paths.push(packet.sender);
+            }
+        }
+    }
+
+    /// Sends the reports that are due, and returns when the next one is.
+    fn send_reports(&mut self, index: usize) -> Instant {
+        let local_time = self.nodes[index].read_clock(self.now);
+        let mut next_time = Instant::NEVER;
+        for neighbour in std::mem::take(&mut self.nodes[index].reporting_paths) {
+            let node = &mut self.nodes[index];
+            let (path, _) = node.paths.entry(neighbour).or_default();
             if let Some(report) = node.link.take_report(local_time, path) {
                 self.send_packet(
                     index,
-                    packet.sender,
+                    neighbour,
                     CONTROL_BYTES,
                     PacketKind::Control,
                     Some(report),
                 );
+            } else if let Some(deadline) = path.get_report_deadline() {
+                next_time = next_time.min(self.now + (deadline - local_time));
+                node.reporting_paths.push(neighbour);
             }
         }
+        next_time
     }
 
     fn update_node(&mut self, index: usize) {
@@ -263,16 +287,15 @@ impl Network {
         node.load.granted = node.flows.iter().map(|flow| flow.rate).sum();
         node.load.may_relay = !node.parents.is_empty();
         node.link.update(local_time, &node.load);
-        let mut sends = Vec::new();
-        for (&neighbour, (path, control_time)) in &mut node.paths {
-            let report = node.link.take_report(local_time, path);
-            if report.is_some() || now >= *control_time {
+        let mut neighbours = Vec::new();
+        for (&neighbour, (_, control_time)) in &mut node.paths {
+            if now >= *control_time {
                 *control_time = now + CONTROL_INTERVAL.scale_by(0.5 + self.rng.f64());
-                sends.push((neighbour, report));
+                neighbours.push(neighbour);
             }
         }
-        for (neighbour, report) in sends {
-            self.send_packet(index, neighbour, CONTROL_BYTES, PacketKind::Control, report);
+        for neighbour in neighbours {
+            self.send_packet(index, neighbour, CONTROL_BYTES, PacketKind::Control, None);
         }
         for parent in self.nodes[index].parents.clone().into_iter().cycle() {
             let Some(bytes) = self.nodes[index].link.poll_padding(local_time) else { break };

@@ -18,6 +18,8 @@ const COUNT_WINDOW: Duration = Duration::from_millis(180);
 const OUTAGE_DURATION: Duration = Duration::from_millis(500);
 /// The wait for the last packet of a burst before its first is reported alone.
 const BURST_TIMEOUT: Duration = Duration::from_millis(250);
+/// A first packet this much later than predicted shortens that wait, to no less than this.
+const URGENT_DELAY: Duration = Duration::from_millis(30);
 
 /// One contradicted report is tolerated, because the first report of a real change is one.
 const MAX_TRUSTED_SCORE: u8 = 4;
@@ -146,9 +148,18 @@ impl LinkPath {
             Request::Record if self.report_deadline.is_some() => {}
             Request::Record => {
                 self.report.first = build_sample();
-                self.report_deadline = Some(now + BURST_TIMEOUT);
+                // An overloaded sender drops the end of its bursts, and needs the report soonest.
+                let lateness = delay - stamp.get_queue_delay() - downlink_delay;
+                let timeout = if lateness > URGENT_DELAY {
+                    (lateness / 3).max(URGENT_DELAY)
+                } else {
+                    BURST_TIMEOUT
+                };
+                self.report_deadline = Some(now + timeout.min(BURST_TIMEOUT));
             }
             Request::Report => {
+                // A receiver that reads in batches answers several requests with one report.
+                self.report.first = self.report.first.or(self.report.last);
                 self.report.last = build_sample();
                 self.report_deadline = Some(now);
             }

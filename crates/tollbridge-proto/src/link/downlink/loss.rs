@@ -47,7 +47,7 @@ impl LossDetector {
         }
     }
 
-    /// At the end of a window, returns its sample if it had several paths.
+    /// At the end of a window, returns its sample if it had media.
     pub fn take_sample(&mut self, now: Instant) -> Option<LossSample> {
         if now < self.window_start + WINDOW {
             return None;
@@ -58,7 +58,7 @@ impl LossDetector {
             .map(|&(total, lost)| f64::from(lost) / f64::from(total))
             .collect();
         shares.sort_unstable_by(f64::total_cmp);
-        (shares.len() > 1).then(|| LossSample {
+        (!shares.is_empty()).then(|| LossSample {
             received_rate: Bitrate::from_transfer(window.bytes, now - window.window_start),
             lost_share: shares[(shares.len() - 1) / 2],
         })

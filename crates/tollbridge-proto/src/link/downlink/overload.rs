@@ -18,7 +18,7 @@ const LONG_DELAY: Duration = Duration::from_millis(160);
 const SHORT_DELAY: Duration = Duration::from_millis(70);
 const COLLAPSE_SHARE: f64 = 0.75;
 /// With one parent, whose own uplink may be the cause, only a queue this long counts.
-const SINGLE_PATH_DELAY: Duration = Duration::from_millis(350);
+const SINGLE_PATH_DELAY: Duration = Duration::from_millis(220);
 
 /// Media from one path alone for this long means that there is one parent.
 const SINGLE_PATH_DURATION: Duration = Duration::from_millis(600);

@@ -109,7 +109,13 @@ impl Estimator {
         }
         self.update_posterior(log);
         match detect_change(log, self.get_model(), self.clamp_log_rate(f32::INFINITY).exp()) {
-            Verdict::Unchanged => {}
+            Verdict::Unchanged => {
+                if let Some(index) = log.find_lone_overestimate() {
+                    self.reset(now, log, index);
+                    self.update_posterior(log);
+                    self.start_block(now, log);
+                }
+            }
             Verdict::Changed(change) => {
                 self.restart(now, log, change.index, change.initial_queue, change.rate);
                 self.update_posterior(log);

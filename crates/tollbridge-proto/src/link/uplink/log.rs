@@ -17,6 +17,7 @@ const MAX_AGE: Duration = Duration::from_millis(2_500);
 /// A delay up to this is attributed to the packets of the preceding `BATCH_DURATION`.
 const MAX_BATCH_DELAY_MS: f32 = 100.0;
 const BATCH_DURATION: Duration = Duration::from_millis(200);
+const MAX_LONE_COUNT: usize = 4;
 const MAX_ENTRY_COUNT: usize = 768;
 
 /// Bytes that were sent at about one time.
@@ -96,7 +97,21 @@ impl SendLog {
         })
     }
 
-    /// Returns whether the unconsumed observations show no queue, although several should.
+    /// Returns the index of the first observation if there are only a few, and the newest met
+    /// almost none of a long predicted queue. So few cannot pass the change test.
+    pub fn find_lone_overestimate(&self) -> Option<usize> {
+        let mut observed =
+            self.entries.iter().enumerate().filter(|(_, entry)| entry.get_observation().is_some());
+        let probe = observed.clone().next_back()?.1.probe?;
+        let observation = probe.observation?;
+        let is_overestimate = !observation.is_consumed
+            && probe.predicted_ms > MAX_BATCH_DELAY_MS.max(4.0 * observation.upper_ms);
+        let (index, _) = observed.next()?;
+        (is_overestimate && observed.count() < MAX_LONE_COUNT).then_some(index)
+    }
+
+    /// Returns whether the unconsumed observations show no queue, although several should. A large
+    /// shortfall counts twice.
     pub fn lacks_predicted_queue(&self) -> bool {
         let (mut present_count, mut missing_count) = (0, 0);
         for probe in self.entries.iter().filter_map(|entry| entry.probe) {
@@ -109,7 +124,8 @@ impl SendLog {
             if observation.lower_ms > margin_ms {
                 present_count += 1;
             } else if probe.predicted_ms > observation.upper_ms + margin_ms {
-                missing_count += 1;
+                missing_count +=
+                    if probe.predicted_ms > observation.upper_ms + 2.0 * margin_ms { 2 } else { 1 };
             }
         }
         missing_count >= 3 + 4 * present_count

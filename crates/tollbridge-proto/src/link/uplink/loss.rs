@@ -9,10 +9,17 @@ use crate::{Duration, Instant};
 const REPORT_TIMEOUT: Duration = Duration::from_millis(220);
 /// The number of overdue probes, on at least two paths, that shows a collapse.
 const SILENT_PROBE_COUNT: usize = 8;
+/// A first silence with a delay up to this may be a short outage, and leaves the rate as it is.
+const MAX_OUTAGE_MS: f32 = 500.0;
+/// Two silences within this time are one event.
+const COLLAPSE_INTERVAL: Duration = Duration::from_secs(2);
+/// The factor on the rate for a collapse that no report measures, and for its second cut.
+const COLLAPSE_FACTOR: f32 = 0.125;
+const REPEATED_COLLAPSE_FACTOR: f32 = 0.5;
 /// No report counts for more packets than this.
 const MAX_COUNT: u8 = 32;
 /// Reported losses are judged once they cover this number of packets, or this time.
-const WINDOW_PACKET_COUNT: u32 = 200;
+const WINDOW_PACKET_COUNT: u32 = 150;
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// An overflow loses this share of the packets, and shows in this share and number of the reports.
 const MIN_LOST_SHARE: f32 = 0.06;
@@ -32,16 +39,22 @@ pub struct OverflowDetector {
     lost_count: u32,
     report_count: u32,
     lossy_report_count: u32,
+    lossy_path_id: Option<u16>,
+    has_several_lossy_paths: bool,
 }
 
 impl OverflowDetector {
-    pub fn record_report(&mut self, now: Instant, counts: PacketCounts) {
+    pub fn record_report(&mut self, now: Instant, path_id: u16, counts: PacketCounts) {
         if now >= self.window_start {
             let lost_count = u32::from(counts.lost.min(MAX_COUNT));
             self.packet_count += lost_count + u32::from(counts.received.min(MAX_COUNT));
             self.lost_count += lost_count;
             self.report_count += 1;
-            self.lossy_report_count += u32::from(lost_count > 0);
+            if lost_count > 0 {
+                self.lossy_report_count += 1;
+                self.has_several_lossy_paths |=
+                    self.lossy_path_id.replace(path_id).is_some_and(|id| id != path_id);
+            }
         }
     }
 
@@ -65,10 +78,39 @@ impl OverflowDetector {
         }
         let window = std::mem::replace(self, Self { window_start: now, ..Self::default() });
         let lost_share = window.lost_count as f32 / window.packet_count.max(1) as f32;
-        let is_widespread = window.lossy_report_count >= MIN_LOSSY_REPORT_COUNT
+        let is_widespread = window.has_several_lossy_paths
+            && window.lossy_report_count >= MIN_LOSSY_REPORT_COUNT
             && window.lossy_report_count as f32
                 >= MIN_LOSSY_REPORT_SHARE * window.report_count as f32;
         (is_widespread && lost_share >= MIN_LOST_SHARE).then_some(lost_share)
+    }
+}
+
+/// The last silence that ended with a long delay.
+#[derive(Debug, Clone, Default)]
+pub struct CollapseHistory {
+    time: Option<Instant>,
+    was_rate_cut: bool,
+}
+
+impl CollapseHistory {
+    /// Returns the successor of `rate` after a silence whose first report has `delay_ms`.
+    pub fn choose_rate(
+        &mut self,
+        now: Instant,
+        rate: f32,
+        delay_ms: f32,
+        dispersion: Option<f32>,
+    ) -> f32 {
+        let is_repeated = self.time.replace(now).is_some_and(|time| now < time + COLLAPSE_INTERVAL);
+        let factor = match (is_repeated, self.was_rate_cut) {
+            (true, true) => REPEATED_COLLAPSE_FACTOR,
+            (false, _) if delay_ms <= MAX_OUTAGE_MS => 1.0,
+            _ => COLLAPSE_FACTOR,
+        };
+        let new_rate = dispersion.unwrap_or(factor * rate);
+        self.was_rate_cut = new_rate <= REPEATED_COLLAPSE_FACTOR * rate;
+        new_rate
     }
 }
 

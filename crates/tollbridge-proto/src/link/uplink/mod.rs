@@ -17,7 +17,7 @@ use budget::BudgetPolicy;
 use estimator::Estimator;
 use feedback::RequestSchedule;
 use log::{InitialQueue, Probe, SendLog};
-use loss::OverflowDetector;
+use loss::{CollapseHistory, OverflowDetector};
 use model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_millis};
 use observer::Observer;
 use pacer::Pacer;
@@ -35,10 +35,6 @@ const THIN_RATE: Bitrate = Bitrate::from_kbps(700);
 const BURST_PACKET_COUNT: u32 = 6;
 /// A report that ends a silence with a delay above this confirms a collapse.
 const COLLAPSE_DELAY_MS: f32 = 150.0;
-/// The rate that is assumed after a collapse without a measurement, relative to the old one.
-const COLLAPSE_FACTOR: f32 = 0.125;
-/// Two silences within this time are one event.
-const COLLAPSE_INTERVAL: Duration = Duration::from_secs(2);
 /// One overflow scales the rate by at least this.
 const MIN_OVERFLOW_FACTOR: f32 = 0.5;
 
@@ -57,7 +53,7 @@ pub(super) struct Uplink {
     is_queue_unknown: bool,
     /// Since when no report has arrived although many are overdue.
     silence_start: Option<Instant>,
-    unmeasured_silence_time: Option<Instant>,
+    collapse: CollapseHistory,
     overflow: OverflowDetector,
     padding: Padding,
 }
@@ -76,7 +72,7 @@ impl Uplink {
             has_new_observation: false,
             is_queue_unknown: false,
             silence_start: None,
-            unmeasured_silence_time: None,
+            collapse: CollapseHistory::default(),
             overflow: OverflowDetector::default(),
             padding: Padding::default(),
         };
@@ -133,7 +129,7 @@ impl Uplink {
             self.estimator.handle_long_queue(now);
             self.overflow.ignore_episode(now);
         }
-        self.overflow.record_report(now, report.counts);
+        self.overflow.record_report(now, path.id, report.counts);
         if let Some(silence_start) = self.silence_start.take() {
             self.end_silence(now, now - silence_start, outcome.indexes);
             self.apply_estimate(now);
@@ -231,14 +227,12 @@ impl Uplink {
             let dispersion = first
                 .zip(last)
                 .and_then(|(first, last)| loss::measure_dispersion(&self.log, first, last));
-            // One silence without a measured rate may be a short outage; the second is a collapse.
-            let previous_time = std::mem::replace(
-                &mut self.unmeasured_silence_time,
-                dispersion.is_none().then_some(now),
+            let rate = self.collapse.choose_rate(
+                now,
+                self.estimator.get_model().rate,
+                observation.upper_ms,
+                dispersion,
             );
-            let is_repeated = previous_time.is_some_and(|time| now < time + COLLAPSE_INTERVAL);
-            let factor = if is_repeated { COLLAPSE_FACTOR } else { 1.0 };
-            let rate = dispersion.unwrap_or(factor * self.estimator.get_model().rate);
             self.restart_estimate(
                 now,
                 rate,

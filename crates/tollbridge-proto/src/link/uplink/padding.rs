@@ -20,7 +20,7 @@ const MIN_QUEUED_COUNT: u32 = 4;
 const MAX_PADDED_RATE: Bitrate = Bitrate::from_kbps(8_000);
 const MAX_PACKET_COUNT: u32 = 72;
 /// Later trains follow this long without a reported queue. The time doubles while the rate holds.
-const MIN_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_INTERVAL: Duration = Duration::from_millis(1_300);
 const MAX_INTERVAL: Duration = Duration::from_secs(8);
 /// Below this estimate a relay may attract no bid, so it sends trains without demand.
 const MAX_IDLE_RATE: Bitrate = Bitrate::from_kbps(900);
