@@ -110,3 +110,8 @@ Skips are removed from the WebM timeline, because Media Source Extensions stall 
 keyframe the muxer holds the picture. With VP9's one-byte `show_existing_frame`, Firefox 153 was black in
 9 of 71 samples; with a synthesized all-skip inter frame, in 0 of 134. Pausing to refill after a skip
 cut its stalls from 10 in 20 s to 2 in 15 s, with one chunk in ten skipped.
+
+Ten minutes with real processes on an overloaded host, with a new layer limit every 7 s, 90 skipped chunks
+and one publisher restart: neither browser had a playback error, a reconnection or a black sample.
+Chromium dropped 7 of 14,787 pictures and Firefox 209 of 14,688. The buffer stayed between 0.31 and
+0.69 s in nine samples of ten. The load held the encoder at 360p for most of that run.
