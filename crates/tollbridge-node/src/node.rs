@@ -26,9 +26,10 @@ const BUSY_TIME: Duration = Duration::from_millis(50);
 const TIMER_TICK: Duration = Duration::from_millis(4);
 /// The longest wait. The wait's own clock stops during suspend, so this bounds the wake-up delay.
 const MAX_WAIT: Duration = Duration::from_millis(250);
-/// Datagrams sent in one iteration, which takes about 0.4 ms. They share one send time, and a
-/// datagram that arrives meanwhile is read next, so this bounds the error of both times.
-const MAX_TRANSMIT_COUNT: usize = 128;
+/// The datagrams of one iteration share one send time, and those that arrive meanwhile are read
+/// next. Ending the iteration after this long bounds the error of both times, even when the thread
+/// is descheduled, which the estimators would otherwise take for a queue in the link.
+const MAX_SEND_TIME: Duration = Duration::from_micros(500);
 const COMMAND_QUEUE_LENGTH: usize = 64;
 
 /// One peer on one socket.
@@ -179,13 +180,12 @@ impl<S: DatagramSocket> Node<S> {
     fn send_datagrams(&mut self) {
         let now = self.now;
         let mut send = |batch: DatagramBatch<'_>| self.socket.send(now, batch);
-        self.has_unsent_datagrams = true;
-        for _ in 0..MAX_TRANSMIT_COUNT {
-            let Some(transmit) = self.peer.poll_transmit(now, self.batcher.get_buffer_mut()) else {
-                self.has_unsent_datagrams = false;
-                break;
-            };
+        self.has_unsent_datagrams = false;
+        while !self.has_unsent_datagrams
+            && let Some(transmit) = self.peer.poll_transmit(now, self.batcher.get_buffer_mut())
+        {
             self.batcher.commit_datagram(transmit.destination, &mut send);
+            self.has_unsent_datagrams = read_clock() - now > MAX_SEND_TIME;
         }
         self.batcher.flush(send);
         self.socket.flush(now);
