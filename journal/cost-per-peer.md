@@ -80,6 +80,8 @@ Timers keep a 4 ms tick of their own, because the pacer leaves only 14 ms of que
 - **A send run ends after 0.5 ms.** Its datagrams share one send time, so a thread that is descheduled
   in the middle reports false queueing delay. A count of datagrams does not bound that error; time does.
   The gain is unproven: three alternating overload runs of each varied more with the host than with it.
+  Side by side at 1 Gbit/s, the clock reads cost an origin 0.5 to 0.7 points (32.1 to 33.4 % against 31.7
+  to 32.9 %).
 
 ## What fails: an origin without enough CPU
 The `overload` case offers 1,000 joins a second on top of 1 Gbit/s, which needs about 80 % of a core.
