@@ -116,10 +116,10 @@ fn constant_uplink_is_nearly_all_granted_without_shedding() {
 
 #[test]
 fn uplink_estimate_follows_halvings_and_doublings() {
-    for (name, seed_count) in [("fiber", 1), ("cable", 6), ("4g", 10)] {
+    for (name, seed_count, max_drop_s) in [("fiber", 6, 0.5), ("cable", 6, 0.5), ("4g", 10, 0.6)] {
         let result = run_relay_case(&format!("{name} halved"), seed_count);
         assert!(result.estimate.get_share_near_one(0.15) > 0.9, "{name}: {result}");
-        assert!(result.drop_s.get_quantile(0.5) <= 0.6, "{name}: {result}");
+        assert!(result.drop_s.get_quantile(0.5) <= max_drop_s, "{name}: {result}");
         assert!(result.rise_s.get_quantile(0.5) <= 2.0, "{name}: {result}");
     }
 }

@@ -375,7 +375,8 @@ impl Node {
         Instant::from_micros((now.as_micros() as f64 * self.clock_rate) as u64) + self.clock_offset
     }
 
-    /// Queues the segments that became available since the last call, and returns when the next does.
+    /// Queues the segments that became available since the last call, and returns when the next
+    /// does.
     fn queue_segments(&mut self, now: Instant) -> Instant {
         if now < self.next_segment_time {
             return self.next_segment_time;

@@ -42,7 +42,8 @@ pub struct RelayResult {
     pub queue_ms: Samples,
     /// Seconds until the budget is below 1.2 times a capacity that fell by 40 % or more.
     pub drop_s: Samples,
-    /// Seconds until the granted rate or budget is 0.8 of a capacity that rose as much, or of the first.
+    /// Seconds until the granted rate or budget is 0.8 of a capacity that rose as much, or of the
+    /// first.
     pub rise_s: Samples,
     pub start_s: Samples,
     /// Per run: shed children per child and minute, reports per second, and padding in kB.

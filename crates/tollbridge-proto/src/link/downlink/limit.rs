@@ -32,7 +32,8 @@ const MAX_FAILURE_COUNT: u64 = 4;
 const AGREEMENT_RANGE: std::ops::Range<f64> = 0.85..1.4;
 const MIN_BACKOFF: Duration = Duration::from_secs(3);
 const MAX_BACKOFF: Duration = Duration::from_secs(10);
-/// An upgrade that an estimate supports waits for this fraction of the backoff, until two have failed.
+/// An upgrade that an estimate supports waits for this fraction of the backoff, until two have
+/// failed.
 const SUPPORTED_BACKOFF_DIVISOR: u64 = 3;
 
 /// The current limit, and when it may rise.
@@ -98,27 +99,9 @@ impl Limit {
         if self.upgrade_time > self.overload_time && now > self.upgrade_time + PROBATION {
             self.failure_count = 0;
         }
-        let estimate = estimate.map(|Estimate { rate, is_confirmed }| {
-            let ratio = rate.as_bps() as f64 / self.overload_capacity.as_bps().max(1) as f64;
-            Estimate {
-                rate,
-                is_confirmed: is_confirmed
-                    || (self.failure_count > 0 && AGREEMENT_RANGE.contains(&ratio)),
-            }
-        });
-        if estimate.is_some_and(|estimate| estimate.is_confirmed) {
-            self.confirmed_time = now;
-        }
-        if let Some(estimate) = estimate.filter(|_| now < self.overload_time + REVERSAL_WINDOW)
-            && let Some(cut) = self.last_cut.take_if(|cut| {
-                estimate.rate
-                    > cut
-                        .subscribed
-                        .scale_by(1.0 / UPGRADE_SHARE)
-                        .max(cut.capacity.scale_by(REVERSAL_FACTOR))
-            })
-        {
-            self.rate = cut.limit;
+        let estimate = estimate.map(|estimate| self.confirm_estimate(now, estimate));
+        if let Some(estimate) = estimate {
+            self.reverse_wrong_cut(now, estimate.rate);
         }
         match load.next_layer {
             Some(next_layer) if next_layer > self.rate && load.subscribed > Bitrate::ZERO => {
@@ -135,6 +118,28 @@ impl Limit {
                     self.rate = self.rate.min(next_layer - Bitrate::from_bps(1));
                 }
             }
+        }
+    }
+
+    /// Also confirms an estimate that agrees with the capacity which a failed upgrade measured.
+    fn confirm_estimate(&mut self, now: Instant, mut estimate: Estimate) -> Estimate {
+        let ratio = estimate.rate.as_bps() as f64 / self.overload_capacity.as_bps().max(1) as f64;
+        estimate.is_confirmed |= self.failure_count > 0 && AGREEMENT_RANGE.contains(&ratio);
+        if estimate.is_confirmed {
+            self.confirmed_time = now;
+        }
+        estimate
+    }
+
+    fn reverse_wrong_cut(&mut self, now: Instant, rate: Bitrate) {
+        let is_wrong = |cut: &mut Cut| {
+            rate > cut.subscribed.scale_by(1.0 / UPGRADE_SHARE)
+                && rate > cut.capacity.scale_by(REVERSAL_FACTOR)
+        };
+        if now < self.overload_time + REVERSAL_WINDOW
+            && let Some(cut) = self.last_cut.take_if(is_wrong)
+        {
+            self.rate = cut.limit;
         }
     }
 

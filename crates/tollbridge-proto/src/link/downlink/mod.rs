@@ -20,11 +20,11 @@ const INITIAL_CAPACITY: Bitrate = Bitrate::from_kbps(8_000);
 const BUSY_SHARE: f64 = 0.8;
 const JITTER_STEP: Duration = Duration::from_micros(100);
 const MAX_JITTER: Duration = Duration::from_millis(15);
-/// Only packets that left their sender this promptly measure jitter: others carry its model's error.
+/// Only packets that left their sender this promptly measure jitter: others carry its model's
+/// error.
 const MAX_IDLE_SENDER_DELAY: Duration = Duration::from_millis(3);
 /// The link counts as congested for this long after the last sign of it.
 const CONGESTION_DURATION: Duration = Duration::from_millis(500);
-
 /// A congested link delivers packets, so a longer gap has another cause.
 const MAX_CONGESTED_GAP: Duration = Duration::from_millis(200);
 /// A gap above this, longer than a packet takes at 150 kbit/s, is an outage and measures no rate.
@@ -130,7 +130,8 @@ impl Downlink {
             let is_full =
                 estimate.is_some_and(|estimate| estimate.rate < self.subscribed.scale_by(1.1));
             let max_loss = if is_full { MAX_LOSS_WHEN_FULL } else { MAX_LOSS };
-            // Bursts overflow a short queue below its capacity too, and then repairs make up the rate.
+            // Bursts overflow a short queue below its capacity too, and then repairs make up the
+            // rate.
             if sample.lost_share > max_loss && sample.received_rate < self.subscribed {
                 self.handle_overload(now, sample.received_rate);
                 estimate = None;

@@ -22,7 +22,8 @@ const SINGLE_PATH_DELAY: Duration = Duration::from_millis(220);
 
 /// Media from one path alone for this long means that there is one parent.
 const SINGLE_PATH_DURATION: Duration = Duration::from_millis(600);
-/// A punctual packet from another neighbour shows for this long that a single parent's delay is its own.
+/// A punctual packet from another neighbour shows for this long that a single parent's delay is its
+/// own.
 const REFUTATION_DURATION: Duration = Duration::from_secs(2);
 
 /// The current run of arrivals that all waited in a queue.
@@ -68,7 +69,8 @@ impl OverloadDetector {
         }
         self.has_single_parent =
             now > self.path_switch_time + SINGLE_PATH_DURATION && now >= self.refutation_end;
-        // The baseline of a new neighbour contains the queue, so its packets cannot refute a long one.
+        // The baseline of a new neighbour contains the queue, so its packets cannot refute a long
+        // one.
         if timing.excess <= timing.gap + MIN_WAIT + timing.jitter {
             if arrival.is_path_new && self.has_long_queue() && timing.gap <= SHORT_DELAY {
                 self.bytes += u64::from(arrival.wire_bytes);

@@ -22,12 +22,14 @@ const RATE_DRIFT: f32 = 0.015;
 const DEPTH_DRIFT_BYTES: f32 = 60.0;
 const DEPTH_DRIFT_MS: f32 = 0.3;
 const DEPTH_DRIFT_SHARE: f32 = 0.02;
-/// A repeated rise, of at most `MAX_TREND` per block, adds this multiple of itself to the deviation.
+/// A repeated rise, of at most `MAX_TREND` per block, adds this multiple of itself to the
+/// deviation.
 const TREND_FACTOR: f32 = 2.0;
 const MAX_TREND: f32 = 0.08;
 /// The deviation of the logarithmic rate just after a change.
 const CHANGE_DEVIATION: f32 = 0.35;
-/// The least relative deviation of the depth after a change, or while the rate only has lower bounds.
+/// The least relative deviation of the depth after a change, or while the rate only has lower
+/// bounds.
 const CHANGE_DEPTH_SHARE: f32 = 0.15;
 /// The deviation of the logarithmic rate, and the factor on the depth, after an overflow.
 const OVERFLOW_DEVIATION: f32 = 0.05;
@@ -179,7 +181,8 @@ impl Estimator {
         self.ceiling = Some((log_rate, now + CEILING_DURATION));
     }
 
-    /// Narrows a restart that an overflow caused: the loss measures the rate, and the bursts were too long.
+    /// Narrows a restart that an overflow caused: the loss measures the rate, and the bursts were
+    /// too long.
     pub fn handle_overflow(&mut self) {
         self.prior.log_rate_deviation = OVERFLOW_DEVIATION;
         self.prior.depth = self.prior.depth.min(self.prior.depth * OVERFLOW_DEPTH_FACTOR);
@@ -214,7 +217,8 @@ impl Estimator {
         let model = self.get_model();
         let depth_drift =
             DEPTH_DRIFT_BYTES + DEPTH_DRIFT_MS * model.rate + DEPTH_DRIFT_SHARE * model.depth.abs();
-        // A rise too small for the change test moves the estimate in one direction, block after block.
+        // A rise too small for the change test moves the estimate in one direction, block after
+        // block.
         let rise = (self.posterior.log_rate - self.prior.log_rate).clamp(0.0, MAX_TREND);
         let rate_variance = RATE_DRIFT.powi(2) * elapsed_s
             + (TREND_FACTOR * rise.min(self.last_rise * 2.0)).powi(2);

@@ -155,7 +155,8 @@ impl SendLog {
     }
 
     /// Returns a start for a replay that reaches the observation at `index` with the observed
-    /// queue, whatever the model said: the start of its batch of packets, or the observation itself.
+    /// queue, whatever the model said: the start of its batch of packets, or the observation
+    /// itself.
     pub fn find_start(&self, index: usize, depth: f32) -> (usize, InitialQueue) {
         let entry = self.entries[index];
         let delay_ms = entry.get_observation().map_or(0.0, |observation| observation.upper_ms);

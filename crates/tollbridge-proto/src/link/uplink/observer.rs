@@ -94,7 +94,8 @@ impl Observer {
         Outcome { indexes, is_surprising, shows_long_queue }
     }
 
-    /// Counts a surprising report against `path` if two other neighbours just agreed with the model.
+    /// Counts a surprising report against `path` if two other neighbours just agreed with the
+    /// model.
     fn judge_path(&mut self, now: Instant, path: &mut LinkPath, is_surprising: bool) {
         let is_outvoted =
             self.agreeing_path_ids.iter().all(|id| id.is_some_and(|id| id != path.id));

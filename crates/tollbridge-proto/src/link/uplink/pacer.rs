@@ -22,7 +22,8 @@ const DELAY_FACTOR_REDUCTION: f32 = 0.7;
 const DELAY_FACTOR_RECOVERY: f32 = 1.002;
 /// A predicted delay above this makes a report informative.
 const VISIBLE_DELAY_MS: f32 = 15.0;
-/// After this long without a reported queue, a relay in demand collects enhancements into one burst.
+/// After this long without a reported queue, a relay in demand collects enhancements into one
+/// burst.
 const HOLD_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_HOLD_MS: f32 = 250.0;
 /// While no report arrives, one burst is sent per this interval.
@@ -61,7 +62,8 @@ impl Pacer {
         }
     }
 
-    /// Replaces the model and its backlog. The errors are relative for the rate and in bytes for the depth.
+    /// Replaces the model and its backlog. The errors are relative for the rate and in bytes for
+    /// the depth.
     pub fn set_model(
         &mut self,
         now: Instant,

@@ -21,7 +21,8 @@ const COST_WEIGHT: f32 = 1.5;
 /// The largest cost of one observation is `COST_WEIGHT * ln(MAX_ODDS)`, which bounds a false one.
 const MAX_ODDS: f32 = 100.0;
 
-/// Calls `visit` with the index, observation and backlogs of each observed entry from `start_index`.
+/// Calls `visit` with the index, observation and backlogs of each observed entry from
+/// `start_index`.
 pub fn replay_log(
     log: &SendLog,
     start_index: usize,
