@@ -9,8 +9,9 @@ use crate::tuning::Tuning;
 
 /// A layer that has played this long since its last retry resets the backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(15);
-
+/// The least time between changes of the supply limit that do not wait for playout.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(700);
+/// The weight of one request in `failure_share`.
 const FAILURE_SHARE_GAIN: f32 = 0.03;
 
 #[derive(Debug)]
@@ -83,7 +84,8 @@ impl LayerAdaptation {
         self.failure_share += FAILURE_SHARE_GAIN * (f32::from(has_failed) - self.failure_share);
     }
 
-    /// Drops the top layer if at least half of it is missing from `chunk`, which is nearly due.
+    /// Drops the top layer if more than half of it is missing from `chunk`, which is nearly due.
+    /// The lowest two layers are dropped only after misses at playout.
     pub fn check_top_layer(
         &mut self,
         now: Instant,

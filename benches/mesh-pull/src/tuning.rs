@@ -84,10 +84,10 @@ pub struct Tuning {
     #[arg(long, default_value_t = 3.5)]
     pub service_deadline_weight: f32,
     /// Service order: weight of each doubling of the requester's uplink, for a new segment
-    #[arg(long, default_value_t = 0.5)]
+    #[arg(long, default_value_t = 0.2)]
     pub service_uplink_weight: f32,
     /// Service order: weight of each doubling of the copies already sent
-    #[arg(long, default_value_t = 1.0)]
+    #[arg(long, default_value_t = 0.6)]
     pub service_copy_weight: f32,
     /// Service order at an origin: weight of each doubling of the copies already sent
     #[arg(long, default_value_t = 4.0)]

@@ -44,6 +44,16 @@ impl MeshPeer {
         self.downloads.push(download);
     }
 
+    /// At an origin, requests the base layer of the chunks that preceded its session with the
+    /// publisher `id`, so that the first viewers can start at chunk 0.
+    pub(super) fn request_published_chunks(&mut self, now: Instant, id: SessionId) {
+        for chunk in self.store.get_window() {
+            let request =
+                Request { segment: SegmentId { chunk, stripe: 0 }, blocks: 0, is_trial: false };
+            self.transport.send_message(now, id, &Message::Request(request));
+        }
+    }
+
     pub(super) fn handle_block(
         &mut self,
         now: Instant,

@@ -256,8 +256,12 @@ impl MeshPeer {
                 }
             }
             Message::Pong { ping_sent_at, stream_time } => {
+                let is_first_sample = self.clock.get_time(now).is_none();
                 self.clock.record_sample(now, Instant::ZERO + ping_sent_at, stream_time);
                 self.advance_window(now);
+                if is_first_sample && self.config.role == Role::Origin {
+                    self.request_published_chunks(now, id);
+                }
             }
             Message::Close => {
                 self.transport.remove_connection(id);
@@ -295,22 +299,19 @@ impl MeshPeer {
         link.update(now, &load);
         self.upload.padding_count = std::iter::from_fn(|| link.poll_padding(now)).count();
         if let Some(layout) = layout {
-            let limit = link.get_downlink_limit().scale_by(self.tuning.downlink_factor);
-            self.downlink_layer_count = (1..=LAYER_COUNT)
-                .rfind(|&count| get_wire_rate(&layout, count) <= limit)
-                .unwrap_or(1);
-            self.adaptation.update_target(now, self.downlink_layer_count, &self.store, self.tuning);
-            let age = self.config.descriptor.playout_delay.scale_by(self.tuning.abandon_age.into());
-            if self.tuning.abandon_age < 1.0 && self.playout.get_next_chunk().is_some() {
-                let chunk = get_chunk_at(self.clock.get_time(now).unwrap_or_default() - age);
-                self.adaptation.check_top_layer(
-                    now,
-                    chunk,
-                    &self.store,
-                    &mut self.random,
-                    self.tuning,
-                );
-            }
+            self.adapt_layers(now, layout);
+        }
+    }
+
+    fn adapt_layers(&mut self, now: Instant, layout: Layout) {
+        let limit = self.transport.link.get_downlink_limit().scale_by(self.tuning.downlink_factor);
+        self.downlink_layer_count =
+            (1..=LAYER_COUNT).rfind(|&count| get_wire_rate(&layout, count) <= limit).unwrap_or(1);
+        self.adaptation.update_target(now, self.downlink_layer_count, &self.store, self.tuning);
+        let age = self.config.descriptor.playout_delay.scale_by(self.tuning.abandon_age.into());
+        if self.tuning.abandon_age < 1.0 && self.playout.get_next_chunk().is_some() {
+            let chunk = get_chunk_at(self.clock.get_time(now).unwrap_or_default() - age);
+            self.adaptation.check_top_layer(now, chunk, &self.store, &mut self.random, self.tuning);
         }
     }
 

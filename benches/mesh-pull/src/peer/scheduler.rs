@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tollbridge_proto::stream::{Layout, StripeMask};
-use tollbridge_proto::{CHUNK_DURATION, Duration, Instant};
+use tollbridge_proto::{CHUNK_DURATION, Duration, Instant, LAYER_COUNT};
 
 use super::download::Download;
 use super::{MeshPeer, get_wire_rate};
@@ -76,7 +76,7 @@ impl MeshPeer {
 
     fn list_candidates(&mut self, now: Instant, layout: &Layout) -> Vec<Candidate> {
         let tuning = self.tuning;
-        let rescue_mask = get_cumulative_mask(layout, tuning.rescue_layer_count.min(5));
+        let rescue_mask = get_cumulative_mask(layout, tuning.rescue_layer_count.min(LAYER_COUNT));
         let mut candidates = Vec::new();
         for chunk in self.first_useful_chunk..self.store.get_window().end {
             let mut missing =
@@ -114,7 +114,7 @@ impl MeshPeer {
     }
 
     /// Returns the index of the holder with the shortest queue. Near the deadline, and at a strong
-    /// relay, the response time counts as much.
+    /// relay, the response time counts more than the queue.
     fn select_supplier(&mut self, now: Instant, candidate: &Candidate, rank: f32) -> Option<usize> {
         let slack = self.get_slack(candidate.age);
         let is_strong = self.get_uplink_kbps() >= self.tuning.strong_kbps;
