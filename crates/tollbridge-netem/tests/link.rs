@@ -91,6 +91,28 @@ fn queue_is_sized_at_the_nominal_rate_within_its_bounds() {
 }
 
 #[test]
+fn rate_decrease_drops_the_tail_of_the_queue_beyond_its_bounds() {
+    // At 25 ms, packets 0 and 1 are in the delay stage, packet 2 is half sent, and 17 wait behind it.
+    let change_time = convert_seconds(0.025);
+    for (current_kbps, queued_count, last_exit_millis) in
+        [(5000, 18, 160), (120, 18, 1583), (100, 15, 1575), (10, 4, 3625)]
+    {
+        let delay = Duration::from_millis(100);
+        let mut link = create_link(LinkSettings { delay, ..build_settings(1000) });
+        assert_eq!(push_burst(&mut link, 20), 20);
+        link.set_rate(change_time, Bitrate::from_kbps(current_kbps));
+
+        let expected_count = 2 + queued_count;
+        assert!(link.iter_packets().copied().eq(0..expected_count), "at {current_kbps} kbit/s");
+        assert_eq!(link.get_counters().overflow_packet_count, 20 - expected_count as u64);
+        let exit_millis = drain_exit_millis(&mut link);
+        assert_eq!(exit_millis[..2], [110, 120]);
+        assert_eq!(exit_millis.last(), Some(&last_exit_millis), "at {current_kbps} kbit/s");
+        assert_eq!(link.get_queue_delay(convert_seconds(1e4)), Duration::ZERO);
+    }
+}
+
+#[test]
 fn jitter_preserves_order_and_loss_has_its_probability() {
     let (delay, jitter) = (Duration::from_millis(5), Duration::from_millis(12));
     let mut link = create_link(LinkSettings { delay, jitter, loss: 0.1, ..build_settings(10_000) });
