@@ -1,0 +1,1 @@
+"""Checks the four promises through the command line and the player interface alone."""
