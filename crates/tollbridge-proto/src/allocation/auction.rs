@@ -204,7 +204,7 @@ mod tests {
         let playing = build_child(0, TOP_STRIPE, true, 1);
         let upgrading = build_child(1, TOP_STRIPE - 1, false, 100);
         assert!(!is_preempted(playing, upgrading));
-        assert!(is_preempted(upgrading, playing));
+        assert!(is_preempted(build_child(1, TOP_STRIPE - 1, false, 1), playing));
     }
 
     #[test]

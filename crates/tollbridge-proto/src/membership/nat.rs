@@ -12,6 +12,9 @@ const CONTACTED_COUNT: usize = 64;
 /// Unsolicited sessions that show an open peer. One could follow a forgotten contact.
 const OPEN_EVIDENCE_COUNT: u8 = 2;
 
+/// Failed connections after which a peer with one observation assumes a symmetric NAT.
+const SYMMETRIC_EVIDENCE_COUNT: u8 = 2;
+
 /// Classifies a NAT by its mapping and filtering behaviour (RFC 4787).
 #[derive(Debug, Default)]
 pub struct NatDetector {
@@ -19,6 +22,7 @@ pub struct NatDetector {
     observations: VecDeque<(PeerTag, SocketAddr)>,
     contacted: VecDeque<IpAddr>,
     unsolicited_count: u8,
+    failed_connection_count: u8,
 }
 
 impl NatDetector {
@@ -36,7 +40,12 @@ impl NatDetector {
                 .map(|a| a.port())
         };
         let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
-        if ports().count() >= 2 && ports().all(is_unique) {
+        // Until a second neighbour has voted, failed connections are the only evidence.
+        let is_symmetric = match ports().count() {
+            1 => self.failed_connection_count >= SYMMETRIC_EVIDENCE_COUNT,
+            _ => ports().all(is_unique),
+        };
+        if is_symmetric {
             Reachability::Symmetric
         } else if self.unsolicited_count >= OPEN_EVIDENCE_COUNT {
             Reachability::Open
@@ -50,6 +59,14 @@ impl NatDetector {
         // A second session with one observer reuses the mapping, even behind a symmetric NAT.
         self.observations.retain(|(other, _)| *other != observer);
         push_bounded(&mut self.observations, (observer, address), OBSERVATION_COUNT);
+    }
+
+    /// Records a connection that timed out. Returns whether another observation is needed.
+    pub fn record_failed_connection(&mut self) -> bool {
+        let needs_observation = self.observations.len() < 2;
+        self.failed_connection_count =
+            if needs_observation { self.failed_connection_count.saturating_add(1) } else { 0 };
+        needs_observation
     }
 
     /// Records that this peer sent to `address` first, which opens a filter for it.

@@ -78,13 +78,14 @@ impl<S: Suite> Peer<S> {
             Message::Bid(_)
                 | Message::Query(_)
                 | Message::Request { .. }
+                | Message::Renew(_)
+                | Message::Advance { .. }
                 | Message::Introduce { .. }
                 | Message::Punch(_)
                 | Message::Ping { .. }
         );
         let is_limited = is_action && neighbour.kind == NeighbourKind::Viewer;
-        let is_ignored =
-            self.supply.is_muted && (is_action || matches!(message, Message::Renew(_)));
+        let is_ignored = self.supply.is_muted && is_action;
         if is_ignored || is_limited && !neighbour.charge_actions(now, 1) {
             return;
         }

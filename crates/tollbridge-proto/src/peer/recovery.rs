@@ -14,6 +14,8 @@ use crate::{CHUNK_DURATION, Duration, Fault, Instant, Suite};
 
 /// Silence inside a segment after which its tail counts as lost.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(160);
+/// Time that one source gets to complete a segment, its repairs included.
+const SEGMENT_TIMEOUT: Duration = Duration::from_millis(1_000);
 /// Time for the answer to a request, beyond the queueing delay of this peer's own link.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 /// Without a base segment for this long, a viewer turns to its other neighbours.
@@ -54,8 +56,13 @@ impl<S: Suite> Peer<S> {
         chunk: u32,
         is_last_block: bool,
     ) {
+        let max_duration = SEGMENT_TIMEOUT + self.get_own_queue_delay() * 2;
         if let Some(repair) = self.repairs.track_segment(now, stripe, chunk) {
-            repair.source = Some(id);
+            // A source that sends one block now and then must not postpone the repair for ever.
+            if repair.source == Some(id) && now - repair.source_changed_at > max_duration {
+                return;
+            }
+            repair.set_source(now, Some(id));
             repair.has_progress = true;
             repair.deadline = if is_last_block { now } else { now + BLOCK_TIMEOUT };
         }
@@ -161,7 +168,8 @@ impl<S: Suite> Peer<S> {
             if let Some(source) = repair.source.filter(|_| !repair.has_progress) {
                 repair.record_failure(source);
             }
-            repair.source = self.select_source(now, &repair);
+            let source = self.select_source(now, &repair);
+            repair.set_source(now, source);
             let has_progress = std::mem::take(&mut repair.has_progress);
             repair.is_fetching = false;
             repair.deadline = now + REQUEST_TIMEOUT / 2;

@@ -88,6 +88,10 @@ impl<S: Suite> Peer<S> {
             neighbour.record_refusal(now, stripe, REFUSAL_BACKOFF);
             neighbour.advertisement_expires_at = now;
             neighbour.has_expired_bid = true;
+            // Any origin can be reached, and its view of this peer's port settles the NAT type.
+            if !neighbour.is_connected && self.discovery.nat.record_failed_connection() {
+                self.dial_next_origin(now);
+            }
         }
     }
 

@@ -17,6 +17,7 @@ pub struct Repair {
     pub deadline: Instant,
     /// The neighbour that sent the last block or got the last request.
     pub source: Option<SessionId>,
+    pub source_changed_at: Instant,
     /// Whether `source` has sent a block since it was last asked.
     pub has_progress: bool,
     /// Whether a request for the whole segment is unanswered.
@@ -30,6 +31,12 @@ pub struct Repair {
 }
 
 impl Repair {
+    pub fn set_source(&mut self, now: Instant, source: Option<SessionId>) {
+        if std::mem::replace(&mut self.source, source) != source {
+            self.source_changed_at = now;
+        }
+    }
+
     /// Records that `id` did not deliver, and forgets the oldest such neighbour if necessary.
     pub fn record_failure(&mut self, id: SessionId) {
         if self.failed_sources.len() == self.failed_sources.inline_size() {
@@ -63,6 +70,7 @@ impl Repairs {
                 chunk,
                 deadline: now,
                 source: None,
+                source_changed_at: now,
                 has_progress: false,
                 is_fetching: false,
                 was_fetched: false,

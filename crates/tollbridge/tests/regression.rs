@@ -1,0 +1,81 @@
+//! Small, seeded runs of each scenario in the simulator keep the promises and their metrics.
+//!
+//! The simulator is deterministic, so a failure comes from a change to the code. Each bound is a
+//! little below what the scenario reaches at this size.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+const VIEWER_COUNT: &str = "200";
+
+fn run_tollbridge(arguments: &[&str]) -> Vec<u8> {
+    let output = Command::new(env!("CARGO_BIN_EXE_tollbridge"))
+        .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))
+        .args(arguments)
+        .output()
+        .expect("the binary starts");
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|s| String::from_utf8_lossy(s));
+    assert!(output.status.success(), "{arguments:?}: {stdout}{stderr}");
+    output.stdout
+}
+
+/// `check` fails if a promise is broken.
+fn assert_scenario(name: &str, min_efficiency: f64, min_steady_efficiency: f64) {
+    let directory = tempfile::tempdir().expect("a temporary directory can be created");
+    let output = directory.path().to_str().expect("the path is UTF-8");
+    let scenario = format!("scenarios/{name}.toml");
+    run_tollbridge(&[
+        "simulate",
+        &scenario,
+        "--viewers",
+        VIEWER_COUNT,
+        "--threads",
+        "2",
+        "--output",
+        output,
+    ]);
+    let metrics: Value = serde_json::from_slice(&run_tollbridge(&["check", output, "--json"]))
+        .expect("check prints JSON");
+    for (key, bounds) in [
+        ("quality_efficiency", min_efficiency..=1.05),
+        ("steady_efficiency", min_steady_efficiency..=1.05),
+        ("steady_convergence_s", 0.0..=15.0),
+        ("base_skip_ratio", 0.0..=0.001),
+        ("first_picture_p50_s", 0.0..=1.5),
+        ("first_picture_p95_s", 0.0..=3.0),
+        ("wire_overhead", 0.0..=0.18),
+        ("parent_changes_per_minute", 0.0..=20.0),
+        ("steady_parent_changes_per_minute", 0.0..=1.0),
+        ("control_share", 0.0..=0.015),
+        ("probe_share", 0.0..=0.003),
+    ] {
+        let value = metrics[key].as_f64();
+        assert!(
+            value.is_some_and(|v| bounds.contains(&v)),
+            "{name}: {key} is {value:?}, expected {bounds:?}"
+        );
+    }
+}
+
+macro_rules! define_scenario_tests {
+    ($($test:ident: $name:literal, $efficiency:literal, $steady_efficiency:literal;)*) => {$(
+        #[test]
+        fn $test() {
+            assert_scenario($name, $efficiency, $steady_efficiency);
+        }
+    )*};
+}
+
+define_scenario_tests! {
+    matchday_keeps_its_metrics: "matchday", 0.98, 0.99;
+    tight_keeps_its_metrics: "tight", 0.96, 0.98;
+    scarce_keeps_its_metrics: "scarce", 0.88, 0.91;
+    herd_keeps_its_metrics: "herd", 0.88, 0.98;
+    flash_crowd_keeps_its_metrics: "flash-crowd", 0.98, 0.99;
+    relay_loss_keeps_its_metrics: "relay-loss", 0.90, 0.92;
+    partition_keeps_its_metrics: "partition", 0.96, 0.99;
+    home_networks_keeps_its_metrics: "home-networks", 0.97, 0.99;
+    misbehave_keeps_its_metrics: "misbehave", 0.98, 0.99;
+}
