@@ -5,6 +5,8 @@ mod event;
 mod run_info;
 mod validation;
 
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use serde::de::Error;
@@ -22,6 +24,7 @@ use validation::{
 pub const MAX_VIEWER_COUNT: u32 = 1_000_000;
 /// Rescaling shrinks an origin's uplink to no less than this.
 const MIN_SCALED_ORIGIN_KBPS: f64 = 10_000.0;
+const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// A validated scenario. `docs/scenarios.md` describes the format.
 #[derive(Debug, Clone, PartialEq, Deserialize)]
@@ -107,7 +110,7 @@ pub enum LoadError {
 impl Scenario {
     /// Reads and validates the file at `path`.
     pub fn load_file(path: &Path) -> Result<Self, LoadError> {
-        let text = std::fs::read_to_string(path)
+        let text = read_bounded_text(path)
             .map_err(|cause| LoadError::Read { path: path.to_owned(), cause })?;
         Self::parse_text(&text).map_err(|cause| LoadError::Parse { path: path.to_owned(), cause })
     }
@@ -192,6 +195,14 @@ impl Scenario {
         check_between("keyframe_factor", self.keyframe_factor, 0.01, chunk_count)?;
         check_between("playout_delay_ms", self.playout_delay_ms as f64, 200.0, 60_000.0)
     }
+}
+
+fn read_bounded_text(path: &Path) -> io::Result<String> {
+    let text = io::read_to_string(File::open(path)?.take(MAX_FILE_BYTES + 1))?;
+    if text.len() as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!("larger than {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(text)
 }
 
 fn format_key_prefix(path: &serde_path_to_error::Path) -> String {

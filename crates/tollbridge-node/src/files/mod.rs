@@ -56,12 +56,19 @@ pub fn read_text_file(path: &Path) -> Result<String, FileError> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-/// Parses `text`, the contents of `path`, as TOML. An error names the field and the line.
+/// Parses `text`, the contents of `path`, as TOML. An error names the field and the line number.
+/// It does not quote the line, which may hold a token, or a secret key if the path is mistaken.
 pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, FileError> {
-    let document =
-        toml::Deserializer::parse(text).map_err(|error| FileError::from_contents(path, error))?;
-    serde_path_to_error::deserialize(document)
-        .map_err(|error| FileError::from_contents(path, error.to_string().trim_end()))
+    let convert_error = |field: &str, error: &toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        FileError::from_contents(path, format!("line {line_number}: {field}{}", error.message()))
+    };
+    let document = toml::Deserializer::parse(text).map_err(|error| convert_error("", &error))?;
+    serde_path_to_error::deserialize(document).map_err(|error| match error.path().iter().len() {
+        0 => convert_error("", error.inner()),
+        _ => convert_error(&format!("{}: ", error.path()), error.inner()),
+    })
 }
 
 /// Creates `path` with the permissions `mode` and flushes it to disk. It never replaces a file.

@@ -1,10 +1,11 @@
 //! `tollbridge token`.
 
 use std::io::{BufWriter, Write};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tollbridge_node::files::Descriptor;
 use tollbridge_node::{generate_random_bytes, read_unix_time};
 use tollbridge_proto::StandardSuite;
@@ -32,22 +33,24 @@ pub struct Arguments {
     #[arg(long, default_value = "6h", value_name = "DURATION")]
     valid_for: humantime::Duration,
     /// The number of tokens
-    #[arg(long, default_value_t = 1)]
-    count: u32,
+    #[arg(long, default_value = "1")]
+    count: NonZeroU32,
 }
 
 /// Writes the tokens to standard output.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let valid_for = arguments.valid_for;
+    ensure!(valid_for.as_secs() > 0, "--valid-for: expected at least 1s, found {valid_for}");
     let descriptor = Descriptor::load(&arguments.stream)?;
     let expected = (descriptor.token_key)
         .context("the descriptor has no token_key, so its viewers need no token")?;
     let path = locate_file(arguments.token_key.as_deref(), &arguments.stream, TOKEN_KEY_FILE)?;
     let key = SigningKey(read_matching_key(&path, derive_verifying_key, expected, "token_key")?);
     let stream_key = VerifyingKey(descriptor.verifying_key.0);
-    let expiry = read_unix_time() + (*arguments.valid_for).into();
+    let expiry = read_unix_time() + (*valid_for).into();
 
     let mut output = BufWriter::new(std::io::stdout());
-    for _ in 0..arguments.count {
+    for _ in 0..arguments.count.get() {
         let seed = generate_random_bytes()?;
         writeln!(
             output,

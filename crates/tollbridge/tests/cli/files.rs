@@ -40,6 +40,9 @@ fn bad_flags_and_files_are_named() {
         ("view stream.toml --max-upload 2MB", &["--max-upload", "2.5Mbit"]),
         ("origin stream.toml --key short.key", &["short.key", "64 hexadecimal digits"]),
         ("origin stream.toml --key feed.key", &["feed.key", "does not match"]),
+        ("token stream.toml --valid-for 0s", &["--valid-for", "at least 1s"]),
+        ("token stream.toml --count 0", &["--count", "zero"]),
+        ("simulate /dev/zero --output new", &["/dev/zero", "larger than"]),
         ("token stream.toml --token-key signing.key", &["signing.key", "token_key"]),
         (&format!("{publish} --signing-key feed.key"), &["feed.key", "verifying_key"]),
         (&format!("{publish} --state absent.state"), &["absent.state", "missing"]),
@@ -49,6 +52,17 @@ fn bad_flags_and_files_are_named() {
         assert_error(&stream, arguments, expected);
     }
     assert!(!stream.get_path("new").exists());
+}
+
+#[test]
+fn secret_key_passed_as_a_descriptor_or_configuration_is_not_printed() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let key = fs::read_to_string(stream.get_path("signing.key")).unwrap();
+    for arguments in ["view signing.key", "view stream.toml --config signing.key"] {
+        let message = String::from_utf8(stream.run_command(arguments).stderr).unwrap();
+        assert!(message.contains("signing.key: line 1"), "{arguments}: {message}");
+        assert!(!message.contains(key.trim()), "{arguments}: {message}");
+    }
 }
 
 #[test]
