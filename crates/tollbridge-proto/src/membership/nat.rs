@@ -27,22 +27,13 @@ pub struct NatDetector {
 
 impl NatDetector {
     pub fn get_reachability(&self) -> Reachability {
-        let Some((_, newest)) = self.observations.back() else {
-            return Reachability::Cone;
-        };
-        // A symmetric NAT shows each neighbour another port, so a lie or a rebinding, which leaves
-        // two equal observations, is not mistaken for one.
-        let ports = || {
-            self.observations
-                .iter()
-                .map(|(_, a)| a)
-                .filter(|a| a.ip() == newest.ip())
-                .map(|a| a.port())
-        };
+        // A symmetric NAT shows each neighbour another port, so a lie, which leaves two equal
+        // observations, is not mistaken for one.
+        let ports = || self.iter_observed_ports();
         let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
         // Until a second neighbour has voted, failed connections are the only evidence.
         let is_symmetric = match ports().count() {
-            1 => self.failed_connection_count >= SYMMETRIC_EVIDENCE_COUNT,
+            0 | 1 => self.failed_connection_count >= SYMMETRIC_EVIDENCE_COUNT,
             _ => ports().all(is_unique),
         };
         if is_symmetric {
@@ -54,6 +45,13 @@ impl NatDetector {
         }
     }
 
+    /// Returns the ports that neighbours have seen since the public IP address last changed.
+    fn iter_observed_ports(&self) -> impl Iterator<Item = u16> {
+        let newest_ip = self.observations.back().map(|(_, address)| address.ip());
+        let addresses = self.observations.iter().map(|(_, address)| address);
+        addresses.filter(move |address| Some(address.ip()) == newest_ip).map(SocketAddr::port)
+    }
+
     /// Records the address at which a new neighbour sees this peer.
     pub fn record_observation(&mut self, observer: PeerTag, address: SocketAddr) {
         // A second session with one observer reuses the mapping, even behind a symmetric NAT.
@@ -63,7 +61,7 @@ impl NatDetector {
 
     /// Records a connection that timed out. Returns whether another observation is needed.
     pub fn record_failed_connection(&mut self) -> bool {
-        let needs_observation = self.observations.len() < 2;
+        let needs_observation = self.iter_observed_ports().count() < 2;
         self.failed_connection_count =
             if needs_observation { self.failed_connection_count.saturating_add(1) } else { 0 };
         needs_observation
