@@ -170,7 +170,10 @@ class Checker:
             if counts.get(playback.host, 0) and downlink_kbps >= MIN_DOWNLINK_KBPS:
                 is_adjacent = intervals and intervals[-1][1] == phase.start_s
                 intervals.append((intervals.pop()[0] if is_adjacent else phase.start_s, end_s))
-        return [bounds for bounds in intervals if playback.start_s <= bounds[0] < playback.end_s]
+        # A response can end after the next process has started, so `playback.end_s` is no bound.
+        starts_s = (p.start_s for p in self.record.playbacks if p.host == playback.host)
+        restart_s = min((t for t in starts_s if t > playback.start_s), default=self.record.end_s)
+        return [bounds for bounds in intervals if playback.start_s <= bounds[0] < restart_s]
 
     def _get_base_received_s(self, line: Line) -> float | None:
         if line.base_received_ms is None:
