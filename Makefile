@@ -10,7 +10,7 @@ BENCH := benches/p2p-media-loader
 BENCH_MODULES := $(BENCH)/node_modules/.package-lock.json
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/node_modules/.bin:$(PATH)
 
-.PHONY: build demo test lint lint-rust lint-scripts test-rust test-web deb side-by-side
+.PHONY: build demo test lint lint-rust lint-scripts test-rust test-real-time test-web deb side-by-side
 .PHONY: install-build-packages install-test-packages
 # The real-time tests need the machine to themselves.
 .NOTPARALLEL:
@@ -27,7 +27,7 @@ deb: build
 side-by-side: build $(BENCH_MODULES)
 	$(BENCH)/compare
 
-test: lint test-rust test-web
+test: lint test-rust test-real-time test-web
 
 lint: lint-rust lint-scripts
 
@@ -50,6 +50,8 @@ lint-scripts: $(VENV) $(NODE_MODULES) $(BENCH_MODULES)
 # time within their program, so nothing competes with them for the CPU.
 test-rust: $(VENV)
 	cargo test --locked --workspace --all-features --no-fail-fast -- --skip real_time
+
+test-real-time: $(VENV)
 	cargo test --locked --workspace --all-features --no-fail-fast -- --test-threads 1 real_time
 
 test-web: $(NODE_MODULES)
