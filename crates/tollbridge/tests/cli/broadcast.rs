@@ -74,11 +74,13 @@ fn viewer_that_joins_after_the_end_exits() {
 fn only_a_valid_token_gets_media() {
     let [stream, other] = [(); 2].map(|()| Stream::create(&["127.0.0.1"], "--require-token"));
     for (name, issuer, valid_for) in
-        [("valid", &stream, "1h"), ("expired", &stream, "0s"), ("foreign", &other, "1h")]
+        [("valid", &stream, "1h"), ("expired", &stream, "1s"), ("foreign", &other, "1h")]
     {
         let output = issuer.run_command(&format!("token stream.toml --valid-for {valid_for}"));
         fs::write(stream.get_path(name), output.stdout).unwrap();
     }
+    // An expiry is in whole seconds.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     let _nodes = (stream.start_origin(0, ""), stream.start_publisher(""));
     let [valid, expired, foreign] = ["valid", "expired", "foreign"]
         .map(|name| stream.start_viewer(&format!("--token-file {name}")));
