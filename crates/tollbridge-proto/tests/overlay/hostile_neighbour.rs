@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::wire::Message;
-use tollbridge_proto::{Duration, LAYER_COUNT, Phase};
+use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT, Phase, ViewerLimits};
 
 use crate::common::script::{Script, build_ideal_advertisement, run_script};
 use crate::common::swarm::{NODE_COUNT, ORIGIN, STEP};
@@ -49,6 +49,10 @@ fn memory_does_not_grow_under_a_lasting_attack() {
 #[test]
 fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
     let mut script = run_script(&[]);
+    // A nearly full origin is costly, so the false advertisement is worth a move.
+    let limits =
+        ViewerLimits { max_upload: Some(Bitrate::from_kbps(12_000)), ..ViewerLimits::default() };
+    script.swarm.nodes[ORIGIN].peer.set_limits(script.swarm.now, limits);
     for key_number in 10..30 {
         script.swarm.restart_hostile_node(key_number);
         for _ in 0..30 {
