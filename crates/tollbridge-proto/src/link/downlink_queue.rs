@@ -26,6 +26,8 @@ const REFUTATION_DURATION: Duration = Duration::from_secs(1);
 pub struct DownlinkQueue {
     delay: Duration,
     arrived_at: Instant,
+    /// When the newest segment that has arrived was published.
+    published_at: Instant,
     min_round_trip: Duration,
     refuted_until: Instant,
     collapse_end: Instant,
@@ -38,6 +40,7 @@ impl Default for DownlinkQueue {
         Self {
             delay: Duration::ZERO,
             arrived_at: Instant::ZERO,
+            published_at: Instant::ZERO,
             min_round_trip: Duration::MAX,
             refuted_until: Instant::ZERO,
             collapse_end: Instant::ZERO,
@@ -50,6 +53,12 @@ impl DownlinkQueue {
     /// Records that a packet has arrived.
     pub fn record_arrival(&mut self, now: Instant) {
         self.arrived_at = now;
+    }
+
+    /// Records that a segment has arrived `lag` after its publication. No queue is longer than the
+    /// age of such a segment, whatever times the neighbours put on their packets.
+    pub fn record_segment(&mut self, now: Instant, lag: Duration) {
+        self.published_at = self.published_at.max(now - lag);
     }
 
     /// Records a round trip to an origin.
@@ -77,6 +86,7 @@ impl DownlinkQueue {
         let is_empty = now < self.refuted_until || now - self.arrived_at > MAX_ARRIVAL_GAP;
         self.delay =
             if is_empty { Duration::ZERO } else { drained.max(link.get_downlink_queue_delay(now)) };
+        self.delay = self.delay.min(now - self.published_at);
         if now < self.collapse_end {
             self.delay = self.delay.max(COLLAPSE_DELAY);
         }

@@ -150,6 +150,7 @@ impl<S: Suite> Peer<S> {
 
     fn record_delivery(&mut self, now: Instant, stripe: usize, chunk: u32) {
         let lag = self.clock.get_time(now).unwrap_or_default() - get_chunk_time(chunk);
+        self.downlink_queue.record_segment(now, lag);
         self.subscriptions[stripe].record_delivery(now, chunk, lag);
     }
 
