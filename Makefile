@@ -2,9 +2,10 @@
 
 BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev
 RUN_PACKAGES := ffmpeg fonts-dejavu-core
-TEST_PACKAGES := chromium curl iproute2 jq nftables python3-venv shellcheck
+TEST_PACKAGES := chromium curl iproute2 jq nftables procps python3-venv shellcheck
 
 VENV := .venv/installed
+PROMTOOL := .venv/bin/promtool
 NODE_MODULES := node_modules/.package-lock.json
 BENCH := benches/p2p-media-loader
 BENCH_MODULES := $(BENCH)/node_modules/.package-lock.json
@@ -48,7 +49,7 @@ lint-scripts: $(VENV) $(NODE_MODULES) $(BENCH_MODULES)
 
 # Cargo runs one test program at a time. The tests with `real_time` in their path also run one at a
 # time within their program, so nothing competes with them for the CPU.
-test-rust: $(VENV)
+test-rust: $(VENV) $(PROMTOOL)
 	cargo test --locked --workspace --all-features --no-fail-fast -- --skip real_time
 
 test-real-time: $(VENV)
@@ -68,6 +69,9 @@ $(VENV): requirements-dev.txt | install-test-packages
 	python3 -m venv .venv
 	.venv/bin/pip install --quiet --disable-pip-version-check --requirement $<
 	touch $@
+
+$(PROMTOOL): | $(VENV)
+	scripts/extract-promtool $@
 
 $(NODE_MODULES): package-lock.json | install-test-packages
 	npm ci --no-audit --no-fund

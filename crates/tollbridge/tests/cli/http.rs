@@ -86,11 +86,9 @@ fn metrics_pass_promtool() {
         let (status, metrics) = node.get_text("/metrics");
         assert!(status == 200 && metrics.contains("tollbridge_sent_bytes_total{kind=\"media\"}"));
         let mut command = Command::new("promtool");
-        let Ok(mut promtool) = command.args(["check", "metrics"]).stdin(Stdio::piped()).spawn()
-        else {
-            eprintln!("promtool is not installed, so the metrics were not linted");
-            continue;
-        };
+        command.args(["check", "metrics"]).stdin(Stdio::piped());
+        let mut promtool =
+            command.spawn().expect("promtool is on PATH, as `make test` provides it");
         promtool.stdin.take().unwrap().write_all(metrics.as_bytes()).unwrap();
         assert!(promtool.wait().unwrap().success(), "{metrics}");
     }
