@@ -57,7 +57,8 @@ fn main() {
         ("viewer", measure_viewers),
         ("relay", measure_relay),
         ("origin", || measure_origin(205, false)),
-        // Each join also fetches the base layer's backlog, which takes more uplink than the 50 viewers.
+        // Each join also fetches the base layer's backlog, which takes more uplink than the 50
+        // viewers.
         ("joins", || measure_origin(50, true)),
         ("overload", || measure_origin(205, true)),
     ];

@@ -63,7 +63,7 @@ impl LayerAdaptation {
     ) {
         let has_spare_supply = self.failure_share < tuning.retry_failure_share
             && now >= self.changed_at + MIN_RETRY_INTERVAL;
-        let is_retry_due = has_spare_supply || now >= self.retry_at && self.miss_history == 0;
+        let is_retry_due = has_spare_supply || (now >= self.retry_at && self.miss_history == 0);
         if self.supply_limit < LAYER_COUNT && is_retry_due {
             self.changed_at = now;
             self.supply_limit += 1;

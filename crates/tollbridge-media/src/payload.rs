@@ -16,7 +16,8 @@ pub const AUDIO_SAMPLE_RATE: u32 = 48_000;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerPayload<'a> {
     /// One entry per picture, in order; entry `i` of every layer belongs to the same picture. An
-    /// enhancement layer that ends before the base layer is undecodable until its next switch point.
+    /// enhancement layer that ends before the base layer is undecodable until its next switch
+    /// point.
     #[serde(borrow)]
     pub frames: Vec<Frame<'a>>,
     /// Consecutive Opus packets that fill the chunk. Only the base layer has any.

@@ -128,7 +128,8 @@ fn append_hidden_frame(frame: &[u8], header_bits: usize, output: &mut Vec<u8>) {
 /// Returns an inter frame that copies the picture in `slot` and changes no slot.
 ///
 /// The one-byte `show_existing_frame` would do the same, but Firefox displays it as black. Here the
-/// header forces every block to skip, so every arithmetic-coded symbol can be 0, as zero bytes give.
+/// header forces every block to skip, so every arithmetic-coded symbol can be 0, as zero bytes
+/// give.
 fn build_copy_frame(slot: u8, size: FrameSize) -> Vec<u8> {
     const COMPRESSED_HEADER_BYTES: usize = 16;
     let (column_count, row_count) = (size.width.div_ceil(64), size.height.div_ceil(64));

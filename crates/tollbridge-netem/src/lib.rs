@@ -1,8 +1,8 @@
 //! Scenarios and the link and NAT model, shared by the simulator and the swarm of real processes.
 //!
-//! A [`Scenario`] describes a run, and a [`Driver`] turns it into timed [`Action`]s. A packet passes
-//! the sender's [`Nat`] and uplink [`Link`], the [`CoreNetwork`], and the receiver's downlink and
-//! NAT. Nothing here opens a socket or reads a clock.
+//! A [`Scenario`] describes a run, and a [`Driver`] turns it into timed [`Action`]s. A packet
+//! passes the sender's [`Nat`] and uplink [`Link`], the [`CoreNetwork`], and the receiver's
+//! downlink and NAT. Nothing here opens a socket or reads a clock.
 
 mod address;
 mod driver;

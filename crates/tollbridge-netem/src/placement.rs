@@ -15,7 +15,8 @@ pub struct Placement {
 
 impl Placement {
     /// Places `scenario` on `host_count` hosts, of which the last `origin_host_count` run all
-    /// origins and no viewer. It must be less than `host_count`; at 0, origins share viewers' hosts.
+    /// origins and no viewer. It must be less than `host_count`; at 0, origins share viewers'
+    /// hosts.
     pub fn new(scenario: &Scenario, host_count: u32, origin_host_count: u32) -> Self {
         assert!(origin_host_count < host_count, "no host is left for viewers");
         let origin_count = scenario.origins.count;

@@ -92,7 +92,8 @@ fn queue_is_sized_at_the_nominal_rate_within_its_bounds() {
 
 #[test]
 fn rate_decrease_drops_the_tail_of_the_queue_beyond_its_bounds() {
-    // At 25 ms, packets 0 and 1 are in the delay stage, packet 2 is half sent, and 17 wait behind it.
+    // At 25 ms, packets 0 and 1 are in the delay stage, packet 2 is half sent, and 17 wait behind
+    // it.
     let change_time = convert_seconds(0.025);
     for (current_kbps, queued_count, last_exit_millis) in
         [(5000, 18, 160), (120, 18, 1583), (100, 15, 1575), (10, 4, 3625)]

@@ -114,7 +114,8 @@ impl<S: DatagramSocket> Node<S> {
         }
         self.send_datagrams();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
-        Ok(!(has_ended || self.is_draining && self.peer.is_drained()))
+        let is_drained = self.is_draining && self.peer.is_drained();
+        Ok(!has_ended && !is_drained)
     }
 
     /// Returns a snapshot of the peer.

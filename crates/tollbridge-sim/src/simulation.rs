@@ -6,8 +6,7 @@ use std::num::NonZero;
 use tollbridge_netem::records::{RunRecords, Runner};
 use tollbridge_netem::scenario::{KeyError, Operation};
 use tollbridge_netem::{
-    ActionKind, Driver, EmptySelectionError, Host, LinkCounters, LinkId, Ranking, Scenario,
-    TrueState,
+    ActionKind, Driver, EmptySelectionError, Host, LinkId, Ranking, Scenario, TrueState,
 };
 use tollbridge_proto::stream::{ChunkError, LayoutError, get_chunk_time};
 use tollbridge_proto::{Duration, Instant, Mechanisms, Peer, Status, ViewerLimits};
@@ -82,7 +81,8 @@ pub struct Simulation<P = Peer<SimulatedSuite>> {
     next_chunk: u32,
     publisher_state: PublisherState,
     publisher_start_count: u32,
-    /// Each peer's sent bytes by peer number, at the start of the window of each `busiest` selector.
+    /// Each peer's sent bytes by peer number, at the start of the window of each `busiest`
+    /// selector.
     sent_bytes_snapshots: BTreeMap<Instant, BTreeMap<u32, u64>>,
     records: RunRecords,
 }
@@ -174,12 +174,6 @@ impl<P: SimulatedPeer> Simulation<P> {
         self.engine.inspect_node(link, |node| Some(inspect(&node.process.as_ref()?.peer)))?
     }
 
-    /// Returns the totals of the uplink and the downlink of `link`.
-    pub fn get_link_counters(&self, link: LinkId) -> Option<[LinkCounters; 2]> {
-        self.engine
-            .inspect_node(link, |node| [node.uplink.get_counters(), node.downlink.get_counters()])
-    }
-
     /// Applies `operation` to the origins and viewers on `links` now, as an event would.
     pub fn apply_operation(&mut self, links: &[LinkId], operation: Operation) {
         self.driver.schedule_operation(self.now, links, operation);
@@ -190,7 +184,8 @@ impl<P: SimulatedPeer> Simulation<P> {
         self.push_command(link, Command::SetLimits(limits));
     }
 
-    /// Kills the publisher. The chunks until [`start_publisher`](Self::start_publisher) never exist.
+    /// Kills the publisher. The chunks until [`start_publisher`](Self::start_publisher) never
+    /// exist.
     pub fn crash_publisher(&mut self) {
         self.publisher_state = PublisherState::Stopped;
         self.push_command(LinkId::PUBLISHER, Command::Kill);

@@ -10,7 +10,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-/// Exit status of a command that could not do its job. Status 1 is a verdict, such as a broken promise.
+/// Exit status of a command that could not do its job. Status 1 is a verdict, such as a broken
+/// promise.
 const ERROR_EXIT_STATUS: u8 = 2;
 
 /// Peer-to-peer overlay for layered live video.

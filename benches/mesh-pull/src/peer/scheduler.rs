@@ -126,7 +126,7 @@ impl MeshPeer {
             holders &= holders - 1;
             let supplier = &self.suppliers[index];
             if !supplier.can_request(now, rank, self.tuning)
-                || is_deferred && supplier.backlog >= self.tuning.busy_backlog
+                || (is_deferred && supplier.backlog >= self.tuning.busy_backlog)
             {
                 continue;
             }

@@ -28,7 +28,8 @@ pub(super) fn get_layer_formats(height: u32) -> [LayerFormat; LAYER_COUNT] {
     formats.map(|(height, speed)| LayerFormat { height, speed })
 }
 
-/// Returns the heights that a layer may fall back to under a top layer of `height` rows, descending.
+/// Returns the heights that a layer may fall back to under a top layer of `height` rows,
+/// descending.
 pub(super) fn list_scaled_heights(height: u32) -> impl DoubleEndedIterator<Item = u32> {
     // A height that is a multiple of 18 gives an even width at 16:9.
     [1, 2, 3, 4, 6]

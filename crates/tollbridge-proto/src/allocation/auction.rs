@@ -204,7 +204,13 @@ mod tests {
         let playing = build_child(0, TOP_STRIPE, true, 1);
         let upgrading = build_child(1, TOP_STRIPE - 1, false, 100);
         assert!(!is_preempted(playing, upgrading));
+    }
+
+    #[test]
+    fn playing_leaf_preempts_an_upgrade_of_its_layer_only_if_that_is_a_leaf() {
+        let playing = build_child(0, TOP_STRIPE, true, 1);
         assert!(is_preempted(build_child(1, TOP_STRIPE - 1, false, 1), playing));
+        assert!(!is_preempted(build_child(1, TOP_STRIPE - 1, false, 2), playing));
     }
 
     #[test]

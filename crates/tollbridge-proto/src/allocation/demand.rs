@@ -8,7 +8,7 @@ use crate::{Bitrate, LAYER_COUNT};
 pub const LAYER_VALUE: u16 = 100;
 /// Value of playing a layer over upgrading to it.
 pub const PLAYING_VALUE: u16 = 50;
-/// Rank per factor of 1.41 in weight: a subtree of 8 equals a leaf one layer lower.
+/// Rank per factor of 1.41 in weight: a subtree of 8 about equals a leaf one layer lower.
 const HALF_DOUBLING_RANK: u16 = 18;
 /// Keeps every base subscription above every enhancement subscription.
 const BASE_RANK: u16 = 1_000;
@@ -21,6 +21,8 @@ const RESTRICTED_WEIGHT_FACTOR: u32 = 3;
 const WIRE_FACTOR: f64 = 1.055;
 /// The manifest and the partly filled last block of each segment.
 const SEGMENT_OVERHEAD: Bitrate = Bitrate::from_kbps(8);
+/// The wire rate that a viewer assumes for the base layer until it has seen a layout.
+const ASSUMED_BASE_RATE: Bitrate = Bitrate::from_kbps(330);
 
 /// Returns the rate that one subscription to `stripe` takes on a link.
 pub fn get_stripe_wire_rate(layout: &Layout, stripe: usize) -> Bitrate {
@@ -55,7 +57,7 @@ impl Demand {
 
     /// Returns the demand of a joining viewer, which has seen no layout yet.
     pub fn for_unknown_base(bid: Bid) -> Self {
-        Self { bid, layer: 0, rate: Bitrate::from_kbps(330) }
+        Self { bid, layer: 0, rate: ASSUMED_BASE_RATE }
     }
 
     pub fn get_stripe(&self) -> usize {
@@ -90,8 +92,9 @@ impl Demand {
         u32::from(self.bid.claim.subtree_size.max(1)) + u32::from(self.bid.spare_slot_count)
     }
 
-    /// Returns the value of the subscription with its subtree, by which a relay orders its children.
-    /// A leaf finds another parent unnoticed, whereas a relay that loses one delays many peers.
+    /// Returns the value of the subscription with its subtree, by which a relay orders its
+    /// children. A leaf finds another parent unnoticed, whereas a relay that loses one delays many
+    /// peers.
     pub fn get_rank(&self) -> u16 {
         let base_rank = if self.layer == 0 { BASE_RANK } else { 0 };
         // Squaring the weight resolves half doublings.
@@ -101,7 +104,7 @@ impl Demand {
 
     /// Returns whether this demand outbids a child of `rank`.
     pub fn can_outbid(&self, rank: u16) -> bool {
-        // An upgrade has no subtree to protect, so it takes uplink only from a higher layer.
+        // An upgrade bids without its subtree, so it takes uplink only from a higher layer.
         let own_rank = if self.bid.claim.is_playing || self.layer == 0 {
             self.get_rank()
         } else {

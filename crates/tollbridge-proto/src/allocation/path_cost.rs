@@ -7,7 +7,7 @@ use crate::wire::{Advertisement, Reachability};
 use crate::{Duration, Mechanisms};
 
 /// The distance that one more hop adds.
-const HOP_COST: f32 = 200.0;
+pub const HOP_DISTANCE: Duration = Duration::from_millis(200);
 /// Cost per unit of price.
 const PRICE_COST: f32 = 1.0;
 /// Cost of a relay whose spare uplink the next drop in capacity would exceed.
@@ -50,13 +50,11 @@ impl Supplier<'_> {
         };
         let is_preferred = self.advertisement.preferred.contains(demand.get_stripe());
         Some(
-            self.get_holding_cost(demand, distance + Self::HOP, mechanisms)
+            self.get_holding_cost(demand, distance + HOP_DISTANCE, mechanisms)
                 + admission_cost
                 + if is_preferred { 0.0 } else { UNPREFERRED_COST },
         )
     }
-
-    const HOP: Duration = Duration::from_millis(HOP_COST as u64);
 
     /// Returns the cost of being a child of the supplier, at `distance` from the origins.
     pub fn get_holding_cost(
@@ -66,7 +64,7 @@ impl Supplier<'_> {
         mechanisms: &Mechanisms,
     ) -> f32 {
         let advertisement = self.advertisement;
-        // The delay affects the whole subtree. The root keeps it comparable with the price.
+        // The delay affects the whole subtree. The square root keeps it comparable with the price.
         let delay_cost =
             (demand.get_expected_subtree_size() as f32).sqrt() * distance.as_millis() as f32;
         let utilization = 1.0

@@ -7,6 +7,10 @@ use crate::{Bitrate, Duration, LAYER_COUNT};
 const VALUE_CLASS_COUNT: usize = LAYER_COUNT * (LAYER_VALUE / PLAYING_VALUE) as usize + 2;
 /// Time constant with which unmet demand is forgotten.
 const DEMAND_MEMORY: Duration = Duration::from_millis(1_000);
+/// Less recent demand than this counts as none.
+const MIN_UNMET_KBPS: f32 = 20.0;
+/// A longer step, as after a pause, counts as this many seconds.
+const MAX_STEP_S: f64 = 0.15;
 /// Price change per second and per kbit/s of excess demand.
 const STEP_SIZE: f32 = 0.2;
 /// Bound on the price change per second, which keeps one step below [`TOLERANCE`].
@@ -43,12 +47,12 @@ impl Price {
 
     /// Returns whether any demand went unmet in the last few seconds.
     pub fn has_unmet_demand(&self) -> bool {
-        self.unmet_kbps.iter().sum::<f32>() > 20.0
+        self.unmet_kbps.iter().sum::<f32>() > MIN_UNMET_KBPS
     }
 
     /// Takes one step of length `elapsed`.
     pub fn update(&mut self, elapsed: Duration, spare: Bitrate) {
-        let seconds = elapsed.as_secs_f64().min(0.15) as f32;
+        let seconds = elapsed.as_secs_f64().min(MAX_STEP_S) as f32;
         let first_class = usize::from(self.get_value() / PLAYING_VALUE) + 1;
         let excess_kbps =
             self.unmet_kbps.iter().skip(first_class).sum::<f32>() - spare.as_kbps() as f32;

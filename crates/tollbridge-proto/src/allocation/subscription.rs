@@ -19,13 +19,13 @@ pub struct Parent {
     pub attached_at: Instant,
     /// When the parent last delivered a segment that was newer than its earlier ones.
     pub delivered_at: Instant,
-    /// When the parent last delivered after a stall. Its lag stays high while it catches up.
-    pub resumed_at: Instant,
     /// The chunk of that segment.
     pub delivered_chunk: u32,
+    /// When the parent last delivered after a stall. Its lag stays high while it catches up.
+    pub resumed_at: Instant,
     /// The parent has asked the viewer to move.
     pub is_draining: bool,
-    /// The parent is silent, stalled, too deep or draining, so the viewer looks for another.
+    /// The parent is silent, stalled or draining, so the viewer looks for another.
     pub is_failing: bool,
 }
 
@@ -36,8 +36,8 @@ impl Parent {
             path,
             attached_at: now,
             delivered_at: now,
-            resumed_at: Instant::ZERO,
             delivered_chunk: 0,
+            resumed_at: Instant::ZERO,
             is_draining: false,
             is_failing: false,
         }
@@ -60,7 +60,7 @@ pub struct Subscription {
     pub searching_since: Option<Instant>,
     /// When the stripe may next ask its neighbours for offers.
     pub next_query_at: Instant,
-    /// Whether the last parent was lost, so that the next grant is a parent change.
+    /// Whether the stripe has ever had a parent, so that the next grant is a parent change.
     pub had_parent: bool,
     /// The oldest chunk that is neither held nor given up.
     pub first_missing_chunk: u32,

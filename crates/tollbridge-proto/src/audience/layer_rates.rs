@@ -35,11 +35,6 @@ impl LayerRateController {
         Self { layout, changed_at: now, gain_since: None }
     }
 
-    /// Returns the initial layout, or the last one proposed.
-    pub fn get_layout(&self) -> Layout {
-        self.layout
-    }
-
     /// Returns a layout to apply at the next keyframe, at most once a minute.
     ///
     /// Call it every few seconds or at each keyframe, with the sum of the origins' summaries.

@@ -99,7 +99,7 @@ impl DownlinkQueue {
 
     /// Returns whether the downlink, not a parent, explains what is late or missing.
     pub fn is_busy(&self, now: Instant, link: &Link) -> bool {
-        self.delay > BUSY_DELAY || link.is_downlink_congested(now) && now >= self.refuted_until
+        self.delay > BUSY_DELAY || (link.is_downlink_congested(now) && now >= self.refuted_until)
     }
 
     /// Returns whether no round trip has come back promptly since the last sign of a long queue.

@@ -4,6 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use crate::session::Contact;
 
+/// Peers bind unprivileged ports, so a lower port belongs to another service.
+const MIN_PORT: u16 = 1024;
+
 /// How far from the public internet an address is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Scope {
@@ -30,8 +33,7 @@ impl AddressPolicy {
     }
 
     pub fn is_allowed(self, address: SocketAddr) -> bool {
-        // Peers bind unprivileged ports, so a lower port belongs to another service.
-        address.port() >= 1024 && get_scope(address.ip()) <= self.narrowest_scope
+        address.port() >= MIN_PORT && get_scope(address.ip()) <= self.narrowest_scope
     }
 }
 

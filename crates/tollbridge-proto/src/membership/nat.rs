@@ -11,7 +11,6 @@ const OBSERVATION_COUNT: usize = 4;
 const CONTACTED_COUNT: usize = 64;
 /// Unsolicited sessions that show an open peer. One could follow a forgotten contact.
 const OPEN_EVIDENCE_COUNT: u8 = 2;
-
 /// Failed connections after which a peer with one observation assumes a symmetric NAT.
 const SYMMETRIC_EVIDENCE_COUNT: u8 = 2;
 
@@ -27,8 +26,8 @@ pub struct NatDetector {
 
 impl NatDetector {
     pub fn get_reachability(&self) -> Reachability {
-        // A symmetric NAT shows each neighbour another port, so a lie, which leaves two equal
-        // observations, is not mistaken for one.
+        // A symmetric NAT shows each neighbour another port, so one false report, which
+        // leaves two equal observations, is not mistaken for one.
         let ports = || self.iter_observed_ports();
         let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
         // Until a second neighbour has voted, failed connections are the only evidence.

@@ -12,7 +12,9 @@ use crate::{Duration, Instant};
 
 /// Control bytes that may wait for one neighbour. With a report they fit one datagram.
 const OUTBOX_CAPACITY: usize = 1100;
-/// A neighbour may make this peer act on one bid, query or request per interval, on average.
+/// Bytes that an empty outbox keeps allocated.
+const IDLE_OUTBOX_CAPACITY: usize = 64;
+/// A neighbour may make this peer act on one rate-limited message per interval, on average.
 const ACTION_INTERVAL: Duration = Duration::from_millis(25);
 /// Actions that a neighbour may save up: enough to bid for every stripe and catch up.
 const ACTION_BURST: u64 = 64;
@@ -46,7 +48,7 @@ pub struct Neighbour {
     pub is_connected: bool,
     /// The neighbour is removed once its outbox has left.
     pub is_closing: bool,
-    /// When the next renewal or ping is due.
+    /// When the next renewal or advertisement is due.
     pub renew_at: Instant,
     /// The session closes after this time, unless a subscription or a standby role keeps it.
     pub needed_until: Instant,
@@ -109,7 +111,7 @@ impl Neighbour {
     }
 
     /// Keeps the session open until `until` at least.
-    pub fn keep_until(&mut self, until: Instant) {
+    pub fn keep_session_until(&mut self, until: Instant) {
         self.needed_until = self.needed_until.max(until);
     }
 
@@ -145,7 +147,7 @@ impl Neighbour {
     /// Moves the waiting messages to `buffer`. The caller also sends any pending report.
     pub fn flush_outbox(&mut self, buffer: &mut Vec<u8>) {
         buffer.append(&mut self.outbox);
-        self.outbox.shrink_to(64);
+        self.outbox.shrink_to(IDLE_OUTBOX_CAPACITY);
         self.flush_at = Instant::NEVER;
     }
 

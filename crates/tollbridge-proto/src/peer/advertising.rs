@@ -6,7 +6,8 @@ use crate::session::SessionId;
 use crate::wire::{Advertisement, Message, StripeSet};
 use crate::{Bitrate, Duration, Fault, Instant, Suite};
 
-/// A stripe without a new segment for this long is not offered, and its children are told.
+/// A stripe without a new segment for this long is not offered. Heartbeats report it after half
+/// of this time, and an origin allows twice this time.
 const STALL_LIMIT: Duration = Duration::from_millis(500);
 /// A relay concentrates on one more stripe for each time that its budget holds this rate.
 const RATE_PER_PREFERRED_STRIPE: Bitrate = Bitrate::from_kbps(10_000);

@@ -12,6 +12,8 @@ const SUMMARY_INTERVAL: Duration = Duration::from_secs(2);
 const SKIP_HISTORY_LENGTH: usize = 5;
 /// A viewer's summary counts for at most this many viewers, which bounds a false one.
 const MAX_SUBTREE_SIZE: u32 = 2_048;
+/// The share of a downlink that is left for payload.
+const PAYLOAD_SHARE: f64 = 0.9;
 
 #[derive(Debug, Default)]
 pub(super) struct Aggregation {
@@ -67,7 +69,8 @@ impl<S: Suite> Peer<S> {
             .layout
             .filter(|_| max_layer_count < LAYER_COUNT)
             .map_or(Bitrate::MAX, |l| l.get_cumulative_rate(max_layer_count));
-        let payload_downlink = self.link.get_downlink_capacity().scale_by(0.9).min(user_limit);
+        let payload_downlink =
+            self.link.get_downlink_capacity().scale_by(PAYLOAD_SHARE).min(user_limit);
         AudienceSummary::for_viewer(
             self.aggregation.played_layer_count,
             payload_downlink,

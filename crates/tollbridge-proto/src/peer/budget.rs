@@ -1,4 +1,5 @@
-//! Turns the measured uplink, the backlog and the user's limits into the rate that children may hold.
+//! Turns the measured uplink, the backlog and the user's limits into the rate that children may
+//! hold.
 
 use smallvec::SmallVec;
 
@@ -9,6 +10,8 @@ use crate::{Bitrate, Duration, Fault, Instant, Suite};
 
 /// The share of an origin's budget that only the base layer and relays may take.
 pub(super) const ORIGIN_RESERVE: f64 = 0.03;
+/// A bid of a greater weight counts as that of a relay, and may take the reserve.
+const MAX_LEAF_WEIGHT: u32 = 2;
 /// A relay with no enhancement to shed keeps this share free, so that it sheds no base child.
 const BASE_ONLY_RESERVE: f64 = 0.05;
 /// A standing backlog reduces the budget by the rate that would drain it in this time.
@@ -22,9 +25,14 @@ const OVERCOMMIT_DURATION: Duration = Duration::from_millis(1_500);
 /// Children that a viewer keeps when its downlink barely holds the base layer.
 const THIN_DOWNLINK_CHILD_COUNT: u64 = 4;
 /// By this time without the base layer, a viewer with a working uplink has reached an origin.
-const MUTE_DELAY: Duration = Duration::from_millis(900);
+const BLOCKED_UPLINK_DELAY: Duration = Duration::from_millis(900);
 /// An uplink with a longer queue is blocked.
 const BLOCKED_QUEUE_DELAY: Duration = Duration::from_millis(400);
+/// Children get this share of the user's upload limit, less [`CONTROL_RESERVE`].
+const USER_LIMIT_SHARE: f64 = 0.95;
+const CONTROL_RESERVE: Bitrate = Bitrate::from_kbps(30);
+/// The budget that a peer with [`Fault::FalseCapacity`] claims.
+const FALSE_BUDGET: Bitrate = Bitrate::from_kbps(100_000);
 
 /// The recent load of the uplink.
 #[derive(Debug, Default)]
@@ -52,8 +60,9 @@ impl<S: Suite> Peer<S> {
             .filter_map(|stripe| Some(self.subscriptions[stripe].get_working_parent()?.id))
             .collect();
         // A viewer that finds no parent measures its uplink too: it may win a slot by insertion.
-        receivers
-            .extend(self.origins.home.filter(|_| self.is_origin() || self.target.is_base_refused));
+        receivers.extend(
+            self.origins.primary.filter(|_| self.is_origin() || self.target.is_base_refused),
+        );
         let (subscribed, next_layer) = self.get_downlink_load();
         let load = LinkLoad {
             granted: self.supply.auction.get_granted(),
@@ -76,10 +85,10 @@ impl<S: Suite> Peer<S> {
         history.rotate_left(1);
         history[BACKLOG_TICK_COUNT - 1] = self.send_queue.get_backlog_bytes();
         let standing_bytes = history.iter().copied().min().unwrap_or(0);
-        let tolerated_bytes = self.link.get_uplink_capacity().get_transfer_bytes(TOLERATED_BACKLOG);
+        let capacity = self.link.get_uplink_capacity();
+        let tolerated_bytes = capacity.get_transfer_bytes(TOLERATED_BACKLOG);
         let get_drain_rate = |bytes| Bitrate::from_transfer(bytes, BACKLOG_DRAIN_DURATION);
         let mut measured = self.link.get_uplink_budget();
-        let capacity = self.link.get_uplink_capacity();
         if self.supply.auction.get_granted() <= capacity {
             self.supply.history.within_capacity_at = now;
         } else if now - self.supply.history.within_capacity_at > OVERCOMMIT_DURATION {
@@ -89,8 +98,7 @@ impl<S: Suite> Peer<S> {
         measured.admission_limit = measured.admission_limit.min(feedback_limit / 2);
         measured.shedding_limit = measured.shedding_limit.min(feedback_limit);
         self.supply.budget = if self.has_fault(Fault::FalseCapacity) {
-            let claimed = Bitrate::from_kbps(100_000);
-            UplinkBudget { admission_limit: claimed, shedding_limit: claimed }
+            UplinkBudget { admission_limit: FALSE_BUDGET, shedding_limit: FALSE_BUDGET }
         } else if self.may_relay() {
             UplinkBudget {
                 admission_limit: (measured.admission_limit - get_drain_rate(standing_bytes))
@@ -103,7 +111,8 @@ impl<S: Suite> Peer<S> {
         };
     }
 
-    /// Returns the rate of children whose feedback fits a downlink that barely holds the base layer.
+    /// Returns the rate of children whose feedback fits a downlink that barely holds the base
+    /// layer.
     fn get_feedback_limit(&self, now: Instant) -> Bitrate {
         let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
         let is_thin = self.is_viewer()
@@ -121,7 +130,7 @@ impl<S: Suite> Peer<S> {
     pub(super) fn get_user_budget(&self) -> Bitrate {
         match self.config.limits.max_upload {
             _ if !self.may_relay() => Bitrate::ZERO,
-            Some(rate) => rate.scale_by(0.95) - Bitrate::from_kbps(30),
+            Some(rate) => rate.scale_by(USER_LIMIT_SHARE) - CONTROL_RESERVE,
             None => Bitrate::MAX,
         }
     }
@@ -143,7 +152,7 @@ impl<S: Suite> Peer<S> {
             Bitrate::ZERO
         } else if demand.layer == 0 && self.supply.auction.get_enhancement_rate() == Bitrate::ZERO {
             limit.scale_by(1.0 - BASE_ONLY_RESERVE)
-        } else if self.is_origin() && !is_rescue && demand.get_weight() <= 2 {
+        } else if self.is_origin() && !is_rescue && demand.get_weight() <= MAX_LEAF_WEIGHT {
             limit.scale_by(1.0 - ORIGIN_RESERVE)
         } else {
             limit
@@ -152,14 +161,14 @@ impl<S: Suite> Peer<S> {
 
     /// Returns whether this viewer has lost the base layer while its uplink is so full that its own
     /// requests do not get through.
-    pub(super) fn is_uplink_blocked(&self, now: Instant) -> bool {
+    pub(super) fn detect_blocked_uplink(&self, now: Instant) -> bool {
         let capacity = self.link.get_uplink_capacity();
         let has_collapsed = self.link.get_uplink_budget().shedding_limit < capacity / 4
             || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY;
         self.is_viewer()
             && self.subscriptions[0].had_parent
-            && now - self.subscriptions[0].verified_at > MUTE_DELAY
+            && now - self.subscriptions[0].verified_at > BLOCKED_UPLINK_DELAY
             && !self.origins.is_feed_stalled
-            && (has_collapsed && self.origins.home.is_none() || self.supply.is_muted)
+            && ((has_collapsed && self.origins.primary.is_none()) || self.supply.is_uplink_blocked)
     }
 }

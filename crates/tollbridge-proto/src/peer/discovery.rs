@@ -8,14 +8,16 @@ use smallvec::SmallVec;
 use super::Peer;
 use super::dispatch::IDLE_TIMEOUT;
 use super::search::get_supplier;
+use crate::allocation::path_cost::HOP_DISTANCE;
 use crate::allocation::{Child, Demand, get_stripe_wire_rate};
 use crate::membership::{
     AddressPolicy, Candidate, Directory, NatDetector, Neighbour, NeighbourKind, View,
 };
 use crate::session::{Contact, PublicKey, SessionId};
-use crate::wire::{Advertisement, Message, Query, Reachability};
-use crate::{Bitrate, Duration, Instant, Suite};
+use crate::wire::{Advertisement, Message, PeerTag, Query, Reachability};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
 
+/// Offers in the answer to one query, at most.
 const OFFER_COUNT: u8 = 4;
 /// Neighbours outside the directory that are also considered for an offer.
 const SAMPLE_COUNT: usize = 16;
@@ -23,12 +25,24 @@ const SAMPLE_COUNT: usize = 16;
 const OFFER_OUTBOX_LIMIT: usize = 700;
 /// Random cost that spreads the offers of one neighbour over its suppliers.
 const OFFER_NOISE: f32 = 400.0;
+/// The spare uplink from which a neighbour counts as a supplier: the smallest default stripe.
+pub(super) const MIN_SUPPLIER_SPARE_KBPS: u32 = 200;
 /// An origin's spare uplink changes slowly, and it advertises with each pong.
 const ORIGIN_ADVERTISEMENT_LIFETIME: Duration = Duration::from_secs(6);
 /// Shortest interval between the queries that keep the view current.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(2);
-/// Share of the queries that go to the home origin, whose sample of the audience is the widest.
+/// Share of the queries that go to the primary origin, whose sample of the audience is the widest.
 const ORIGIN_QUERY_SHARE: f32 = 0.2;
+/// With less total weight than this among its neighbours, a viewer queries that origin more.
+const AMPLE_QUERY_WEIGHT: f32 = 30_000.0;
+/// A neighbour's weight in the choice of whom to query is this plus its granted kbit/s.
+const MIN_QUERY_WEIGHT: u32 = 1_000;
+const MAX_WEIGHTED_KBPS: u32 = 15_000;
+/// A neighbour that has been silent for this long is not queried.
+const QUERY_SILENCE_LIMIT: Duration = Duration::from_millis(700);
+/// A neighbour's unmet layer counts toward the price at most once in this time.
+const UNMET_DEMAND_INTERVAL: Duration = Duration::from_millis(700);
+/// Neighbours that a viewer keeps as standby parents of the base layer.
 const STANDBY_COUNT: usize = 2;
 
 #[derive(Debug)]
@@ -72,20 +86,22 @@ impl<S: Suite> Peer<S> {
         advertisement: Advertisement,
     ) {
         let neighbour = &mut self.neighbours[id];
-        let was_current = neighbour.advertisement_expires_at - now
-            > View::OFFER_LIFETIME - Duration::from_millis(700);
+        let was_current =
+            neighbour.advertisement_expires_at - now > View::OFFER_LIFETIME - UNMET_DEMAND_INTERVAL;
         let lifetime = match neighbour.kind {
             NeighbourKind::Viewer => View::OFFER_LIFETIME,
             NeighbourKind::Origin | NeighbourKind::Publisher => ORIGIN_ADVERTISEMENT_LIFETIME,
         };
         neighbour.advertisement_expires_at = now + lifetime;
-        if neighbour.kind == NeighbourKind::Viewer && advertisement.spare_kbps >= 200 {
+        if neighbour.kind == NeighbourKind::Viewer
+            && advertisement.spare_kbps >= MIN_SUPPLIER_SPARE_KBPS
+        {
             self.discovery.directory.insert_supplier(id);
         }
-        // Demand that a neighbour cannot place raises the price here, once per advertising period.
+        // Demand that finds no uplink at a neighbour raises the price here.
         if let Some((layout, layer)) = self.layout.zip(advertisement.unmet_layer)
             && !was_current
-            && usize::from(layer) < crate::LAYER_COUNT
+            && usize::from(layer) < LAYER_COUNT
         {
             let layer = usize::from(layer);
             let rate = get_stripe_wire_rate(&layout, layout.get_stripes(layer).start);
@@ -97,12 +113,16 @@ impl<S: Suite> Peer<S> {
     /// Asks one well-connected neighbour for suppliers of `stripe`.
     pub(super) fn query_neighbour(&mut self, now: Instant, stripe: usize) {
         let get_weight = |neighbour: &Neighbour| {
-            let is_live = now - neighbour.received_at < Duration::from_millis(700);
+            let is_live = now - neighbour.received_at < QUERY_SILENCE_LIMIT;
             let is_usable = is_live && neighbour.is_connected && now >= neighbour.excluded_until;
             let advertisement = &neighbour.advertisement;
             let granted_kbps = advertisement.budget_kbps.saturating_sub(advertisement.spare_kbps);
             let is_viewer = neighbour.kind == NeighbourKind::Viewer;
-            if is_usable && is_viewer { 1_000 + granted_kbps.min(15_000) } else { 0 }
+            if is_usable && is_viewer {
+                MIN_QUERY_WEIGHT + granted_kbps.min(MAX_WEIGHTED_KBPS)
+            } else {
+                0
+            }
         };
         let total_weight: u32 = self.neighbours.iter().map(get_weight).sum();
         let mut position = self.random.u32(..total_weight.max(1));
@@ -112,9 +132,9 @@ impl<S: Suite> Peer<S> {
             is_sampled
         });
         // A viewer with few neighbours sees little of the overlay through them.
-        let origin_share = ORIGIN_QUERY_SHARE.max(1.0 - total_weight as f32 / 30_000.0);
-        let home = self.origins.home.filter(|_| self.random.f32() < origin_share);
-        if let Some(id) = home.or(sampled.map(|neighbour| neighbour.id)) {
+        let origin_share = ORIGIN_QUERY_SHARE.max(1.0 - total_weight as f32 / AMPLE_QUERY_WEIGHT);
+        let primary = self.origins.primary.filter(|_| self.random.f32() < origin_share);
+        if let Some(id) = primary.or(sampled.map(|neighbour| neighbour.id)) {
             self.send_query(now, id, stripe);
         }
     }
@@ -123,12 +143,12 @@ impl<S: Suite> Peer<S> {
         let bid = self.get_demand(now, stripe, false).bid;
         let is_thin = self.target.playing_count <= 1 && self.link.is_downlink_congested(now);
         let offer_count = if is_thin { OFFER_COUNT / 2 } else { OFFER_COUNT };
-        self.neighbours[id].keep_until(now + IDLE_TIMEOUT);
+        self.neighbours[id].keep_session_until(now + IDLE_TIMEOUT);
         self.neighbours.send_message(now, id, &Message::Query(Query { bid, offer_count }));
     }
 
     pub(super) fn handle_query(&mut self, now: Instant, id: SessionId, query: Query) {
-        self.neighbours[id].keep_until(now + IDLE_TIMEOUT);
+        self.neighbours[id].keep_session_until(now + IDLE_TIMEOUT);
         self.send_advertisement(now, id);
         if let Some(demand) = self.layout.and_then(|layout| Demand::new(query.bid, &layout)) {
             self.send_offers(now, id, &demand, query.offer_count.min(OFFER_COUNT).into());
@@ -144,6 +164,37 @@ impl<S: Suite> Peer<S> {
         count: usize,
     ) {
         let Some(receiver) = self.sessions.get_contact(id) else { return };
+        let mut offered: SmallVec<[SessionId; OFFER_COUNT as usize]> = SmallVec::new();
+        for (_, supplier) in self.rank_suppliers(now, id, demand) {
+            if offered.len() == count || self.neighbours[id].get_outbox_bytes() > OFFER_OUTBOX_LIMIT
+            {
+                break;
+            }
+            let contact = self.sessions.get_contact(supplier);
+            let contact = contact.filter(|c| c.address.is_ipv4() == receiver.address.is_ipv4());
+            if let Some(contact) = contact.filter(|_| !offered.contains(&supplier)) {
+                let advertisement = &mut self.neighbours[supplier].advertisement;
+                let offer = Message::Offer { contact, advertisement: advertisement.clone() };
+                // The best offer is likely to be taken, so its slot is not offered twice.
+                advertisement.take_slot(if offered.is_empty() {
+                    demand.rate
+                } else {
+                    Bitrate::ZERO
+                });
+                self.neighbours.send_message(now, id, &offer);
+                offered.push(supplier);
+            }
+        }
+    }
+
+    /// Returns neighbours other than `id` that would accept `demand`, by increasing cost. One may
+    /// appear more than once.
+    fn rank_suppliers(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        demand: &Demand,
+    ) -> SmallVec<[(f32, SessionId); 32]> {
         let slot_count = self.neighbours.get_slot_count();
         // The parent and the largest children on the stripe are the way up its tree.
         let stripe = demand.get_stripe();
@@ -175,27 +226,7 @@ impl<S: Suite> Peer<S> {
             }
         }
         ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        let mut offered: SmallVec<[SessionId; OFFER_COUNT as usize]> = SmallVec::new();
-        for (_, supplier) in ranked {
-            if offered.len() == count || self.neighbours[id].get_outbox_bytes() > OFFER_OUTBOX_LIMIT
-            {
-                break;
-            }
-            let contact = self.sessions.get_contact(supplier);
-            let contact = contact.filter(|c| c.address.is_ipv4() == receiver.address.is_ipv4());
-            if let Some(contact) = contact.filter(|_| !offered.contains(&supplier)) {
-                let advertisement = &mut self.neighbours[supplier].advertisement;
-                let offer = Message::Offer { contact, advertisement: advertisement.clone() };
-                // The best offer is likely to be taken, so its slot is not offered twice.
-                advertisement.take_slot(if offered.is_empty() {
-                    demand.rate
-                } else {
-                    Bitrate::ZERO
-                });
-                self.neighbours.send_message(now, id, &offer);
-                offered.push(supplier);
-            }
-        }
+        ranked
     }
 
     /// Offers a preempted leaf the child that has taken its slot and has room for it.
@@ -204,13 +235,14 @@ impl<S: Suite> Peer<S> {
         let Some(contact) = self.sessions.get_contact(successor.id) else { return };
         let mut advertisement = self.neighbours[successor.id].advertisement.clone();
         let distance = self.get_offered_distance(now, stripe).unwrap_or_default();
-        advertisement.set_distance(stripe, distance + Duration::from_millis(200));
+        advertisement.set_distance(stripe, distance + HOP_DISTANCE);
         advertisement.preferred.insert(stripe);
         self.neighbours.send_message(now, id, &Message::Offer { contact, advertisement });
     }
 
-    /// Returns whether a viewer may act on a `contact` that a neighbour supplied. Only the descriptor
-    /// names origins: a handshake with a false address would block the one with the true address.
+    /// Returns whether a viewer may act on a `contact` that a neighbour supplied. Only the
+    /// descriptor names origins: a handshake with a false address would block the one with the true
+    /// address.
     fn is_contact_allowed(&self, contact: Contact) -> bool {
         self.is_viewer()
             && self.discovery.address_policy.is_allowed(contact.address)
@@ -225,13 +257,13 @@ impl<S: Suite> Peer<S> {
         advertisement: Advertisement,
     ) {
         let is_usable = self.is_contact_allowed(contact)
-            && crate::wire::PeerTag::from(&contact.key) != self.tag
+            && PeerTag::from(&contact.key) != self.tag
             && now >= self.discovery.view.get_exclusion_end(&contact.key);
         if !is_usable {
             return;
         }
         match self.sessions.find(&contact.key).and_then(|id| self.neighbours.get_mut(id)) {
-            // A neighbour's own word counts for more than hearsay, as long as it is current.
+            // A recent advertisement from the neighbour itself overrides a forwarded one.
             Some(neighbour)
                 if neighbour.advertisement_expires_at - now > View::OFFER_LIFETIME / 2 => {}
             Some(neighbour) => {
@@ -314,7 +346,7 @@ impl<S: Suite> Peer<S> {
 
     /// Keeps sessions to the strongest relays whose base paths are disjoint from this peer's.
     fn select_standbys(&mut self, now: Instant) {
-        let mut suitable: SmallVec<[(u64, SessionId); 32]> = (self.neighbours.iter())
+        let mut suitable: SmallVec<[((bool, u32), SessionId); 32]> = (self.neighbours.iter())
             .filter(|neighbour| {
                 neighbour.kind == NeighbourKind::Viewer
                     && now < neighbour.advertisement_expires_at
@@ -325,12 +357,9 @@ impl<S: Suite> Peer<S> {
                     && self.is_base_independent(neighbour)
             })
             .map(|neighbour| {
-                // A parent or child of another stripe is warm at no further cost.
-                let is_warm = !(neighbour.subscribed | neighbour.granted).is_empty();
-                (
-                    u64::from(is_warm) << 32 | u64::from(neighbour.advertisement.budget_kbps),
-                    neighbour.id,
-                )
+                // A session to a parent or child of another stripe stays open at no further cost.
+                let is_in_use = !(neighbour.subscribed | neighbour.granted).is_empty();
+                ((is_in_use, neighbour.advertisement.budget_kbps), neighbour.id)
             })
             .collect();
         suitable.sort_by_key(|(rank, _)| std::cmp::Reverse(*rank));

@@ -73,21 +73,11 @@ impl<S: Suite> Peer<S> {
 
     fn handle_message(&mut self, now: Instant, id: SessionId, message: Message<'_>) {
         let neighbour = &mut self.neighbours[id];
-        let is_action = matches!(
-            message,
-            Message::Bid(_)
-                | Message::Query(_)
-                | Message::Request { .. }
-                | Message::Renew(_)
-                | Message::Advance { .. }
-                | Message::Introduce { .. }
-                | Message::Punch(_)
-                | Message::Ping { .. }
-        );
-        let is_limited = is_action && neighbour.kind == NeighbourKind::Viewer;
-        let is_ignored = self.supply.is_muted && is_action;
-        if is_ignored || is_limited && !neighbour.charge_actions(now, 1) {
-            return;
+        if is_rate_limited(&message) {
+            let is_viewer = neighbour.kind == NeighbourKind::Viewer;
+            if self.supply.is_uplink_blocked || (is_viewer && !neighbour.charge_actions(now, 1)) {
+                return;
+            }
         }
         match message {
             Message::Block(block) => self.handle_block(now, id, &block),
@@ -164,7 +154,7 @@ impl<S: Suite> Peer<S> {
     fn insert_neighbour(&mut self, now: Instant, id: SessionId, contact: Contact) {
         let kind = self.get_neighbour_kind(&contact.key);
         let mut neighbour = Neighbour::new(now, id, contact.key, kind);
-        neighbour.keep_until(now + IDLE_TIMEOUT);
+        neighbour.keep_session_until(now + IDLE_TIMEOUT);
         neighbour.excluded_until = self.discovery.view.get_exclusion_end(&contact.key);
         self.neighbours.insert(neighbour);
     }
@@ -176,7 +166,7 @@ impl<S: Suite> Peer<S> {
                     self.handle_established(now, id, is_initiator);
                 }
                 SessionEvent::Replaced { id } => {
-                    self.forget_neighbour(now, id);
+                    self.remove_neighbour_state(now, id);
                     self.handle_established(now, id, false);
                 }
                 SessionEvent::Unauthorized { id } => {
@@ -209,7 +199,7 @@ impl<S: Suite> Peer<S> {
         }
         match kind {
             NeighbourKind::Publisher if self.is_origin() => self.attach_feed(now, id),
-            NeighbourKind::Origin if self.is_viewer() => self.greet_origin(now, id),
+            NeighbourKind::Origin if self.is_viewer() => self.request_clock_and_offers(now, id),
             NeighbourKind::Viewer | NeighbourKind::Publisher if self.is_publisher() => {
                 self.remove_neighbour(now, id);
             }
@@ -230,11 +220,11 @@ impl<S: Suite> Peer<S> {
     /// Ends the session with `id` silently.
     pub(super) fn remove_neighbour(&mut self, now: Instant, id: SessionId) {
         self.sessions.close(id);
-        self.forget_neighbour(now, id);
+        self.remove_neighbour_state(now, id);
     }
 
     /// Removes every reference to `id`.
-    fn forget_neighbour(&mut self, now: Instant, id: SessionId) {
+    fn remove_neighbour_state(&mut self, now: Instant, id: SessionId) {
         let Some(neighbour) = self.neighbours.get(id) else { return };
         let (granted, subscribed, bidding) =
             (neighbour.granted, neighbour.subscribed, neighbour.bidding);
@@ -254,4 +244,20 @@ impl<S: Suite> Peer<S> {
         self.origins.remove_neighbour(id);
         self.neighbours.remove(id);
     }
+}
+
+/// Returns whether `message` causes an answer or a pass over the send queue, and so counts as an
+/// action in [`Neighbour::charge_actions`].
+fn is_rate_limited(message: &Message<'_>) -> bool {
+    matches!(
+        message,
+        Message::Bid(_)
+            | Message::Query(_)
+            | Message::Request { .. }
+            | Message::Renew(_)
+            | Message::Advance { .. }
+            | Message::Introduce { .. }
+            | Message::Punch(_)
+            | Message::Ping { .. }
+    )
 }

@@ -1,31 +1,38 @@
 //! Decides how many layers a viewer subscribes to. Layers are taken and released whole.
 
 use super::Peer;
+use super::search::LAYER_ADOPTER_SLOT_COUNT;
 use crate::allocation::path_cost::Supplier;
 use crate::allocation::{Subscription, get_layers_wire_rate, get_stripe_wire_rate};
-use crate::stream::{get_chunk_at, get_chunk_time};
+use crate::stream::{Layout, get_chunk_at, get_chunk_time};
 use crate::wire::{Pong, StripeSet};
 use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
 
-/// An upgrade that has not found all its stripes in this time is given up.
+/// An upgrade that has not found all its stripes in this time is cancelled.
 const UPGRADE_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The range of the delay after a failed upgrade, which doubles with each failure.
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_BACKOFF: Duration = Duration::from_secs(4);
 /// Interval between queries for a layer that nobody offers.
 const UPGRADE_QUERY_INTERVAL: Duration = Duration::from_millis(1_000);
-/// Queries for a new layer that follow each other quickly.
+/// The first queries for a new layer, which are [`FAST_QUERY_INTERVAL`] apart.
 const FAST_QUERY_COUNT: u32 = 5;
+const FAST_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 /// The first keyframe must be due no sooner than this, for the time to fetch it.
 const JOIN_LEAD: Duration = Duration::from_millis(450);
+/// A new layer starts at a switch point at most this long before its bids began.
+const SWITCH_POINT_LOOKBACK: Duration = Duration::from_millis(800);
 /// Losses from before a release are still being found for this long after it.
 const RELEASE_SETTLING: Duration = Duration::from_millis(2_000);
 /// A layer that overflowed the downlink is left for this long at least, unless the estimate
 /// exceeds its rate by [`OVERFLOW_RETRY_FACTOR`].
 const OVERFLOW_HOLD: Duration = Duration::from_secs(6);
 const OVERFLOW_RETRY_FACTOR: f64 = 1.12;
-/// After its downlink has collapsed, a viewer climbs slowly for this long. A token bucket and a
+/// The hold is this many times longer if the same layer overflowed the last time too.
+const REPEATED_OVERFLOW_FACTOR: u64 = 4;
+/// After its downlink has collapsed, a viewer upgrades slowly for this long. A token bucket and a
 /// deep queue could otherwise admit several layers before the first sign of overload.
-const CAUTION_DURATION: Duration = Duration::from_secs(30);
+const SLOW_UPGRADE_DURATION: Duration = Duration::from_secs(30);
 /// A new viewer expects to reach every layer for this long.
 const RAMP_DURATION: Duration = Duration::from_secs(7);
 /// A relay keeps a stripe of a layer that it cannot complete, if this many peers depend on it.
@@ -51,8 +58,8 @@ pub(super) struct LayerTarget {
     pub is_base_refused: bool,
     /// When a layer was last released to relieve the downlink.
     released_at: Instant,
-    /// Until when each new layer must prove itself before the next is tried.
-    cautious_until: Instant,
+    /// Until when [`RELEASE_SETTLING`] must pass between one upgrade and the next.
+    slow_upgrade_until: Instant,
     /// The last layer that overflowed the downlink, and when it may be tried again.
     overflow: Option<(usize, Instant)>,
     joined_at: Instant,
@@ -72,7 +79,7 @@ impl LayerTarget {
             unmet_layer: None,
             is_base_refused: false,
             released_at: Instant::ZERO,
-            cautious_until: Instant::ZERO,
+            slow_upgrade_until: Instant::ZERO,
             overflow: None,
             joined_at: now,
         }
@@ -131,14 +138,14 @@ impl<S: Suite> Peer<S> {
         if self.target.playing_count == 0 && !self.playout.is_ended() {
             let stream_time = self.clock.get_time(now).unwrap_or_default();
             let oldest = stream_time + JOIN_LEAD - self.config.descriptor.playout_delay;
-            let keyframes = (0..u32::BITS).rev().filter(|age| pong.keyframe_mask >> age & 1 == 1);
+            let keyframes = (0..u32::BITS).rev().filter(|age| (pong.keyframe_mask >> age) & 1 == 1);
             let first_chunk = keyframes
                 .map(|age| pong.newest_chunk.saturating_sub(age))
                 .find(|&chunk| get_chunk_time(chunk) >= oldest)
                 .unwrap_or(get_chunk_at(stream_time));
             self.target.playing_count = 1;
             self.set_target_stripes(now, self.get_playing_stripes());
-            for subscription in &mut self.subscriptions[..2] {
+            for subscription in &mut self.subscriptions[..Layout::MAX_BASE_STRIPE_COUNT] {
                 subscription.first_missing_chunk = first_chunk;
                 subscription.verified_at = now;
             }
@@ -172,13 +179,11 @@ impl<S: Suite> Peer<S> {
             self.subscriptions[stripe] = Subscription::default();
         }
         let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
-        for stripe in (stripes - previous)
-            .iter()
-            .filter(|&stripe| stripe > 1 || self.get_layer(stripe) > 0)
-            .collect::<StripeSet>()
-            .iter()
-        {
-            self.subscriptions[stripe].first_missing_chunk = live_chunk;
+        for stripe in (stripes - previous).iter() {
+            // `start_base_layer` sets the first chunk of the base stripes.
+            if stripe >= Layout::MAX_BASE_STRIPE_COUNT || self.get_layer(stripe) > 0 {
+                self.subscriptions[stripe].first_missing_chunk = live_chunk;
+            }
         }
         let get_rate = |stripe| Some(get_stripe_wire_rate(&self.layout?, stripe));
         self.target.rate = stripes.iter().filter_map(get_rate).sum();
@@ -196,7 +201,7 @@ impl<S: Suite> Peer<S> {
         tracing::debug!(limit_kbps = limit.as_kbps(), ?fitting_count, "downlink limit reached");
         if fitting_count.is_none() && limit < get_layers_wire_rate(&layout, 1) * 2 {
             self.downlink_queue.record_collapse(now);
-            self.target.cautious_until = now + CAUTION_DURATION;
+            self.target.slow_upgrade_until = now + SLOW_UPGRADE_DURATION;
         }
         self.release_layers(now, fitting_count.unwrap_or(1), false);
         self.target.released_at = now;
@@ -220,7 +225,7 @@ impl<S: Suite> Peer<S> {
             return;
         }
         // Feedback and bids for enhancements would compete with the rescue of the base layer.
-        if self.supply.is_muted {
+        if self.supply.is_uplink_blocked {
             return self.release_layers(now, 1, false);
         }
         let max_count = self.config.limits.max_layer_count.clamp(1, LAYER_COUNT);
@@ -230,8 +235,8 @@ impl<S: Suite> Peer<S> {
         let is_settled = now - self.target.released_at > RELEASE_SETTLING;
         if self.loss_meter.detect_overflow() && is_settled && self.target.get_layer_count() > 1 {
             self.release_overflowing_layer(now);
-        } else if let Some(layer) = self.find_starved_layer(now) {
-            tracing::debug!(layer, "layer starved");
+        } else if let Some(layer) = self.find_unsupplied_layer(now) {
+            tracing::debug!(layer, "layer has no parent");
             self.release_layers(now, layer, true);
             self.postpone_upgrade(now, layer);
         } else if self.target.upgrade_started_at.is_some_and(|at| now - at > UPGRADE_TIMEOUT) {
@@ -252,7 +257,9 @@ impl<S: Suite> Peer<S> {
         self.release_layers(now, layer, false);
         self.target.released_at = now;
         let is_repeated = self.target.overflow.is_some_and(|(other, _)| other == layer);
-        let hold = self.randomize_delay(OVERFLOW_HOLD * if is_repeated { 4 } else { 1 });
+        let hold = self.randomize_delay(
+            OVERFLOW_HOLD * if is_repeated { REPEATED_OVERFLOW_FACTOR } else { 1 },
+        );
         self.target.overflow = Some((layer, now + hold));
     }
 
@@ -267,14 +274,14 @@ impl<S: Suite> Peer<S> {
 
     /// Returns the lowest enhancement layer with a stripe that has found no parent in time for
     /// playout to go on.
-    fn find_starved_layer(&self, now: Instant) -> Option<usize> {
+    fn find_unsupplied_layer(&self, now: Instant) -> Option<usize> {
         let timeout = self.config.descriptor.playout_delay * 2 / 3;
-        let is_starved = |&stripe: &usize| {
+        let is_unsupplied = |&stripe: &usize| {
             let subscription = &self.subscriptions[stripe];
             subscription.searching_since.is_some_and(|since| now - since > timeout)
                 && self.get_layer(stripe) > 0
         };
-        self.get_playing_stripes().iter().find(is_starved).map(|stripe| self.get_layer(stripe))
+        self.get_playing_stripes().iter().find(is_unsupplied).map(|stripe| self.get_layer(stripe))
     }
 
     fn postpone_upgrade(&mut self, now: Instant, layer: usize) {
@@ -313,7 +320,7 @@ impl<S: Suite> Peer<S> {
             self.target.query_count = self.target.query_count.saturating_add(1);
             let is_fast = self.target.query_count <= FAST_QUERY_COUNT;
             self.target.unmet_layer = self.target.unmet_layer.or((!is_fast).then_some(layer));
-            let interval = UPGRADE_QUERY_INTERVAL / if is_fast { 10 } else { 1 };
+            let interval = if is_fast { FAST_QUERY_INTERVAL } else { UPGRADE_QUERY_INTERVAL };
             self.target.query_at = now + self.randomize_delay(interval);
             let stripe = missing.pick_random(&mut self.random);
             self.query_neighbour(now, stripe);
@@ -339,8 +346,11 @@ impl<S: Suite> Peer<S> {
             }
         };
         let slot_count: u64 = self.iter_suppliers(now, stripe).map(|(_, s)| count_slots(s)).sum();
-        let adoption_count =
-            if mechanisms.insertion && own_slot_count >= 8 { own_slot_count } else { 0 };
+        let adoption_count = if mechanisms.insertion && own_slot_count >= LAYER_ADOPTER_SLOT_COUNT {
+            own_slot_count
+        } else {
+            0
+        };
         !mechanisms.damping || slot_count + adoption_count > missing.len() as u64
     }
 
@@ -356,16 +366,15 @@ impl<S: Suite> Peer<S> {
         self.target.playing_count += 1;
         self.target.upgrade_started_at = None;
         self.target.backoff = MIN_BACKOFF;
-        if now < self.target.cautious_until {
+        if now < self.target.slow_upgrade_until {
             self.target.upgrade_at = now + RELEASE_SETTLING;
         }
         self.target.unmet_layer = None;
         self.target.query_count = 0;
         // The layer can start at the last switch point, if the few segments since are fetched.
         let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
-        let oldest_chunk = get_chunk_at(
-            get_chunk_time(live_chunk) - (now - started_at) - Duration::from_millis(800),
-        );
+        let oldest_chunk =
+            get_chunk_at(get_chunk_time(live_chunk) - (now - started_at) - SWITCH_POINT_LOOKBACK);
         let is_switch_point =
             |&chunk: &u32| self.store.get_header(chunk).is_some_and(|h| h.is_switch_point(layer));
         let first_chunk =

@@ -14,6 +14,10 @@ use crate::{CHUNK_DURATION, Duration, Event, Fault, Instant, SkipReason, Suite};
 const CORRUPTION_EXCLUSION: Duration = Duration::from_secs(24 * 3_600);
 /// Events that may wait for the caller: the skips of a long pause are produced in batches.
 const EVENT_CAPACITY: usize = 4_096;
+/// A neighbour that still pushes a released stripe is told again after this much silence toward it.
+const RELEASE_REPEAT_INTERVAL: Duration = Duration::from_millis(150);
+/// The age of the segments that a peer with [`Fault::Replay`] sends.
+const REPLAY_AGE_CHUNK_COUNT: u32 = 10;
 
 impl<S: Suite> Peer<S> {
     /// At the publisher, sends the signed segments of one chunk to the origins.
@@ -63,11 +67,11 @@ impl<S: Suite> Peer<S> {
         };
         let is_last = stored.index + 1 == stored.block_count;
         match self.store.insert_block(now, id.get_index() as u32, stored) {
-            // Blocks that nobody asked for must not postpone a repair or become its source.
-            InsertOutcome::Pending if !is_parent && !self.is_requested(id, stripe, block.chunk) => {
-            }
             InsertOutcome::Pending => {
-                self.track_partial_segment(now, id, stripe, block.chunk, is_last)
+                // Unrequested blocks must not postpone a repair or become its source.
+                if is_parent || self.is_requested(id, stripe, block.chunk) {
+                    self.track_partial_segment(now, id, stripe, block.chunk, is_last);
+                }
             }
             InsertOutcome::Complete(segment) => self.handle_segment(now, id, &segment),
             InsertOutcome::Duplicate => {
@@ -106,14 +110,15 @@ impl<S: Suite> Peer<S> {
             return false;
         }
         let is_requested = self.is_requested(id, stripe, chunk);
-        if !is_requested && now - self.neighbours[id].sent_at > Duration::from_millis(150) {
+        if !is_requested && now - self.neighbours[id].sent_at > RELEASE_REPEAT_INTERVAL {
             self.send_renewal(now, id);
         }
-        self.target.stripes.contains(stripe) && now >= self.neighbours[id].excluded_until
-            || is_requested
+        is_requested
+            || (self.target.stripes.contains(stripe) && now >= self.neighbours[id].excluded_until)
     }
 
-    /// Returns whether this peer waits for `id` to answer a bid for `stripe`, or a request for `chunk`.
+    /// Returns whether this peer waits for `id` to answer a bid for `stripe`, or a request for
+    /// `chunk`.
     fn is_requested(&mut self, id: SessionId, stripe: usize, chunk: u32) -> bool {
         self.neighbours[id].bidding.contains(stripe)
             || self.repairs.get_repair(stripe, chunk).is_some_and(|r| r.source == Some(id))
@@ -156,7 +161,7 @@ impl<S: Suite> Peer<S> {
 
     fn forward_segment(&mut self, segment: &Arc<Segment>) {
         let (stripe, chunk) = (segment.get_stripe(), segment.get_chunk());
-        let replayed = self.store.get_segment(chunk.saturating_sub(10), stripe);
+        let replayed = self.store.get_segment(chunk.saturating_sub(REPLAY_AGE_CHUNK_COUNT), stripe);
         let sent = if self.has_fault(Fault::Replay) { replayed } else { Some(segment) };
         let Some(sent) = sent.filter(|_| !self.has_fault(Fault::Withhold)) else { return };
         for child in self.supply.iter_receivers(stripe) {
@@ -209,8 +214,8 @@ impl<S: Suite> Peer<S> {
         let has_parent = self.subscriptions[0].get_working_parent().is_some();
         let has_origin = self
             .origins
-            .home
-            .is_some_and(|home| self.neighbours[home].kind == NeighbourKind::Origin);
+            .primary
+            .is_some_and(|primary| self.neighbours[primary].kind == NeighbourKind::Origin);
         if self.origins.is_feed_stalled || now < self.origins.outage_due_until {
             SkipReason::NoFeed
         } else if has_parent {

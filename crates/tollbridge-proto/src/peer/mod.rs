@@ -7,14 +7,16 @@ mod discovery;
 mod dispatch;
 mod layers;
 mod media;
+mod moves;
 mod origins;
 mod parents;
 mod recovery;
+mod requests;
 mod search;
 mod snapshot;
 mod supply;
+mod tick;
 mod transmit;
-mod upkeep;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -49,7 +51,7 @@ pub struct Peer<S: Suite> {
     send_queue: SendQueue,
     repairs: Repairs,
     loss_meter: LossMeter,
-    /// By stripe.
+    /// Indexed by stripe.
     subscriptions: Vec<Subscription>,
     supply: Supply,
     target: LayerTarget,
@@ -59,7 +61,7 @@ pub struct Peer<S: Suite> {
     clock: StreamClock,
     playout: Playout,
     events: VecDeque<Event>,
-    /// At the publisher, segments that wait for their stripe's turn in the chunk period.
+    /// At the publisher, the segments that are not yet sent, ordered by their release time.
     staggered: VecDeque<(Instant, Arc<Segment>)>,
     /// The layout of the newest chunk.
     layout: Option<Layout>,

@@ -1,4 +1,4 @@
-//! Sessions with origins: the publisher's feed, a viewer's home origin, and the stream clock.
+//! Sessions with origins: the publisher's feed, a viewer's primary origin, and the stream clock.
 
 use super::Peer;
 use crate::allocation::Parent;
@@ -8,37 +8,47 @@ use crate::stream::MAX_STRIPE_COUNT;
 use crate::wire::{Message, Pong, TreePath};
 use crate::{Duration, Instant, Suite};
 
+/// Interval between a viewer's pings to its primary origin.
 const VIEWER_PING_INTERVAL: Duration = Duration::from_secs(4);
-const FEED_PING_INTERVAL: Duration = Duration::from_millis(500);
-/// Interval between pings while one is unanswered or the clock is imprecise.
-const PING_RETRY_INTERVAL: Duration = Duration::from_millis(400);
-/// A viewer leaves a home origin that has not answered for this long.
-const HOME_TIMEOUT: Duration = Duration::from_millis(2_200);
-/// The same for a viewer that has lost the base layer.
-const RESCUE_HOME_TIMEOUT: Duration = Duration::from_millis(190);
-/// Origins that such a viewer dials per tick.
-const RESCUE_DIAL_COUNT: usize = 3;
-/// The publisher redials an origin that has been silent for this long.
-const FEED_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// An origin keeps the session of a viewer this long after its last ping.
-const PING_LEASE: Duration = Duration::from_secs(10);
-/// Interval between attempts on different origins, for a viewer without a home.
-const DIAL_INTERVAL: Duration = Duration::from_millis(300);
-/// A viewer changes its home about this often, so that a restarted origin fills again.
-const HOME_DURATION: Duration = Duration::from_secs(120);
-/// An origin without a base segment for this long has no feed, and a viewer asks whether it has.
-const FEED_STALL_LIMIT: Duration = Duration::from_millis(500);
+/// The same while the feed is stalled, or the clock's uncertainty is [`IMPRECISE_CLOCK_LIMIT`] or
+/// more.
+const FAST_PING_INTERVAL: Duration = Duration::from_secs(1);
+const IMPRECISE_CLOCK_LIMIT: Duration = Duration::from_millis(250);
 /// Interval between pings that check whether a thin downlink really has a queue.
 const BUSY_PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Interval between an origin's pings to the publisher.
+const FEED_PING_INTERVAL: Duration = Duration::from_millis(500);
+/// Interval between pings while one is unanswered, or the base layer has just stopped.
+const PING_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+/// An origin keeps the session of a viewer this long after its last ping.
+const PING_LEASE: Duration = Duration::from_secs(10);
+
+/// A viewer leaves a primary origin that has not answered for this long.
+const PRIMARY_TIMEOUT: Duration = Duration::from_millis(2_200);
+/// The same for a viewer that has lost the base layer.
+const RESCUE_PRIMARY_TIMEOUT: Duration = Duration::from_millis(190);
+/// Origins that such a viewer dials per tick.
+const RESCUE_DIAL_COUNT: usize = 3;
+/// Interval between attempts on different origins, for a viewer without a primary origin.
+const DIAL_INTERVAL: Duration = Duration::from_millis(300);
+/// The same after an origin has refused the viewer's token.
+const UNAUTHORIZED_DIAL_INTERVAL: Duration = Duration::from_secs(6);
+/// A viewer changes its primary origin about this often, so that a restarted origin fills again.
+const PRIMARY_DURATION: Duration = Duration::from_secs(120);
 /// While no origin has a feed, a viewer tries another about this often.
-const STALLED_HOME_DURATION: Duration = Duration::from_secs(5);
+const STALLED_PRIMARY_DURATION: Duration = Duration::from_secs(5);
+
+/// The publisher redials an origin that has been silent for this long.
+const FEED_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// An origin without a base segment for this long has no feed, and a viewer asks whether it has.
+const FEED_STALL_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct OriginState {
-    /// The source of the clock: a viewer's home origin, or an origin's publisher.
-    pub home: Option<SessionId>,
-    /// When the viewer next lets another origin become its home.
-    pub home_expires_at: Instant,
+    /// The source of the clock: a viewer's primary origin, or an origin's publisher.
+    pub primary: Option<SessionId>,
+    /// When the viewer next lets another origin become its primary origin.
+    pub primary_expires_at: Instant,
     /// When the oldest unanswered ping left.
     unanswered_since: Option<Instant>,
     pinged_at: Instant,
@@ -49,7 +59,7 @@ pub(super) struct OriginState {
     /// A wall clock reading, and when it was taken.
     pub unix_time: Option<(Instant, Duration)>,
     pub is_unauthorized: bool,
-    /// Whether the home origin receives nothing from the publisher.
+    /// Whether the primary origin receives nothing from the publisher.
     pub is_feed_stalled: bool,
     /// Until when the chunks that are due belong to an outage of the feed that has ended.
     pub outage_due_until: Instant,
@@ -58,15 +68,14 @@ pub(super) struct OriginState {
 impl OriginState {
     pub fn new(random: &mut fastrand::Rng) -> Self {
         Self {
-            home: None,
-            home_expires_at: Instant::NEVER,
+            primary: None,
+            primary_expires_at: Instant::NEVER,
             unanswered_since: None,
             pinged_at: Instant::ZERO,
             ping_at: Instant::ZERO,
             dial_at: Instant::ZERO,
             dial_index: random.u16(..).into(),
             unix_time: None,
-
             is_unauthorized: false,
             is_feed_stalled: false,
             outage_due_until: Instant::ZERO,
@@ -74,7 +83,7 @@ impl OriginState {
     }
 
     pub fn remove_neighbour(&mut self, id: SessionId) {
-        self.home.take_if(|home| *home == id);
+        self.primary.take_if(|primary| *primary == id);
     }
 }
 
@@ -90,7 +99,7 @@ impl<S: Suite> Peer<S> {
             && !self.origins.is_feed_stalled;
         let is_busy = self.is_viewer() && self.is_downlink_busy(now);
         if self.is_viewer() && !self.playout.is_ended() {
-            self.replace_home(now, is_stall_unexplained && !is_busy);
+            self.replace_primary_origin(now, is_stall_unexplained && !is_busy);
         }
         let interval = if is_stall_unexplained && self.is_in_rescue(now) {
             PING_RETRY_INTERVAL
@@ -99,13 +108,13 @@ impl<S: Suite> Peer<S> {
         } else {
             Duration::MAX
         };
-        if let Some(home) = self.origins.home
+        if let Some(primary) = self.origins.primary
             && now >= self.origins.ping_at.min(self.origins.pinged_at + interval)
         {
             self.origins.pinged_at = now;
             self.origins.ping_at = now + PING_RETRY_INTERVAL + self.get_own_queue_delay();
             self.origins.unanswered_since.get_or_insert(now);
-            self.send_ping(now, home);
+            self.send_ping(now, primary);
         }
     }
 
@@ -114,31 +123,36 @@ impl<S: Suite> Peer<S> {
         now - self.subscriptions[0].verified_at < self.config.descriptor.playout_delay
     }
 
-    /// Dials other origins while the home is missing, silent or expired: all of them within a
-    /// fraction of a second if the viewer has just lost the base layer, as in a partition.
-    fn replace_home(&mut self, now: Instant, is_base_lost: bool) {
+    /// Dials other origins while the primary origin is missing, silent or expired: all of them
+    /// within a fraction of a second if the viewer has just lost the base layer, as in a partition.
+    fn replace_primary_origin(&mut self, now: Instant, is_base_lost: bool) {
         let silence = self.origins.unanswered_since.map_or(Duration::ZERO, |since| now - since);
-        let timeout = if is_base_lost { RESCUE_HOME_TIMEOUT } else { HOME_TIMEOUT };
+        let timeout = if is_base_lost { RESCUE_PRIMARY_TIMEOUT } else { PRIMARY_TIMEOUT };
         if silence >= timeout + self.get_own_queue_delay() {
-            self.origins.home = None;
+            self.origins.primary = None;
             self.origins.unanswered_since = None;
         }
-        if self.origins.home.is_none()
+        if self.origins.primary.is_none()
             && is_base_lost
             && self.is_in_rescue(now)
-            && !self.supply.is_muted
+            && !self.supply.is_uplink_blocked
         {
             (0..RESCUE_DIAL_COUNT).for_each(|_| self.dial_next_origin(now));
-        } else if (self.origins.home.is_none() || now >= self.origins.home_expires_at)
+        } else if (self.origins.primary.is_none() || now >= self.origins.primary_expires_at)
             && now >= self.origins.dial_at
         {
-            let factor = if self.origins.is_unauthorized { 20 } else { 1 };
-            self.origins.dial_at = now + DIAL_INTERVAL * factor;
+            let interval = if self.origins.is_unauthorized {
+                UNAUTHORIZED_DIAL_INTERVAL
+            } else {
+                DIAL_INTERVAL
+            };
+            self.origins.dial_at = now + interval;
             self.dial_next_origin(now);
         }
     }
 
-    /// Contacts the next origin in the descriptor, which becomes the home if one is needed.
+    /// Contacts the next origin in the descriptor, which becomes the primary origin if one is
+    /// needed.
     pub(super) fn dial_next_origin(&mut self, now: Instant) {
         let origins = &self.config.descriptor.origins;
         self.origins.dial_index += 1;
@@ -149,15 +163,15 @@ impl<S: Suite> Peer<S> {
             && self.neighbours[id].is_connected
             && now - self.neighbours[id].sent_at > DIAL_INTERVAL / 2
         {
-            self.greet_origin(now, id);
+            self.request_clock_and_offers(now, id);
         }
     }
 
     /// Keeps a session from the publisher to every origin.
     fn maintain_feeds(&mut self, now: Instant) {
-        for index in 0..self.config.descriptor.origins.len() {
-            // An origin with several addresses is tried at each in turn.
-            let count = self.config.descriptor.origins.len();
+        let count = self.config.descriptor.origins.len();
+        for index in 0..count {
+            // The random offset lets each address of an origin with several be tried first.
             let origin = self.config.descriptor.origins[(index + self.origins.dial_index) % count];
             if let Some(id) = self.connect_neighbour(now, origin)
                 && now - self.neighbours[id].received_at > FEED_TIMEOUT
@@ -170,7 +184,7 @@ impl<S: Suite> Peer<S> {
 
     /// Makes the publisher the parent of every stripe at an origin.
     pub(super) fn attach_feed(&mut self, now: Instant, id: SessionId) {
-        self.origins.home = Some(id);
+        self.origins.primary = Some(id);
         self.origins.ping_at = now + PING_RETRY_INTERVAL;
         self.send_ping(now, id);
         for stripe in 0..MAX_STRIPE_COUNT {
@@ -180,7 +194,7 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Asks an origin for the clock, and a viewer that lacks the base layer also for relays.
-    pub(super) fn greet_origin(&mut self, now: Instant, id: SessionId) {
+    pub(super) fn request_clock_and_offers(&mut self, now: Instant, id: SessionId) {
         if self.subscriptions[0].get_working_parent().is_none() {
             self.send_query(now, id, 0);
         }
@@ -198,7 +212,7 @@ impl<S: Suite> Peer<S> {
         if self.is_viewer() || self.drain_deadline.is_some() {
             return;
         }
-        self.neighbours[id].keep_until(now + PING_LEASE);
+        self.neighbours[id].keep_session_until(now + PING_LEASE);
         let newest_chunk = self.store.get_newest_header().map_or(0, |header| header.chunk);
         let is_keyframe = |age: &u32| {
             let header = newest_chunk.checked_sub(*age).and_then(|c| self.store.get_header(c));
@@ -213,7 +227,9 @@ impl<S: Suite> Peer<S> {
             is_feed_stalled: self.is_base_silent(now),
             has_ended: self.store.get_newest_header().is_some_and(|header| header.is_last),
             newest_chunk,
-            keyframe_mask: (0..u32::BITS).filter(is_keyframe).fold(0, |mask, age| mask | 1 << age),
+            keyframe_mask: (0..u32::BITS)
+                .filter(is_keyframe)
+                .fold(0, |mask, age| mask | (1 << age)),
         };
         if self.is_origin() {
             self.send_advertisement(now, id);
@@ -225,25 +241,28 @@ impl<S: Suite> Peer<S> {
         self.layout.is_none() || now - self.subscriptions[0].verified_at > FEED_STALL_LIMIT
     }
 
-    /// Makes the origin `id`, which has just answered, the home if it is better than the present one.
-    fn select_home(&mut self, now: Instant, id: SessionId, is_feed_stalled: bool) {
+    /// Makes the origin `id`, which has just answered, the primary origin if it is better than the
+    /// present one.
+    fn select_primary_origin(&mut self, now: Instant, id: SessionId, is_feed_stalled: bool) {
         let was_stalled = self.origins.is_feed_stalled;
-        let is_expired = self.origins.home.is_none() || now >= self.origins.home_expires_at;
-        if is_expired || was_stalled && !is_feed_stalled {
-            let duration = if is_feed_stalled { STALLED_HOME_DURATION } else { HOME_DURATION };
-            self.origins.home = Some(id);
-            self.origins.home_expires_at = now + self.randomize_delay(duration * 2 / 3);
+        let is_expired = self.origins.primary.is_none() || now >= self.origins.primary_expires_at;
+        if is_expired || (was_stalled && !is_feed_stalled) {
+            let duration =
+                if is_feed_stalled { STALLED_PRIMARY_DURATION } else { PRIMARY_DURATION };
+            self.origins.primary = Some(id);
+            self.origins.primary_expires_at = now + self.randomize_delay(duration * 2 / 3);
         }
-        if self.origins.home == Some(id) {
+        if self.origins.primary == Some(id) {
             self.set_feed_stalled(now, is_feed_stalled);
             // One origin may have lost its feed alone, so a second one is asked at once.
             if is_feed_stalled && !was_stalled {
-                self.origins.home_expires_at = now;
+                self.origins.primary_expires_at = now;
             }
         }
     }
 
-    /// When the feed resumes, each parent gets the full time to deliver, as after a grant.
+    /// Records whether the feed is stalled. When it resumes, each parent gets the full time to
+    /// deliver, as after a grant.
     pub(super) fn set_feed_stalled(&mut self, now: Instant, is_stalled: bool) {
         let was_stalled = std::mem::replace(&mut self.origins.is_feed_stalled, is_stalled);
         let outage = now - self.subscriptions[0].verified_at;
@@ -268,7 +287,7 @@ impl<S: Suite> Peer<S> {
         self.origins.is_unauthorized = false;
         self.downlink_queue.record_round_trip(now, now - sent_at, &self.link);
         if self.is_viewer() {
-            self.select_home(now, id, pong.is_feed_stalled);
+            self.select_primary_origin(now, id, pong.is_feed_stalled);
         }
         if let Some(stream_time) = pong.stream_time {
             self.clock.record_sample(now, sent_at, stream_time);
@@ -278,13 +297,13 @@ impl<S: Suite> Peer<S> {
             }
             self.play_due_chunks(now);
         }
-        if self.origins.home == Some(id) {
+        if self.origins.primary == Some(id) {
             self.origins.unanswered_since = None;
-            let is_precise = self.clock.get_uncertainty() < Duration::from_millis(250);
+            let is_precise = self.clock.get_uncertainty() < IMPRECISE_CLOCK_LIMIT;
             self.origins.ping_at = now
                 + match (self.is_viewer(), is_precise && !self.origins.is_feed_stalled) {
                     (true, true) => VIEWER_PING_INTERVAL,
-                    (true, false) => VIEWER_PING_INTERVAL / 4,
+                    (true, false) => FAST_PING_INTERVAL,
                     (false, _) => FEED_PING_INTERVAL,
                 };
         }

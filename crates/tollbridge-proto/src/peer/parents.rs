@@ -32,7 +32,15 @@ const STALL_HOLD_PER_HOP: Duration = Duration::from_millis(100);
 const REPAIRED_STALL_HOLD: Duration = Duration::from_millis(2_500);
 /// A viewer that an origin still refuses after searching this long concludes that uplink is short.
 const BASE_REFUSAL_DELAY: Duration = Duration::from_millis(1_500);
+/// After any refusal by a full origin, the primary origin changes within one to two times this
+/// delay.
+const REFUSED_PRIMARY_DURATION: Duration = Duration::from_secs(5);
+/// A new parent gets its first renewal within this time.
+const FIRST_RENEWAL_DELAY: Duration = Duration::from_millis(500);
+/// Times that a release is repeated while the downlink is congested.
 const RELEASE_REPEAT_COUNT: u8 = 2;
+/// A lag above this share of the playout delay is excessive.
+const MAX_LAG_SHARE: f64 = 0.6;
 /// A parent that was left for missing what it granted is avoided for this long.
 const FAILURE_EXCLUSION: Duration = Duration::from_secs(20);
 /// Time for which a neighbour that refused or revoked a stripe gets no bid for it.
@@ -51,7 +59,8 @@ impl<S: Suite> Peer<S> {
 
     /// Returns whether `stripe` arrives so late that a repair or another hop might miss playout.
     pub(super) fn is_lag_excessive(&self, stripe: usize) -> bool {
-        self.subscriptions[stripe].lag > self.config.descriptor.playout_delay.scale_by(0.6)
+        self.subscriptions[stripe].lag
+            > self.config.descriptor.playout_delay.scale_by(MAX_LAG_SHARE)
     }
 
     pub(super) fn check_parents(&mut self, now: Instant) {
@@ -76,7 +85,8 @@ impl<S: Suite> Peer<S> {
                 let neighbour = &self.neighbours[id];
                 let silence_ms = (now - neighbour.received_at).as_millis();
                 let is_stalled = neighbour.stalled.contains(stripe);
-                tracing::debug!(stripe, parent = ?self.get_address(id), silence_ms, is_stalled, "parent fails");
+                let parent = self.get_address(id);
+                tracing::debug!(stripe, ?parent, silence_ms, is_stalled, "parent fails");
             }
             if let Some(parent) = &mut self.subscriptions[stripe].parent {
                 parent.is_failing = is_failing;
@@ -98,7 +108,8 @@ impl<S: Suite> Peer<S> {
             return is_overdue || now - neighbour.received_at > SILENCE_LIMIT + queue_delay;
         }
         let is_base = self.get_layer(stripe) == 0;
-        if now - neighbour.received_at > if is_base { BASE_SILENCE_LIMIT } else { SILENCE_LIMIT } {
+        let silence_limit = if is_base { BASE_SILENCE_LIMIT } else { SILENCE_LIMIT };
+        if now - neighbour.received_at > silence_limit {
             return true;
         }
         let outage = now - self.subscriptions[stripe].verified_at;
@@ -153,7 +164,8 @@ impl<S: Suite> Peer<S> {
             self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
             return self.send_renewal(now, id);
         }
-        tracing::debug!(stripe, parent = ?self.get_address(id), depth = path.get_depth(), "granted");
+        let depth = path.get_depth();
+        tracing::debug!(stripe, parent = ?self.get_address(id), depth, "granted");
         self.withdraw_bids(now, stripe);
         // A draining parent still sends the newest chunk, so a request would only duplicate it.
         let is_handover = self.subscriptions[stripe].parent.as_ref().is_some_and(|p| p.is_draining);
@@ -172,7 +184,7 @@ impl<S: Suite> Peer<S> {
         let neighbour = &mut self.neighbours[id];
         neighbour.subscribed.insert(stripe);
         neighbour.stalled.remove(stripe);
-        neighbour.renew_at = neighbour.renew_at.min(now + Duration::from_millis(500));
+        neighbour.renew_at = neighbour.renew_at.min(now + FIRST_RENEWAL_DELAY);
         let subscription = &mut self.subscriptions[stripe];
         self.counters.parent_change_count += u64::from(subscription.had_parent);
         self.counters.base_parent_change_count += u64::from(subscription.had_parent && is_base);
@@ -199,7 +211,7 @@ impl<S: Suite> Peer<S> {
         if !self.neighbours[id].bidding.contains(stripe) {
             return;
         }
-        tracing::debug!(stripe, seller = ?self.get_address(id), is_full, "refused");
+        tracing::debug!(stripe, supplier = ?self.get_address(id), is_full, "refused");
         self.counters.refused_bid_count += 1;
         self.remove_bid(id, stripe);
         self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
@@ -209,9 +221,9 @@ impl<S: Suite> Peer<S> {
                 subscription.searching_since.is_some_and(|since| now - since > BASE_REFUSAL_DELAY);
             self.target.is_base_refused |=
                 self.get_layer(stripe) == 0 && subscription.parent.is_none() && is_overdue;
-            // Another origin may have room, so the home changes sooner.
-            let expires_at = now + self.randomize_delay(Duration::from_secs(5));
-            self.origins.home_expires_at = self.origins.home_expires_at.min(expires_at);
+            // Another origin may have room, so the primary origin changes sooner.
+            let expires_at = now + self.randomize_delay(REFUSED_PRIMARY_DURATION);
+            self.origins.primary_expires_at = self.origins.primary_expires_at.min(expires_at);
         }
         self.search_parent(now, stripe);
     }
@@ -230,7 +242,7 @@ impl<S: Suite> Peer<S> {
         let neighbour = &mut self.neighbours[id];
         neighbour.record_refusal(now, stripe, REFUSAL_BACKOFF);
         neighbour.advertisement.spare_kbps = 0;
-        neighbour.keep_until(now + IDLE_TIMEOUT);
+        neighbour.keep_session_until(now + IDLE_TIMEOUT);
         match &mut self.subscriptions[stripe].parent {
             Some(parent) if is_draining => (parent.is_draining, parent.is_failing) = (true, true),
             _ => self.detach_parent(stripe),

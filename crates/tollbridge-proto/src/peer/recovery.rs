@@ -4,13 +4,14 @@
 //! change cannot flood its downlink.
 
 use super::Peer;
+use super::discovery::MIN_SUPPLIER_SPARE_KBPS;
 use super::dispatch::IDLE_TIMEOUT;
 use crate::membership::{Neighbour, NeighbourKind};
-use crate::relay::{Repair, Transfer};
+use crate::relay::Repair;
 use crate::session::SessionId;
 use crate::stream::{get_chunk_at, get_chunk_time};
 use crate::wire::{Message, StripeSet};
-use crate::{CHUNK_DURATION, Duration, Fault, Instant, Suite};
+use crate::{CHUNK_DURATION, Duration, Instant, Suite};
 
 /// Silence inside a segment after which its tail counts as lost.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(160);
@@ -26,25 +27,17 @@ const LIVENESS_LIMIT: Duration = Duration::from_millis(400);
 const STRIPE_FETCH_LIMIT: usize = 2;
 /// Whole segments of all stripes that may be requested at once, on a downlink with room.
 const FETCH_LIMIT: usize = 6;
-/// A request from a neighbour that is not a child counts as this many actions.
-const FOREIGN_REQUEST_COST: u64 = 2;
-/// The same for a base relay's request during a backlog. It holds a false relay to 8 segments a second.
-const EXEMPT_REQUEST_COST: u64 = 4;
-/// Segments for neighbours that are not children may use half of the spare uplink, and displace
-/// this share of the enhancement layers. More would be a way around admission control.
-const FOREIGN_SHARE: f64 = 0.025;
-const FOREIGN_BASE_SHARE: f64 = 0.6;
-/// A whole segment is sent on request only while less than this waits in its layer and below.
-const CATCH_UP_BACKLOG_LIMIT: Duration = Duration::from_millis(500);
-/// Such segments may run ahead of their rate by this much.
-const FOREIGN_BURST_DURATION: Duration = Duration::from_millis(700);
-/// Neighbours stand in for a parent for this long at most. Then the viewer has to be admitted.
-const FOREIGN_REPAIR_DURATION: Duration = Duration::from_secs(4);
+/// During a stall, a base segment is expected after the stripe's lag, but at most this long.
+const MAX_EXPECTED_LAG: Duration = Duration::from_millis(600);
+/// Neighbours replace a parent for this long at most. Then the viewer has to be admitted.
+const NEIGHBOUR_REPAIR_DURATION: Duration = Duration::from_secs(4);
+/// Requests for one enhancement segment to neighbours other than the parent.
+const NEIGHBOUR_ATTEMPT_COUNT: u8 = 3;
+/// A neighbour with a greater budget is a preferred source of base segments, even when it is full.
+const LARGE_BUDGET_KBPS: u32 = 2_000;
 /// An origin that declines a request gets no other for this long. When a large subtree stalls, the
 /// answers to immediate retries would take the uplink that its relays need.
 const ORIGIN_DECLINE_BACKOFF: Duration = Duration::from_millis(600);
-/// Requests for one enhancement segment to neighbours other than the parent.
-const FOREIGN_ATTEMPT_COUNT: u8 = 3;
 
 impl<S: Suite> Peer<S> {
     /// Arms the timer that requests the rest of a segment of which `id` has just sent a block.
@@ -130,7 +123,7 @@ impl<S: Suite> Peer<S> {
                 last = last.max(last_urgent_chunk);
             }
             if is_stalled {
-                let expected_lag = subscription.lag.min(Duration::from_millis(600));
+                let expected_lag = subscription.lag.min(MAX_EXPECTED_LAG);
                 last = last.max(get_chunk_at(stream_time - expected_lag - BASE_STALL_LIMIT / 2));
             }
             let mut stripe_fetch_count = 0;
@@ -206,13 +199,13 @@ impl<S: Suite> Peer<S> {
             let (is_base, is_congested) = (self.get_layer(stripe) == 0, self.is_downlink_busy(now));
             self.loss_meter.record_lost_blocks(is_base, blocks.count_ones(), is_congested);
         }
-        tracing::debug!(stripe, chunk, blocks, source = ?self.get_address(id), is_parent = self.neighbours[id].subscribed.contains(stripe), "request");
+        let is_parent = self.neighbours[id].subscribed.contains(stripe);
+        tracing::debug!(stripe, chunk, blocks, source = ?self.get_address(id), is_parent, "request");
         repair.was_fetched |= repair.is_fetching;
-        let is_foreign = !self.neighbours[id].subscribed.contains(stripe);
-        repair.foreign_request_count =
-            repair.foreign_request_count.saturating_add(is_foreign.into());
+        repair.non_parent_request_count =
+            repair.non_parent_request_count.saturating_add(u8::from(!is_parent));
         repair.deadline = now + REQUEST_TIMEOUT + self.get_own_queue_delay();
-        self.neighbours[id].keep_until(now + IDLE_TIMEOUT);
+        self.neighbours[id].keep_session_until(now + IDLE_TIMEOUT);
         self.neighbours.send_message(
             now,
             id,
@@ -235,44 +228,16 @@ impl<S: Suite> Peer<S> {
         let is_urgent = repair.chunk <= self.get_last_urgent_chunk(stream_time)
             || self.is_base_stalled(now, stripe);
         let is_base = self.get_layer(stripe) == 0;
-        let is_entitled = subscription.had_parent
+        let is_eligible = subscription.had_parent
             && !self.target.is_base_refused
             && subscription
                 .searching_since
-                .is_none_or(|since| now - since < FOREIGN_REPAIR_DURATION)
-            && (is_base || repair.foreign_request_count < FOREIGN_ATTEMPT_COUNT);
-        if !is_urgent || !is_entitled || !self.config.mechanisms.neighbour_repair {
+                .is_none_or(|since| now - since < NEIGHBOUR_REPAIR_DURATION)
+            && (is_base || repair.non_parent_request_count < NEIGHBOUR_ATTEMPT_COUNT);
+        if !is_urgent || !is_eligible || !self.config.mechanisms.neighbour_repair {
             return None;
         }
         let age = stream_time - get_chunk_time(repair.chunk);
-        let failure_count = repair.failed_sources.len();
-        let get_rank = |neighbour: &Neighbour| {
-            // A parent that is behind on its own stripes would be as slow with this request.
-            let is_behind =
-                |stripe: usize| !self.subscriptions[stripe].is_flowing(now, LIVENESS_LIMIT);
-            let is_live = now - neighbour.received_at < LIVENESS_LIMIT
-                && !neighbour.subscribed.iter().any(is_behind);
-            let distance = neighbour.advertisement.get_distance(stripe);
-            let rank = match neighbour.kind {
-                // An origin's uplink is the last resort, and is kept for the base layer.
-                NeighbourKind::Origin if is_base && is_live && failure_count > 0 => 8,
-                NeighbourKind::Origin if is_base => 2 + u32::from(is_live),
-                NeighbourKind::Origin | NeighbourKind::Publisher => return None,
-                NeighbourKind::Viewer if !is_base && distance.is_none_or(|d| d > age) => {
-                    return None;
-                }
-                NeighbourKind::Viewer => {
-                    u32::from(distance.is_some_and(|distance| distance < age))
-                        + u32::from(
-                            neighbour.advertisement.budget_kbps > 2_000 && is_base
-                                || neighbour.advertisement.spare_kbps > 200,
-                        )
-                        + 3 * u32::from(is_live)
-                        + 2 * u32::from(self.is_base_independent(neighbour) || !is_base)
-                }
-            };
-            Some(rank)
-        };
         let mut random = self.random.clone();
         let candidates = self.neighbours.iter().filter(|neighbour| {
             neighbour.is_connected
@@ -280,10 +245,54 @@ impl<S: Suite> Peer<S> {
                 && now >= neighbour.excluded_until.max(neighbour.declined_until)
                 && !(neighbour.granted | neighbour.subscribed).contains(stripe)
         });
-        let best =
-            candidates.filter_map(|n| Some((get_rank(n)?, random.u16(..), n.id.get_index()))).max();
+        let ranked = candidates.filter_map(|neighbour| {
+            let rank = self.rank_source(now, neighbour, repair, age)?;
+            Some((rank, random.u16(..), neighbour.id.get_index()))
+        });
+        let best = ranked.max();
         self.random = random;
-        self.neighbours.get_slot(best?.2).map(|neighbour| neighbour.id)
+        let (_, _, index) = best?;
+        self.neighbours.get_slot(index).map(|neighbour| neighbour.id)
+    }
+
+    /// Returns the preference for `neighbour` as the source of a segment that was published `age`
+    /// ago, from 0 to 8, or `None` if it is not to be asked.
+    fn rank_source(
+        &self,
+        now: Instant,
+        neighbour: &Neighbour,
+        repair: &Repair,
+        age: Duration,
+    ) -> Option<u32> {
+        let is_base = self.get_layer(repair.stripe) == 0;
+        // A parent that is behind on its own stripes would be as slow with this request.
+        let is_behind = |stripe: usize| !self.subscriptions[stripe].is_flowing(now, LIVENESS_LIMIT);
+        let is_live = now - neighbour.received_at < LIVENESS_LIMIT
+            && !neighbour.subscribed.iter().any(is_behind);
+        let advertisement = &neighbour.advertisement;
+        let distance = advertisement.get_distance(repair.stripe);
+        match neighbour.kind {
+            // An origin's uplink is kept for the base layer. It ranks above every viewer only after
+            // another source has failed.
+            NeighbourKind::Origin if is_base && is_live && !repair.failed_sources.is_empty() => {
+                Some(8)
+            }
+            NeighbourKind::Origin if is_base => Some(2 + u32::from(is_live)),
+            NeighbourKind::Origin | NeighbourKind::Publisher => None,
+            NeighbourKind::Viewer if !is_base && distance.is_none_or(|d| d > age) => None,
+            NeighbourKind::Viewer => {
+                let is_independent = !is_base || self.is_base_independent(neighbour);
+                let has_segment = distance.is_some_and(|distance| distance < age);
+                let has_uplink = advertisement.spare_kbps > MIN_SUPPLIER_SPARE_KBPS
+                    || (is_base && advertisement.budget_kbps > LARGE_BUDGET_KBPS);
+                Some(
+                    3 * u32::from(is_live)
+                        + 2 * u32::from(is_independent)
+                        + u32::from(has_segment)
+                        + u32::from(has_uplink),
+                )
+            }
+        }
     }
 
     pub(super) fn handle_unavailable(
@@ -301,88 +310,6 @@ impl<S: Suite> Peer<S> {
             if self.neighbours[id].kind == NeighbourKind::Origin {
                 self.neighbours[id].declined_until = now + ORIGIN_DECLINE_BACKOFF;
             }
-        }
-    }
-
-    pub(super) fn handle_request(
-        &mut self,
-        now: Instant,
-        id: SessionId,
-        stripe: u8,
-        chunk: u32,
-        blocks: u64,
-    ) {
-        if self.has_fault(Fault::Withhold) || self.has_fault(Fault::Replay) {
-            return;
-        }
-        let children = self.supply.auction.get_children(stripe.into()).iter();
-        let is_expedited =
-            children.filter(|child| child.id == id).any(|child| child.demand.is_base_relay());
-        // A request from before the grant may wait behind all expedited transfers.
-        match self.send_queue.find_transfer(id, stripe, chunk) {
-            Some(queued) if queued.is_expedited || !is_expedited => return,
-            Some(_) => self
-                .send_queue
-                .cancel_transfers(|t| (t.id, t.stripe, t.chunk) == (id, stripe, chunk)),
-            None => {}
-        }
-        let segment = self.store.get_segment(chunk, stripe.into());
-        let transfer = segment.filter(|_| chunk >= self.first_useful_chunk).map(|segment| {
-            let blocks = if blocks == 0 { u64::MAX } else { blocks };
-            Transfer { is_expedited, ..Transfer::new(id, segment, blocks, true) }
-        });
-        match transfer.filter(|transfer| self.is_request_served(now, transfer)) {
-            Some(transfer) => self.send_queue.push_transfer(transfer),
-            None => self.neighbours.send_message(now, id, &Message::Unavailable { stripe, chunk }),
-        }
-    }
-
-    /// Children are always served. Others are served as far as that does not delay the children.
-    fn is_request_served(&mut self, now: Instant, transfer: &Transfer) -> bool {
-        let (id, stripe) = (transfer.id, usize::from(transfer.stripe));
-        let backlog = self
-            .link
-            .get_uplink_capacity()
-            .get_transfer_time(self.send_queue.get_backlog_bytes_through(transfer.layer));
-        let neighbour = &mut self.neighbours[id];
-        neighbour.keep_until(now + IDLE_TIMEOUT);
-        if neighbour.kind == NeighbourKind::Origin {
-            return true;
-        }
-        // Catching up must not build a backlog that would make every other child late. A base
-        // relay is exempt, because its whole subtree would skip the segment.
-        let is_whole = transfer.blocks.count_ones() as usize == transfer.segment.get_block_count();
-        if is_whole
-            && backlog > CATCH_UP_BACKLOG_LIMIT
-            && !(transfer.is_expedited && neighbour.charge_actions(now, EXEMPT_REQUEST_COST))
-        {
-            return false;
-        }
-        if neighbour.granted.contains(stripe) {
-            return true;
-        }
-        if !neighbour.charge_actions(now, FOREIGN_REQUEST_COST) || !self.may_relay() {
-            return false;
-        }
-        let is_base = self.get_layer(stripe) == 0;
-        let share = if is_base { FOREIGN_BASE_SHARE } else { FOREIGN_SHARE };
-        let rate = self.supply.get_spare() / 2
-            + self.supply.auction.get_enhancement_rate().scale_by(share);
-        let time = &mut self.supply.foreign_repair_times[usize::from(!is_base)];
-        let end = (*time).max(now) + rate.get_transfer_time(transfer.get_backlog_bytes());
-        let is_served = end <= now + FOREIGN_BURST_DURATION;
-        if is_served {
-            *time = end;
-        }
-        is_served
-    }
-
-    pub(super) fn handle_advance(&mut self, id: SessionId, stripe: u8, first_chunk: u32) {
-        if self.neighbours[id].granted.contains(stripe.into()) {
-            self.supply.auction.advance_child(id, stripe.into(), first_chunk);
-            self.send_queue.cancel_transfers(|t| {
-                t.id == id && t.stripe == stripe && t.chunk < first_chunk && !t.is_repair
-            });
         }
     }
 }

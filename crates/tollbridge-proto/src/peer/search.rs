@@ -1,4 +1,4 @@
-//! Chooses where to bid: for a stripe that needs a parent, and for a voluntary move.
+//! Chooses where to bid for a stripe that needs a parent.
 
 use super::Peer;
 use super::dispatch::IDLE_TIMEOUT;
@@ -7,7 +7,7 @@ use crate::allocation::path_cost::Supplier;
 use crate::allocation::{Demand, PendingBid};
 use crate::membership::{Neighbour, NeighbourKind};
 use crate::session::{PublicKey, SessionId};
-use crate::stream::{Layout, get_chunk_at};
+use crate::stream::get_chunk_at;
 use crate::wire::{Bid, Message};
 use crate::{Duration, Instant, Suite};
 
@@ -17,6 +17,12 @@ const BID_TIMEOUT: Duration = Duration::from_millis(300);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(350);
 /// A search waits this long for an offer of idle uplink before it preempts or uses an origin.
 const OFFER_WAIT: Duration = Duration::from_millis(180);
+/// Interval between the queries of a search for the base layer. Higher layers take twice as long.
+const QUERY_INTERVAL: Duration = Duration::from_millis(90);
+/// The same after [`RESCUE_DURATION`], or while the feed is stalled.
+const SLOW_QUERY_INTERVAL: Duration = Duration::from_millis(450);
+/// The least such interval once an origin has refused the base layer.
+const REFUSED_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// A viewer that has lacked the base layer for this long bids in parallel and dials every origin.
 const RESCUE_DELAY: Duration = Duration::from_millis(250);
 const RESCUE_BID_COUNT: usize = 3;
@@ -24,8 +30,12 @@ const RESCUE_BID_COUNT: usize = 3;
 const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// After this long, a rescue slows down: the viewer is cut off, or there is no uplink for it.
 const RESCUE_DURATION: Duration = Duration::from_secs(3);
+/// One in this many queries of a slow rescue also dials another origin.
+const SLOW_DIAL_PERIOD: u8 = 4;
+/// A viewer that has been silent for this long gets no bid without an advertisement.
+const LIVENESS_LIMIT: Duration = Duration::from_millis(500);
 /// Cost of a rescue bid at a neighbour whose advertisement is missing or promises nothing.
-const BLIND_BID_COST: f32 = 20_000.0;
+const UNADVERTISED_BID_COST: f32 = 20_000.0;
 /// Cost of a base parent that shared the failed path.
 const SHARED_PATH_COST: f32 = 3_000.0;
 /// Cost of opening a session; much higher when the base layer is waiting.
@@ -35,33 +45,26 @@ const BASE_SESSION_COST: f32 = 1_500.0;
 const SHARED_PARENT_COST: f32 = 60.0;
 /// Random cost that keeps viewers with the same offers from choosing the same relay.
 const COST_NOISE: f32 = 150.0;
-/// A voluntary move must gain this much, per root of the subtree size, and [`MOVE_MARGIN`] more.
-const MOVE_MARGIN_PER_WEIGHT: f32 = 150.0;
-const MOVE_MARGIN: f32 = 350.0;
-/// Chance per tick that a leaf considers a move. It grows with the logarithm of the subtree.
-const MOVE_PROBABILITY: f32 = 0.02;
-/// The same when the stripe arrives late.
-const LATE_MOVE_PROBABILITY: f32 = 0.08;
-/// A subscription is not moved voluntarily before it is this old.
-const MOVE_HOLD: Duration = Duration::from_secs(2);
-/// Nor this soon after a stall, when every descendant of a lost relay sees a high lag.
-const RESUME_HOLD: Duration = Duration::from_secs(3);
 /// Where base uplink is short, adopting a leaf takes this many slots. The first estimates of a thin
 /// uplink can be three slots too high, and such viewers would keep displacing each other.
 pub(super) const MIN_ADOPTER_SLOT_COUNT: u64 = 4;
+/// Spare slots that are enough to adopt one leaf on each stripe of a layer.
+pub(super) const LAYER_ADOPTER_SLOT_COUNT: u64 = 8;
+/// A parent is asked to push from at most this many chunks before the newest one.
+const MAX_PUSH_AGE_CHUNK_COUNT: u32 = 8;
 
 /// Where a bid can go.
 #[derive(Debug, Clone, Copy)]
-pub(super) enum Seller {
+pub(super) enum SupplierId {
     Neighbour(SessionId),
     Candidate(PublicKey),
 }
 
 #[derive(Debug, Clone, Copy)]
-struct Choice {
-    seller: Seller,
-    cost: f32,
-    /// Whether the seller is a viewer with idle uplink.
+pub(super) struct Choice {
+    pub supplier_id: SupplierId,
+    pub cost: f32,
+    /// Whether the supplier is a viewer with idle uplink.
     is_idle_relay: bool,
 }
 
@@ -78,9 +81,9 @@ impl<S: Suite> Peer<S> {
         while let Some(&PendingBid { id, .. }) =
             self.subscriptions[stripe].bids.iter().find(|bid| bid.expires_at <= now)
         {
-            tracing::debug!(stripe, seller = ?self.get_address(id), "bid timed out");
+            tracing::debug!(stripe, supplier = ?self.get_address(id), "bid timed out");
             self.remove_bid(id, stripe);
-            // A late grant of the base layer is still welcome, so that bid is not withdrawn.
+            // A late grant of the base layer is still accepted, so that bid is not withdrawn.
             if self.get_layer(stripe) > 0 {
                 self.send_renewal(now, id);
             }
@@ -108,20 +111,20 @@ impl<S: Suite> Peer<S> {
         let is_rescue = is_base && age >= RESCUE_DELAY && !self.origins.is_feed_stalled;
         let is_slow = age > RESCUE_DURATION || self.origins.is_feed_stalled;
         // A slow search does not bid at an origin that advertises no slot, so it gets no refusal.
-        self.target.is_base_refused |= is_rescue && is_slow && self.is_home_full(now, &demand);
+        self.target.is_base_refused |=
+            is_rescue && is_slow && self.is_primary_origin_full(now, &demand);
         // Answers would add to the queue that is the problem.
-        let is_constrained =
-            self.supply.is_muted || self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
+        let is_constrained = self.supply.is_uplink_blocked
+            || self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
         let max_bid_count =
             if is_rescue && !is_slow && !is_constrained { RESCUE_BID_COUNT } else { 1 };
         let mut has_idle_relay = !self.subscriptions[stripe].bids.is_empty();
         while self.subscriptions[stripe].bids.len() < max_bid_count
-            && let Some(choice) = self.select_seller(now, &demand, is_rescue && !is_slow, None)
+            && let Some(choice) = self.select_supplier(now, &demand, is_rescue && !is_slow, None)
         {
             has_idle_relay = choice.is_idle_relay;
-            if !has_idle_relay && !is_base && age < OFFER_WAIT
-                || !self.send_bid(now, choice.seller, &demand)
-            {
+            let waits_for_offer = !has_idle_relay && !is_base && age < OFFER_WAIT;
+            if waits_for_offer || !self.send_bid(now, choice.supplier_id, &demand) {
                 break;
             }
         }
@@ -130,77 +133,30 @@ impl<S: Suite> Peer<S> {
             && now >= self.subscriptions[stripe].next_query_at
         {
             let interval = match (is_slow, self.target.is_base_refused) {
-                (false, _) => Duration::from_millis(90),
-                (true, false) => Duration::from_millis(450),
-                (true, true) => self.randomize_delay(Duration::from_millis(1_000)),
+                (false, _) => QUERY_INTERVAL,
+                (true, false) => SLOW_QUERY_INTERVAL,
+                (true, true) => self.randomize_delay(REFUSED_QUERY_INTERVAL),
             };
             self.subscriptions[stripe].next_query_at = now + interval * if is_base { 1 } else { 2 };
             self.query_neighbour(now, stripe);
-            // The home origin has had its chance, and another may have uplink left.
-            if is_rescue && age >= RESCUE_DELAY * 2 && (!is_slow || self.random.u8(..4) == 0) {
+            // The primary origin has not helped, and another may have spare uplink.
+            if is_rescue
+                && age >= RESCUE_DELAY * 2
+                && (!is_slow || self.random.u8(..SLOW_DIAL_PERIOD) == 0)
+            {
                 self.dial_next_origin(now);
             }
         }
     }
 
-    /// Returns whether the stripe of `demand` has no parent, and the home origin no slot for it.
-    fn is_home_full(&self, now: Instant, demand: &Demand) -> bool {
-        let Some(home) = self.origins.home.map(|id| &self.neighbours[id]) else { return false };
+    /// Returns whether the stripe of `demand` has no parent, and the primary origin no slot for it.
+    fn is_primary_origin_full(&self, now: Instant, demand: &Demand) -> bool {
+        let Some(primary) = self.origins.primary.map(|id| &self.neighbours[id]) else {
+            return false;
+        };
         self.subscriptions[demand.get_stripe()].parent.is_none()
-            && now < home.advertisement_expires_at
-            && !get_supplier(home).has_slot_for(demand, &self.config.mechanisms)
-    }
-
-    /// Now and then, bids for a cheaper parent while the present one keeps sending.
-    fn consider_move(&mut self, now: Instant, stripe: usize) {
-        let subscription = &self.subscriptions[stripe];
-        let Some(parent) = subscription.get_working_parent() else { return };
-        let has_damping = self.config.mechanisms.damping;
-        let is_late = self.is_lag_excessive(stripe);
-        let hold = if is_late { MOVE_HOLD / 2 } else { MOVE_HOLD };
-        if !subscription.bids.is_empty()
-            || self.is_downlink_busy(now)
-            || has_damping && now - parent.attached_at < hold
-            || has_damping && !is_late && now - parent.resumed_at < RESUME_HOLD
-        {
-            return;
-        }
-        let parent_id = parent.id;
-        let Some(distance) = subscription.get_distance() else { return };
-        let level =
-            1 + self.supply.auction.get_children(stripe).len().checked_ilog2().map_or(0, |l| l + 1);
-        let probability =
-            if is_late { LATE_MOVE_PROBABILITY } else { MOVE_PROBABILITY } * level as f32;
-        if has_damping && self.random.f32() >= probability
-            || !self.get_playing_stripes().contains(stripe)
-        {
-            return;
-        }
-        let mut demand = self.get_demand(now, stripe, !is_late);
-        // Potential that has not turned into children by now does not justify a move.
-        demand.bid.spare_slot_count = demand.bid.spare_slot_count.min(2);
-        let current_cost = get_supplier(&self.neighbours[parent_id]).get_holding_cost(
-            &demand,
-            distance,
-            &self.config.mechanisms,
-        );
-        let weight = (demand.get_expected_subtree_size() as f32).sqrt();
-        let margin = if has_damping { MOVE_MARGIN + MOVE_MARGIN_PER_WEIGHT * weight } else { 0.0 };
-        // A seller that is nearer to the origins cannot be a descendant.
-        let is_origin_child = self.neighbours[parent_id].kind == NeighbourKind::Origin;
-        let max_distance = if is_late { distance - Duration::from_millis(500) } else { distance };
-        match self.select_seller(
-            now,
-            &demand,
-            false,
-            Some(max_distance).filter(|_| !is_origin_child),
-        ) {
-            Some(choice) if is_late || choice.cost + margin < current_cost => {
-                self.send_bid(now, choice.seller, &demand);
-            }
-            _ if is_late => self.query_neighbour(now, stripe),
-            _ => {}
-        }
+            && now < primary.advertisement_expires_at
+            && !get_supplier(primary).has_slot_for(demand, &self.config.mechanisms)
     }
 
     /// Returns the bid that this peer would make for `stripe` now.
@@ -212,11 +168,12 @@ impl<S: Suite> Peer<S> {
             is_voluntary,
             spare_slot_count: 0,
             reachability: self.get_reachability(),
-            first_chunk: (subscription.newest_chunk + 1).max(live_chunk.saturating_sub(8)),
+            first_chunk: (subscription.newest_chunk + 1)
+                .max(live_chunk.saturating_sub(MAX_PUSH_AGE_CHUNK_COUNT)),
         };
         let mut demand = self
             .layout
-            .and_then(|layout: Layout| Demand::new(bid, &layout))
+            .and_then(|layout| Demand::new(bid, &layout))
             .unwrap_or(Demand::for_unknown_base(bid));
         demand.bid.spare_slot_count = self.count_spare_slots(&demand);
         demand
@@ -231,8 +188,7 @@ impl<S: Suite> Peer<S> {
         } else if preferred.contains(demand.get_stripe()) {
             slot_count.div_ceil(preferred.len() as u64)
         } else {
-            // Enough to adopt one leaf on each stripe of a layer.
-            u64::from(slot_count >= 8 && !demand.bid.is_voluntary)
+            u64::from(slot_count >= LAYER_ADOPTER_SLOT_COUNT && !demand.bid.is_voluntary)
         };
         share.min(u8::MAX.into()) as u8
     }
@@ -242,7 +198,7 @@ impl<S: Suite> Peer<S> {
         &self,
         now: Instant,
         stripe: usize,
-    ) -> impl Iterator<Item = (Seller, Supplier<'_>)> {
+    ) -> impl Iterator<Item = (SupplierId, Supplier<'_>)> {
         let neighbours = self.neighbours.iter().filter(move |neighbour| {
             now < neighbour.advertisement_expires_at
                 && neighbour.is_biddable(now, stripe)
@@ -250,9 +206,9 @@ impl<S: Suite> Peer<S> {
         });
         let candidates = self.discovery.view.iter_candidates(now).map(|candidate| {
             let supplier = Supplier { advertisement: &candidate.advertisement, is_origin: false };
-            (Seller::Candidate(candidate.contact.key), supplier)
+            (SupplierId::Candidate(candidate.contact.key), supplier)
         });
-        neighbours.map(|n| (Seller::Neighbour(n.id), get_supplier(n))).chain(candidates)
+        neighbours.map(|n| (SupplierId::Neighbour(n.id), get_supplier(n))).chain(candidates)
     }
 
     /// Returns whether `neighbour` receives the base layer on another path than this peer.
@@ -261,8 +217,8 @@ impl<S: Suite> Peer<S> {
             || neighbour.advertisement.base_root != self.supply.advertisement.base_root
     }
 
-    /// The shortest-path step: returns the seller with the least path cost.
-    fn select_seller(
+    /// The shortest-path step: returns the supplier with the least path cost.
+    pub(super) fn select_supplier(
         &mut self,
         now: Instant,
         demand: &Demand,
@@ -272,44 +228,45 @@ impl<S: Suite> Peer<S> {
         let (stripe, mechanisms) = (demand.get_stripe(), &self.config.mechanisms);
         let is_base_recovery =
             demand.layer == 0 && demand.bid.claim.is_playing && !demand.bid.is_voluntary;
-        let advertised = self.iter_suppliers(now, stripe).filter_map(|(seller, supplier)| {
+        let advertised = self.iter_suppliers(now, stripe).filter_map(|(supplier_id, supplier)| {
             let distance = supplier.advertisement.get_distance(stripe)?;
             if max_distance.is_some_and(|max_distance| distance >= max_distance) {
                 return None;
             }
-            let session_cost = match seller {
-                Seller::Candidate(_) if is_base_recovery || is_rescue => BASE_SESSION_COST,
-                Seller::Candidate(_) => SESSION_COST,
-                Seller::Neighbour(id)
+            let session_cost = match supplier_id {
+                SupplierId::Candidate(_) if is_base_recovery || is_rescue => BASE_SESSION_COST,
+                SupplierId::Candidate(_) => SESSION_COST,
+                SupplierId::Neighbour(id)
                     if is_base_recovery && !self.is_base_independent(&self.neighbours[id]) =>
                 {
                     SHARED_PATH_COST
                 }
-                Seller::Neighbour(id) => {
+                SupplierId::Neighbour(id) => {
                     SHARED_PARENT_COST * self.neighbours[id].subscribed.len() as f32
                 }
             };
             let cost = supplier.get_bid_cost(demand, mechanisms)? + session_cost;
             let is_idle_relay = !supplier.is_origin && supplier.has_slot_for(demand, mechanisms);
-            Some(Choice { seller, cost, is_idle_relay })
+            Some(Choice { supplier_id, cost, is_idle_relay })
         });
-        let blind = self.neighbours.iter().take_while(|_| is_rescue).filter_map(|neighbour| {
-            let is_origin = neighbour.kind == NeighbourKind::Origin;
-            let is_live = now - neighbour.received_at < Duration::from_millis(500);
-            let is_possible = neighbour.is_connected
-                && neighbour.is_biddable(now, stripe)
-                && !neighbour.granted.contains(stripe)
-                && (is_origin || is_live && neighbour.advertisement.budget_kbps > 0);
-            let cost = BLIND_BID_COST * if is_origin && is_live { 0.5 } else { 1.0 };
-            is_possible.then_some(Choice {
-                seller: Seller::Neighbour(neighbour.id),
-                cost,
-                is_idle_relay: false,
-            })
-        });
+        let unadvertised =
+            self.neighbours.iter().take_while(|_| is_rescue).filter_map(|neighbour| {
+                let is_origin = neighbour.kind == NeighbourKind::Origin;
+                let is_live = now - neighbour.received_at < LIVENESS_LIMIT;
+                let is_possible = neighbour.is_connected
+                    && neighbour.is_biddable(now, stripe)
+                    && !neighbour.granted.contains(stripe)
+                    && (is_origin || (is_live && neighbour.advertisement.budget_kbps > 0));
+                let cost = UNADVERTISED_BID_COST * if is_origin && is_live { 0.5 } else { 1.0 };
+                is_possible.then_some(Choice {
+                    supplier_id: SupplierId::Neighbour(neighbour.id),
+                    cost,
+                    is_idle_relay: false,
+                })
+            });
         let mut random = self.random.clone();
         let noise = if mechanisms.damping { COST_NOISE } else { 0.0 };
-        let best = (advertised.chain(blind))
+        let best = (advertised.chain(unadvertised))
             .map(|choice| Choice { cost: choice.cost + noise * random.f32(), ..choice })
             .min_by(|a, b| a.cost.total_cmp(&b.cost));
         self.random = random;
@@ -317,10 +274,15 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Returns whether the bid is on its way.
-    fn send_bid(&mut self, now: Instant, seller: Seller, demand: &Demand) -> bool {
-        let id = match seller {
-            Seller::Neighbour(id) => id,
-            Seller::Candidate(key) => match self.connect_candidate(now, &key) {
+    pub(super) fn send_bid(
+        &mut self,
+        now: Instant,
+        supplier_id: SupplierId,
+        demand: &Demand,
+    ) -> bool {
+        let id = match supplier_id {
+            SupplierId::Neighbour(id) => id,
+            SupplierId::Candidate(key) => match self.connect_candidate(now, &key) {
                 Some(id) if self.neighbours[id].is_biddable(now, demand.get_stripe()) => id,
                 _ => return false,
             },
@@ -330,12 +292,12 @@ impl<S: Suite> Peer<S> {
         let connect_delay = if neighbour.is_connected { Duration::ZERO } else { CONNECT_TIMEOUT };
         let expires_at = now + BID_TIMEOUT + connect_delay + queue_delay;
         neighbour.bidding.insert(demand.get_stripe());
-        neighbour.keep_until(now + IDLE_TIMEOUT);
+        neighbour.keep_session_until(now + IDLE_TIMEOUT);
         neighbour.advertisement.take_slot(demand.rate);
         self.subscriptions[demand.get_stripe()].bids.push(PendingBid { id, expires_at });
         self.counters.bid_count += 1;
-        tracing::debug!(seller = ?self.get_address(id), ?demand.bid, "bid");
-        // The seller may refer a leaf to this peer, and needs the advertisement for that.
+        tracing::debug!(supplier = ?self.get_address(id), ?demand.bid, "bid");
+        // The supplier may refer a leaf to this peer, and needs the advertisement for that.
         if demand.bid.spare_slot_count > 0 {
             self.send_advertisement(now, id);
         }

@@ -41,7 +41,9 @@ impl<S: Suite> Peer<S> {
             self.store.get_newest_header().is_some_and(|header| header.is_last);
         let has_started = !self.is_viewer() || self.counters.played_chunk_count > 0;
         match base_age {
-            _ if self.playout.is_ended() || !self.is_viewer() && is_last_chunk_held => Phase::Ended,
+            _ if self.playout.is_ended() || (!self.is_viewer() && is_last_chunk_held) => {
+                Phase::Ended
+            }
             _ if self.drain_deadline.is_some() => Phase::Draining,
             _ if self.origins.is_unauthorized => Phase::Unauthorized,
             _ if self.target.is_base_refused => Phase::NoCapacity,

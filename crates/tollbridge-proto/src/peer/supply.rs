@@ -14,6 +14,12 @@ use crate::{Bitrate, Duration, Instant, Suite};
 
 /// A child that is handed over keeps its stream this long.
 pub(super) const HANDOVER_DURATION: Duration = Duration::from_secs(2);
+/// Offers that precede a refusal or a revocation.
+const REFERRAL_COUNT: usize = 2;
+/// With this much backlog, a revocation has no offers: offers to every child would delay it.
+const REFERRAL_BACKLOG_LIMIT: Duration = Duration::from_millis(600);
+/// A standby's renewal is answered only after this much silence toward it.
+const STANDBY_ANSWER_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Supply {
@@ -24,7 +30,7 @@ pub(super) struct Supply {
     pub leaving: Vec<Child>,
     handover_deadline: Instant,
     /// Whether the uplink is kept for this viewer's own rescue, so that it answers nobody.
-    pub is_muted: bool,
+    pub is_uplink_blocked: bool,
     pub history: LoadHistory,
     /// Orders the stripes differently at each peer, which spreads the relays over the trees.
     pub preference_seed: u64,
@@ -32,7 +38,7 @@ pub(super) struct Supply {
     pub advertisement: Advertisement,
     /// The virtual times of the rate limits on segments for neighbours that are not children:
     /// of the base layer, and of higher layers.
-    pub foreign_repair_times: [Instant; 2],
+    pub non_child_repair_times: [Instant; 2],
     /// Padding packets to send: the receiver and the size.
     pub padding: VecDeque<(SessionId, usize)>,
 }
@@ -45,11 +51,11 @@ impl Supply {
             budget: UplinkBudget::default(),
             leaving: Vec::new(),
             handover_deadline: Instant::ZERO,
-            is_muted: false,
+            is_uplink_blocked: false,
             history: LoadHistory::default(),
             preference_seed: random.u64(..),
             advertisement: Advertisement::default(),
-            foreign_repair_times: [Instant::ZERO; 2],
+            non_child_repair_times: [Instant::ZERO; 2],
             padding: VecDeque::new(),
         }
     }
@@ -77,8 +83,8 @@ impl<S: Suite> Peer<S> {
             return;
         }
         self.update_budget(now);
-        self.supply.is_muted = self.is_uplink_blocked(now);
-        if self.supply.is_muted {
+        self.supply.is_uplink_blocked = self.detect_blocked_uplink(now);
+        if self.supply.is_uplink_blocked {
             return self.drop_all_children();
         }
         if !self.may_relay() {
@@ -134,7 +140,7 @@ impl<S: Suite> Peer<S> {
         let stripe = child.demand.bid.claim.stripe;
         self.supply.leaving.push(child);
         self.supply.handover_deadline = now + HANDOVER_DURATION;
-        self.send_offers(now, child.id, &child.demand, 2);
+        self.send_offers(now, child.id, &child.demand, REFERRAL_COUNT);
         self.neighbours.send_message(now, child.id, &Message::Revoke { stripe, is_draining: true });
     }
 
@@ -151,14 +157,13 @@ impl<S: Suite> Peer<S> {
         );
         self.counters.revoked_child_count += 1;
         self.release_child(child.id, stripe.into());
-        self.neighbours[child.id].keep_until(now + IDLE_TIMEOUT);
+        self.neighbours[child.id].keep_session_until(now + IDLE_TIMEOUT);
         match successor.filter(|successor| successor.demand.can_adopt(&child.demand)) {
             Some(successor) => self.send_successor_offer(now, child.id, successor),
             None => {
                 self.supply.price.add_unmet_demand(child.demand.get_value(), child.demand.rate);
-                // When the uplink has collapsed, offers to every child would delay the revocations.
-                if self.get_backlog_duration() < Duration::from_millis(600) {
-                    self.send_offers(now, child.id, &child.demand, 2);
+                if self.get_backlog_duration() < REFERRAL_BACKLOG_LIMIT {
+                    self.send_offers(now, child.id, &child.demand, REFERRAL_COUNT);
                 }
             }
         }
@@ -183,13 +188,14 @@ impl<S: Suite> Peer<S> {
 
     pub(super) fn handle_bid(&mut self, now: Instant, id: SessionId, mut bid: Bid) {
         let stripe = usize::from(bid.claim.stripe);
-        self.neighbours[id].keep_until(now + IDLE_TIMEOUT);
+        self.neighbours[id].keep_session_until(now + IDLE_TIMEOUT);
         if self.neighbours[id].granted.contains(stripe) {
             self.release_child(id, stripe);
         }
         let is_base_only = self.supply.auction.get_enhancement_rate() == Bitrate::ZERO;
-        let is_doubtful = is_base_only && u64::from(bid.spare_slot_count) < MIN_ADOPTER_SLOT_COUNT;
-        if !self.config.mechanisms.insertion || is_doubtful {
+        let is_slot_count_unreliable =
+            is_base_only && u64::from(bid.spare_slot_count) < MIN_ADOPTER_SLOT_COUNT;
+        if !self.config.mechanisms.insertion || is_slot_count_unreliable {
             bid.spare_slot_count = 0;
         }
         let demand = self.layout.and_then(|layout| Demand::new(bid, &layout));
@@ -241,7 +247,7 @@ impl<S: Suite> Peer<S> {
     ) {
         self.send_advertisement(now, id);
         if let Some(demand) = demand {
-            self.send_offers(now, id, &demand, 2);
+            self.send_offers(now, id, &demand, REFERRAL_COUNT);
         }
         self.neighbours.send_message(
             now,
@@ -264,11 +270,11 @@ impl<S: Suite> Peer<S> {
                 self.neighbours.send_message(now, id, &revoke);
             }
         }
-        // An empty renewal without subscriptions keeps a standby session warm.
+        // An empty renewal without subscriptions keeps a standby session open.
         if claims.is_empty() && granted.is_empty() {
-            self.neighbours[id].keep_until(now + IDLE_TIMEOUT * 2);
+            self.neighbours[id].keep_session_until(now + IDLE_TIMEOUT * 2);
             // A repeated release looks the same, and its sender has no room for answers.
-            if now - self.neighbours[id].sent_at > Duration::from_secs(1) {
+            if now - self.neighbours[id].sent_at > STANDBY_ANSWER_INTERVAL {
                 self.send_advertisement(now, id);
             }
         }

@@ -8,6 +8,8 @@ use crate::{Fault, Instant, MAX_DATAGRAM_BYTES, Suite, Transmit};
 
 /// Room for a report beside the outbox.
 const REPORT_BYTES: usize = 48;
+/// The approximate size of the IP, UDP, session and message headers of a padding packet.
+const PADDING_OVERHEAD_BYTES: usize = 60;
 /// The largest padding that fits a datagram.
 static PADDING: [u8; 1184] = [0; 1184];
 
@@ -78,7 +80,8 @@ impl<S: Suite> Peer<S> {
     ) -> Option<Transmit> {
         self.neighbours.get(id)?;
         let start = start_packet(buffer);
-        let stored_bytes = wire_bytes.saturating_sub(60).min(PADDING.len()) / S::PAYLOAD_SCALE;
+        let stored_bytes =
+            wire_bytes.saturating_sub(PADDING_OVERHEAD_BYTES).min(PADDING.len()) / S::PAYLOAD_SCALE;
         Message::Padding(&PADDING[..stored_bytes]).encode(buffer);
         let elided_bytes = stored_bytes * (S::PAYLOAD_SCALE - 1);
         self.finish_packet(now, id, buffer, start, elided_bytes, PacketKind::Padding)
@@ -135,8 +138,8 @@ impl<S: Suite> Peer<S> {
         let transmit = self.finish_packet(now, id, buffer, start, elided_bytes, kind)?;
         let sent = &mut self.counters.sent;
         sent.control += control_bytes;
-        *if is_repair { &mut sent.repair } else { &mut sent.media } +=
-            transmit.wire_bytes as u64 - control_bytes;
+        let counter = if is_repair { &mut sent.repair } else { &mut sent.media };
+        *counter += transmit.wire_bytes as u64 - control_bytes;
         Some(transmit)
     }
 

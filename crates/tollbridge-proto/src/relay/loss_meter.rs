@@ -6,7 +6,10 @@ const RETAINED_SHARE: f32 = 0.9;
 const MAX_LOST_SHARE: f32 = 0.15;
 /// Behind a long downlink queue, this much is already its overflow.
 const MAX_CONGESTED_LOST_SHARE: f32 = 0.04;
+/// Fewer lost blocks are no evidence, whatever their share.
 const MIN_LOST_COUNT: f32 = 5.0;
+/// A smaller count becomes zero, so that it does not decay into subnormal numbers.
+const MIN_RETAINED_COUNT: f32 = 0.1;
 
 /// Recent blocks that arrived and that had to be requested again, on the base layer and above.
 ///
@@ -47,7 +50,7 @@ impl LossMeter {
         }
         let counts = self.lost_counts.iter_mut().chain(&mut self.received_counts);
         for count in counts.chain([&mut self.congested_lost_count]) {
-            *count = if *count < 0.1 { 0.0 } else { *count * RETAINED_SHARE };
+            *count = if *count < MIN_RETAINED_COUNT { 0.0 } else { *count * RETAINED_SHARE };
         }
         false
     }

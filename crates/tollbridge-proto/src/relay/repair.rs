@@ -25,7 +25,7 @@ pub struct Repair {
     /// Whether the whole segment was ever requested.
     pub was_fetched: bool,
     /// Requests so far to neighbours other than the parent.
-    pub foreign_request_count: u8,
+    pub non_parent_request_count: u8,
     /// The last neighbours that were asked without success.
     pub failed_sources: SmallVec<[SessionId; 4]>,
 }
@@ -74,7 +74,7 @@ impl Repairs {
                 has_progress: false,
                 is_fetching: false,
                 was_fetched: false,
-                foreign_request_count: 0,
+                non_parent_request_count: 0,
                 failed_sources: SmallVec::new(),
             });
             return self.0.last_mut();

@@ -52,7 +52,8 @@ impl Transfer {
     }
 }
 
-/// A transfer with its position: lowest layer, then expedited, then earliest deadline, then arrival.
+/// A transfer with its position: lowest layer, then expedited, then earliest deadline, then
+/// arrival.
 #[derive(Debug)]
 struct Entry {
     order: Reverse<(u8, bool, u32, u64)>,

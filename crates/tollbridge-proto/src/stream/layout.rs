@@ -44,6 +44,9 @@ pub enum LayoutError {
 }
 
 impl Layout {
+    /// The most stripes that the base layer can have.
+    pub const MAX_BASE_STRIPE_COUNT: usize = 2;
+
     /// Creates a layout with one base stripe from cumulative payload rates in kbit/s.
     pub fn new(cumulative_kbps: [u32; LAYER_COUNT]) -> Result<Self, LayoutError> {
         Self::with_base_stripe_count(cumulative_kbps, 1)
@@ -54,7 +57,7 @@ impl Layout {
         cumulative_kbps: [u32; LAYER_COUNT],
         base_stripe_count: usize,
     ) -> Result<Self, LayoutError> {
-        if !(1..=2).contains(&base_stripe_count) {
+        if !(1..=Self::MAX_BASE_STRIPE_COUNT).contains(&base_stripe_count) {
             return Err(LayoutError::BaseStripeCount(base_stripe_count));
         }
         if cumulative_kbps[0] == 0 || !cumulative_kbps.is_sorted_by(|lower, upper| lower < upper) {

@@ -4,7 +4,8 @@ use super::{ChunkHeader, DIGEST_BYTES, Digest, HashDomain, StreamCrypto};
 
 const SIGNATURE_LABEL: &[u8; 16] = b"tollbridge chunk";
 
-/// A complete binary tree in an array: the root is node 1, and node `n` has children `2n`, `2n + 1`.
+/// A complete binary tree in an array: the root is node 1, and node `n` has children `2n`,
+/// `2n + 1`.
 pub(super) struct MerkleTree {
     nodes: Vec<Digest>,
 }

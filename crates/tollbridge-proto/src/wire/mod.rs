@@ -144,7 +144,8 @@ impl<'a> Message<'a> {
         postcard::to_io(self, buffer).expect("writing to a vector cannot fail");
     }
 
-    /// Decodes the first message of `bytes` and advances past it. Returns `None` if it is malformed.
+    /// Decodes the first message of `bytes` and advances past it. Returns `None` if it is
+    /// malformed.
     pub fn decode(bytes: &mut &'a [u8]) -> Option<Self> {
         let (message, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         *bytes = rest;

@@ -32,7 +32,8 @@ impl Clock {
         Instant::from_micros((self.offset_micros + micros).wrapping_add_signed(error_micros))
     }
 
-    /// Returns a true time, at most 2 µs after the first, at which the clock has reached `local_time`.
+    /// Returns a true time, at most 2 µs after the first, at which the clock has reached
+    /// `local_time`.
     #[inline]
     pub fn convert_to_true(self, local_time: Instant) -> Instant {
         let elapsed_micros = local_time.as_micros().saturating_sub(self.offset_micros);

@@ -1,7 +1,8 @@
 //! Hands the shards of consecutive windows to threads.
 //!
 //! A window ends when its shards are done, not when every thread has arrived. A thread that the
-//! operating system deschedules between windows therefore delays nobody: the others take its shards.
+//! operating system deschedules between windows therefore delays nobody: the others take its
+//! shards.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 

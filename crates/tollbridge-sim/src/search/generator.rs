@@ -12,7 +12,8 @@ const MISBEHAVIOUR_MODES: [&str; 6] =
     ["withhold", "replay", "false_capacity", "false_subtree", "false_feedback", "false_clock"];
 const SELECTS: [&str; 4] = ["random", "largest_uplink", "busiest", "most_descendants"];
 
-/// Returns the scenario file of schedule `seed`: 20 to 80 viewers on mixed links, and 3 to 8 faults.
+/// Returns the scenario file of schedule `seed`: 20 to 80 viewers on mixed links, and 3 to 8
+/// faults.
 ///
 /// The faults stay within what the promises cover: one origin always survives, and at most 5 % of
 /// the viewers misbehave.

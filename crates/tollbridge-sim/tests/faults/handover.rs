@@ -68,18 +68,18 @@ fn viewers_that_wake_after_five_minutes_are_live_within_3_s() {
     scenario.layer_kbps = [300, 400, 500, 600, 700];
     let mut run = AllLayersRun::new(&scenario, build_options());
     run.run_until(EVENT_S);
-    let mut sleepers = run.list_links(PeerRole::Viewer);
-    sleepers.truncate(8);
-    run.simulation.apply_operation(&sleepers, Operation::Pause { duration_s: 300.0 });
+    let mut paused_viewers = run.list_links(PeerRole::Viewer);
+    paused_viewers.truncate(8);
+    run.simulation.apply_operation(&paused_viewers, Operation::Pause { duration_s: 300.0 });
 
     run.run_until(wake_s + 3.0);
-    for &link in &sleepers {
+    for &link in &paused_viewers {
         assert_eq!(run.get_status(link).phase, Phase::Live, "{link:?}");
         let log = run.get_log(link);
-        let slept_s = EVENT_S..wake_s - PLAYOUT_DELAY_S - 1.0;
-        assert!(log.iter_lines(&slept_s).all(|line| line.outcome == Err(SkipReason::Suspended)));
+        let pause_s = EVENT_S..wake_s - PLAYOUT_DELAY_S - 1.0;
+        assert!(log.iter_lines(&pause_s).all(|line| line.outcome == Err(SkipReason::Suspended)));
     }
     // A keyframe is published at `wake_s - 1`, and is due 2 s after the wake.
     run.play_until(wake_s + 5.0);
-    run.assert_no_skip(&sleepers, wake_s - 1.0..wake_s + 5.0);
+    run.assert_no_skip(&paused_viewers, wake_s - 1.0..wake_s + 5.0);
 }

@@ -53,7 +53,8 @@ pub struct Arguments {
     #[arg(long, env = "TOLLBRIDGE_LAYER_KBPS", default_value = "300,700,1400,2600,4500")]
     #[arg(value_name = "A,B,C,D,E", value_parser = parse_layout)]
     layer_kbps: Layout,
-    /// Whether the three middle rates follow the audience [default: true, but false for `synthetic`]
+    /// Whether the three middle rates follow the audience [default: true, but false for
+    /// `synthetic`]
     #[arg(long, env = "TOLLBRIDGE_ADAPT_RATES", value_name = "BOOL")]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     adapt_rates: Option<bool>,

@@ -1,7 +1,8 @@
 //! Receives a feed and decodes it into a buffer of pictures and sound.
 //!
 //! The listeners run in this process and pipe the feed to ffmpeg. ffmpeg's own listeners are not
-//! used: its RTMP server accepts any stream key, and an SRT passphrase would be on its command line.
+//! used: its RTMP server accepts any stream key, and an SRT passphrase would be on its command
+//! line.
 
 mod buffer;
 mod command;

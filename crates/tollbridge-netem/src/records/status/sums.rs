@@ -70,7 +70,8 @@ define_sums! {
         base_parent_change_count: u64,
         /// Resident memory, in a swarm.
         memory_kib: u64,
-        /// Estimate over true capacity in percent, of uplinks in demand, 2 s or more after a change.
+        /// Estimate over true capacity in percent, of uplinks in demand, 2 s or more after a
+        /// change.
         uplink_estimate_percent: Histogram,
         /// The same for the downlinks that cannot carry the top layer.
         downlink_estimate_percent: Histogram,

@@ -137,7 +137,7 @@ impl Uplink {
             let (index, queue) = self.log.find_start(first_index, self.estimator.get_model().depth);
             self.log.truncate_front(index, queue);
             self.apply_estimate(now);
-        } else if outcome.is_surprising && now >= self.estimator.get_fit_time() + MIN_FIT_INTERVAL {
+        } else if outcome.is_outlier && now >= self.estimator.get_fit_time() + MIN_FIT_INTERVAL {
             self.fit_log(now);
             self.apply_estimate(now);
         }

@@ -15,8 +15,8 @@ const MIN_QUEUE_NOISE_COUNT: f32 = 1.5;
 /// A delay of this plus one noise scale is clear evidence of a queue.
 const CLEAR_QUEUE_MS: f32 = 12.0;
 /// A residual above this many noise scales contradicts the prediction.
-const SURPRISE_NOISE_COUNT: f32 = 3.5;
-const MIN_SURPRISE_MS: f32 = 12.0;
+const OUTLIER_NOISE_COUNT: f32 = 3.5;
+const MIN_OUTLIER_MS: f32 = 12.0;
 /// Distrust is suspended once no trusted report has arrived for this long.
 const MAX_TRUSTED_GAP: Duration = Duration::from_millis(600);
 /// If this number of samples in a row, on several paths, have this delay, it is the uplink's.
@@ -53,7 +53,7 @@ pub struct Observer {
 pub struct Outcome {
     /// The log indexes of the report's first and last probe.
     pub indexes: [Option<usize>; 2],
-    pub is_surprising: bool,
+    pub is_outlier: bool,
     /// The delay is far above the prediction, so any loss is not that of a short queue.
     pub shows_long_queue: bool,
 }
@@ -73,16 +73,15 @@ impl Observer {
         self.packet_time = convert_to_duration(MAX_DATAGRAM_BYTES as f32 / model.rate);
         // With no trusted neighbour left to hear from, the distrust itself is the likelier error.
         let is_distrusted = path.is_distrusted() && now < self.trusted_time + MAX_TRUSTED_GAP;
-        let mut is_surprising = false;
+        let mut is_outlier = false;
         let indexes = [report.first, report.last].map(|sample| {
             let index = log.find_probe(path.id, sample?.sequence)?;
             let entry = &mut log.entries[index];
-            is_surprising |=
-                self.record_sample(entry, sample?, report.get_jitter(), is_distrusted)?;
+            is_outlier |= self.record_sample(entry, sample?, report.get_jitter(), is_distrusted)?;
             Some(index)
         });
         if indexes != [None; 2] {
-            self.judge_path(now, path, is_surprising);
+            self.update_path_trust(now, path, is_outlier);
         }
         let shows_long_queue =
             indexes.iter().flatten().filter_map(|&index| log.entries[index].probe).any(|probe| {
@@ -91,24 +90,24 @@ impl Observer {
                         observation.lower_ms > probe.predicted_ms + LONG_QUEUE_MS
                     })
             });
-        Outcome { indexes, is_surprising, shows_long_queue }
+        Outcome { indexes, is_outlier, shows_long_queue }
     }
 
-    /// Counts a surprising report against `path` if two other neighbours just agreed with the
+    /// Counts an outlying report against `path` if two other neighbours just agreed with the
     /// model.
-    fn judge_path(&mut self, now: Instant, path: &mut LinkPath, is_surprising: bool) {
+    fn update_path_trust(&mut self, now: Instant, path: &mut LinkPath, is_outlier: bool) {
         let is_outvoted =
             self.agreeing_path_ids.iter().all(|id| id.is_some_and(|id| id != path.id));
         if !path.is_distrusted() {
             self.trusted_time = now;
             self.agreeing_path_ids = match self.agreeing_path_ids {
-                _ if is_surprising => [None; 2],
+                _ if is_outlier => [None; 2],
                 ids if ids[0] == Some(path.id) => ids,
                 [newest, _] => [Some(path.id), newest],
             };
         }
-        if is_outvoted || !is_surprising {
-            path.update_trust(is_surprising);
+        if is_outvoted || !is_outlier {
+            path.update_trust(is_outlier);
         }
     }
 
@@ -173,6 +172,6 @@ impl Observer {
                 step,
             );
         }
-        Some(convert_to_millis(residual) > (SURPRISE_NOISE_COUNT * noise_ms).max(MIN_SURPRISE_MS))
+        Some(convert_to_millis(residual) > (OUTLIER_NOISE_COUNT * noise_ms).max(MIN_OUTLIER_MS))
     }
 }

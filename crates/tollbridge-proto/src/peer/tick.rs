@@ -13,6 +13,8 @@ use crate::{Duration, Instant, Suite};
 const PAUSE_LIMIT: Duration = Duration::from_millis(2_500);
 /// Chunks that the window extends beyond the stream clock, for the error of that clock.
 const WINDOW_LEAD_CHUNK_COUNT: u32 = 8;
+/// Chunks that the window keeps after they are due.
+const WINDOW_TAIL_CHUNK_COUNT: u32 = 3;
 /// A base child that has been sent nothing for this long gets a heartbeat.
 const BASE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(240);
 /// The same for other children, whose segments wait longer in the pacer.
@@ -20,7 +22,13 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(350);
 /// While its newest base segment has such an age, a parent tells even the children that get other
 /// packets from it, and therefore no heartbeats.
 const STALL_NOTICE_AGES: Range<Duration> = Duration::from_millis(600)..Duration::from_millis(800);
-/// A child renews every second, so this much silence means that it is gone.
+/// Interval between the renewals and advertisements that a parent gets.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for any other neighbour.
+const ADVERTISEMENT_INTERVAL: Duration = Duration::from_secs(2);
+/// Periodic messages wait this long for a report or a block to carry them, which saves a packet.
+const PIGGYBACK_DELAY: Duration = Duration::from_millis(400);
+/// A child that has missed three renewals is gone.
 const CHILD_TIMEOUT: Duration = Duration::from_millis(3_500);
 /// Any other neighbour is dropped after this much silence.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -64,7 +72,7 @@ impl<S: Suite> Peer<S> {
             self.send_queue.cancel_transfers(|transfer| transfer.chunk < first_useful_chunk);
         }
         self.store.set_window(
-            first_useful_chunk.saturating_sub(3),
+            first_useful_chunk.saturating_sub(WINDOW_TAIL_CHUNK_COUNT),
             get_chunk_at(stream_time).saturating_add(WINDOW_LEAD_CHUNK_COUNT),
         );
     }
@@ -83,7 +91,7 @@ impl<S: Suite> Peer<S> {
 
     fn rejoin_stream(&mut self, now: Instant) {
         self.close_all_neighbours(now);
-        self.origins.home = None;
+        self.origins.primary = None;
         self.reset_layer_target(now);
     }
 
@@ -102,8 +110,8 @@ impl<S: Suite> Peer<S> {
             }
             let interval =
                 if granted.contains(0) { BASE_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
-            let needs_heartbeat = !granted.is_empty() && now - neighbour.sent_at >= interval
-                || granted.contains(0) && is_stall_new;
+            let needs_heartbeat = (!granted.is_empty() && now - neighbour.sent_at >= interval)
+                || (granted.contains(0) && is_stall_new);
             let needs_renewal = now >= neighbour.renew_at;
             if now >= neighbour.needed_until && !self.is_needed(neighbour) {
                 self.close_neighbour(now, id);
@@ -126,7 +134,7 @@ impl<S: Suite> Peer<S> {
     fn is_needed(&self, neighbour: &Neighbour) -> bool {
         !(neighbour.granted | neighbour.subscribed | neighbour.bidding).is_empty()
             || self.is_publisher()
-            || self.origins.home == Some(neighbour.id)
+            || self.origins.primary == Some(neighbour.id)
             || self.discovery.standbys.contains(&neighbour.id)
     }
 
@@ -140,8 +148,7 @@ impl<S: Suite> Peer<S> {
         let is_parent =
             !neighbour.subscribed.is_empty() && neighbour.kind != NeighbourKind::Publisher;
         let is_child = !neighbour.granted.is_empty();
-        // The delay lets a report or a block carry these messages, which saves a packet.
-        let deadline = now + Duration::from_millis(400);
+        let deadline = now + PIGGYBACK_DELAY;
         let is_standby = self.discovery.standbys.contains(&id);
         if is_parent || is_standby {
             self.send_renewal(deadline, id);
@@ -149,7 +156,7 @@ impl<S: Suite> Peer<S> {
         if is_parent || is_child {
             self.send_advertisement(deadline, id);
         }
-        let interval = Duration::from_millis(if is_parent { 1_000 } else { 2_000 });
+        let interval = if is_parent { RENEWAL_INTERVAL } else { ADVERTISEMENT_INTERVAL };
         self.neighbours[id].renew_at = now + interval;
     }
 }
