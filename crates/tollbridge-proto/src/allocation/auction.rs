@@ -34,6 +34,8 @@ pub struct Auction {
     /// By stripe, in decreasing rank. Among equals the newest is last.
     children: Vec<Vec<Child>>,
     granted: Bitrate,
+    /// Children that each stripe may have whatever their rank. Only an origin sets it.
+    pub seed_count: usize,
 }
 
 impl Auction {
@@ -80,16 +82,13 @@ impl Auction {
         let limit = budget.max(self.granted);
         let mut preempted = SmallVec::new();
         while self.granted + bidder.demand.rate > limit {
-            let is_eligible = |child: &Child| {
-                bidder.demand.can_preempt(&child.demand) || bidder.demand.can_adopt(&child.demand)
-            };
-            let next = (preempted.len() < MAX_PREEMPTED_COUNT)
-                .then(|| self.remove_lowest(is_eligible))
-                .flatten();
+            let lowest = self.find_lowest(|child| self.can_displace(&bidder.demand, &child.demand));
+            let next = lowest.filter(|_| preempted.len() < MAX_PREEMPTED_COUNT);
             let Some(child) = next else {
                 preempted.into_iter().rev().for_each(|child| self.insert_child(child));
                 return Decision::Refused;
             };
+            self.remove_child(child.id, child.demand.get_stripe());
             preempted.push(child);
         }
         self.insert_child(bidder);
@@ -98,7 +97,8 @@ impl Auction {
 
     /// Removes the child that is cheapest to revoke, if the total exceeds `limit`.
     pub fn shed_child(&mut self, limit: Bitrate) -> Option<Child> {
-        (self.granted > limit).then(|| self.remove_lowest(|_| true)).flatten()
+        let child = (self.granted > limit).then(|| self.find_lowest(|_| true))??;
+        self.remove_child(child.id, child.demand.get_stripe())
     }
 
     pub fn remove_child(&mut self, id: SessionId, stripe: usize) -> Option<Child> {
@@ -131,7 +131,8 @@ impl Auction {
     /// Recomputes layers and rates. Returns the children whose stripe `layout` lacks.
     pub fn apply_layout(&mut self, layout: &Layout) -> Vec<Child> {
         let mut removed = Vec::new();
-        for child in std::mem::take(self).children.into_iter().flatten() {
+        self.granted = Bitrate::ZERO;
+        for child in std::mem::take(&mut self.children).into_iter().flatten() {
             match Demand::new(child.demand.bid, layout) {
                 Some(demand) => self.insert_child(Child { id: child.id, demand }),
                 None => removed.push(child),
@@ -151,10 +152,22 @@ impl Auction {
         self.granted += child.demand.rate;
     }
 
-    fn remove_lowest(&mut self, is_eligible: impl Fn(&Child) -> bool) -> Option<Child> {
+    /// A stripe without a child at any origin is lost to all viewers, and no upgrade outranks the
+    /// large subtrees of lower layers. So each stripe has a few seeds that rank does not decide.
+    fn can_displace(&self, bidder: &Demand, child: &Demand) -> bool {
+        let count_children = |demand: &Demand| self.get_children(demand.get_stripe()).len();
+        let is_other_stripe = bidder.get_stripe() != child.get_stripe();
+        if is_other_stripe && bidder.layer > 0 && count_children(child) <= self.seed_count {
+            return false;
+        }
+        let is_relay = bidder.get_expected_subtree_size() > 1;
+        let is_seed = is_other_stripe && is_relay && count_children(bidder) < self.seed_count;
+        (is_seed && child.layer > 0) || bidder.can_preempt(child) || bidder.can_adopt(child)
+    }
+
+    fn find_lowest(&self, is_eligible: impl Fn(&Child) -> bool) -> Option<Child> {
         let lowest = self.children.iter().rev().filter_map(|list| list.last());
-        let child = *lowest.filter(|c| is_eligible(c)).min_by_key(|c| c.demand.get_rank())?;
-        self.remove_child(child.id, child.demand.get_stripe())
+        lowest.filter(|c| is_eligible(c)).min_by_key(|c| c.demand.get_rank()).copied()
     }
 }
 
@@ -227,6 +240,21 @@ mod tests {
         assert!(is_preempted(build_child(0, TOP_STRIPE, true, 1), bidder));
         assert!(!is_preempted(build_child(0, TOP_STRIPE, true, 2), bidder));
         assert!(!is_preempted(build_child(0, TOP_STRIPE - 1, true, 1), bidder));
+    }
+
+    #[test]
+    fn unseeded_stripe_takes_a_slot_from_a_lower_layer_and_keeps_it() {
+        let mut auction = Auction { seed_count: 1, ..Auction::default() };
+        let budget = ONE_SLOT * 2;
+        for index in 0..2 {
+            auction.handle_bid(build_child(index, 9, true, 500), budget);
+        }
+        let mut seed = build_child(2, TOP_STRIPE, false, 1);
+        assert!(matches!(auction.handle_bid(seed, budget), Decision::Refused));
+        seed.demand.bid.spare_slot_count = 1;
+        assert!(matches!(auction.handle_bid(seed, budget), Decision::Granted { .. }));
+        let rival = build_child(3, 9, true, 500);
+        assert!(matches!(auction.handle_bid(rival, budget), Decision::Refused));
     }
 
     proptest! {

@@ -6,11 +6,11 @@ use super::Peer;
 use super::budget::LoadHistory;
 use super::dispatch::IDLE_TIMEOUT;
 use super::search::MIN_ADOPTER_SLOT_COUNT;
-use crate::allocation::{Auction, Child, Decision, Demand, Price};
+use crate::allocation::{Auction, Child, Decision, Demand, Price, get_layers_wire_rate};
 use crate::link::UplinkBudget;
 use crate::session::SessionId;
 use crate::wire::{Advertisement, Bid, Claim, Message, StripeSet, TreePath};
-use crate::{Bitrate, Duration, Instant, Suite};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
 
 /// A child that is handed over keeps its stream this long.
 pub(super) const HANDOVER_DURATION: Duration = Duration::from_secs(2);
@@ -20,6 +20,9 @@ const REFERRAL_COUNT: usize = 2;
 const REFERRAL_BACKLOG_LIMIT: Duration = Duration::from_millis(600);
 /// A standby's renewal is answered only after this much silence toward it.
 const STANDBY_ANSWER_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An origin keeps at least its even share, divided by this, for each stripe.
+const SEED_DIVISOR: u64 = 4;
 
 #[derive(Debug)]
 pub(super) struct Supply {
@@ -83,6 +86,11 @@ impl<S: Suite> Peer<S> {
             return;
         }
         self.update_budget(now);
+        if let Some(layout) = self.layout.filter(|_| self.is_origin()) {
+            let stream_rate = get_layers_wire_rate(&layout, LAYER_COUNT);
+            let copy_count = self.supply.budget.admission_limit.as_bps() / stream_rate.as_bps();
+            self.supply.auction.seed_count = (copy_count / SEED_DIVISOR) as usize;
+        }
         self.supply.is_uplink_blocked = self.detect_blocked_uplink(now);
         if self.supply.is_uplink_blocked {
             return self.drop_all_children();
