@@ -22,6 +22,8 @@ const FAST_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 const JOIN_LEAD: Duration = Duration::from_millis(450);
 /// A new layer starts at a switch point at most this long before its bids began.
 const SWITCH_POINT_LOOKBACK: Duration = Duration::from_millis(800);
+/// A keyframe builds a shorter queue than this on a downlink that holds its layers.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(450);
 /// Losses from before a release are still being found for this long after it.
 const RELEASE_SETTLING: Duration = Duration::from_millis(2_000);
 /// A layer that overflowed the downlink is left for this long at least, unless the estimate
@@ -233,7 +235,10 @@ impl<S: Suite> Peer<S> {
             self.release_layers(now, max_count, false);
         }
         let is_settled = now - self.target.released_at > RELEASE_SETTLING;
-        if self.loss_meter.detect_overflow() && is_settled && self.target.get_layer_count() > 1 {
+        // A downlink that is a percent too slow shows no clear deficit, only a growing queue.
+        let is_overloaded =
+            self.loss_meter.detect_overflow() || self.downlink_queue.get_delay() > MAX_QUEUE_DELAY;
+        if is_overloaded && is_settled && self.target.get_layer_count() > 1 {
             self.release_overflowing_layer(now);
         } else if let Some(layer) = self.find_unsupplied_layer(now) {
             tracing::debug!(layer, "layer has no parent");

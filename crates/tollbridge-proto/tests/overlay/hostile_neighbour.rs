@@ -51,7 +51,7 @@ fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
     let mut script = run_script(&[]);
     // A nearly full origin is costly, so the false advertisement is worth a move.
     let limits =
-        ViewerLimits { max_upload: Some(Bitrate::from_kbps(12_000)), ..ViewerLimits::default() };
+        ViewerLimits { max_upload: Some(Bitrate::from_kbps(650)), ..ViewerLimits::default() };
     script.swarm.nodes[ORIGIN].peer.set_limits(script.swarm.now, limits);
     for key_number in 10..30 {
         script.swarm.restart_hostile_node(key_number);
