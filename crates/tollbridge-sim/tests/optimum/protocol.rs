@@ -1,7 +1,8 @@
 //! The running protocol against the optimum, on full meshes with constant, lossless links.
 //!
 //! The efficiency limits detect regressions; they are not targets. `--show-output` prints the
-//! efficiencies, and the receivers of each layer.
+//! efficiencies, and the receivers of each layer. An efficiency can exceed 1, because the optimum
+//! is charged [`WIRE_COST`] and [`CONTROL_KBPS`], and the protocol needs a little less.
 
 use tollbridge_netem::Scenario;
 use tollbridge_netem::records::{PeerRole, RunRecords};
@@ -27,19 +28,19 @@ struct Links {
 #[test]
 fn played_rate_is_near_the_optimum_with_ample_uplink() {
     let links = Links { origin_uplink: 10_000, uplink: [8_000, 20_000], downlink: [1_000, 20_000] };
-    compare_with_optimum(&links, 0.82);
+    compare_with_optimum(&links, 1.0);
 }
 
 #[test]
 fn played_rate_is_near_the_optimum_with_scarce_uplink() {
     let links = Links { origin_uplink: 6_000, uplink: [300, 6_000], downlink: [20_000, 20_000] };
-    compare_with_optimum(&links, 0.75);
+    compare_with_optimum(&links, 0.80);
 }
 
 #[test]
 fn played_rate_is_near_the_optimum_with_scarce_uplink_and_downlink() {
     let links = Links { origin_uplink: 6_000, uplink: [500, 5_000], downlink: [600, 10_000] };
-    compare_with_optimum(&links, 0.75);
+    compare_with_optimum(&links, 0.81);
 }
 
 /// Requires the base layer for everyone, and `min_efficiency` of the optimum's total rate.
