@@ -81,4 +81,6 @@ The figures are from single runs during development, each after the changes abov
 - **An origin without room for the direct children is slower.** The case was first run with a
   15 Mbit/s origin, which had 37 slots for 56 children while over 90 % of the audience was stalled.
   Nobody skipped, but the longest gap was 1.6 to 1.9 s and about 140 viewers moved. The test uses
-  30 Mbit/s, about 4 % of what the scenarios give an audience of this size.
+  30 Mbit/s, about 4 % of what the scenarios give an audience of this size. Measured again at
+  `e829bc4` with 15 Mbit/s, seeds 1 to 3 meet the targets (1.21 to 1.37 s, 64 to 76 moves), and seeds 4
+  and 5 do not (1.70 and 1.60 s, 323 and 223 moves). Nobody skips, which a separate test asserts.

@@ -7,7 +7,8 @@ use tollbridge_proto::{Phase, SkipReason};
 use tollbridge_sim::Options;
 
 use crate::harness::{
-    AllLayersRun, BaseLayerRun, Line, build_audience, build_join, build_options, load_audience,
+    AllLayersRun, BaseLayerRun, Line, PLAYOUT_DELAY_S, build_audience, build_join, build_options,
+    load_audience,
 };
 
 const EVENT_S: f64 = 15.0;
@@ -99,7 +100,9 @@ fn broadcast_ends_at_every_viewer_including_late_and_paused_ones() {
     run.run_until(EVENT_S - 1.0);
     let early_viewers = run.list_links(PeerRole::Viewer);
     let (paused, playing) = early_viewers.split_at(5);
-    run.simulation.apply_operation(paused, Operation::Pause { duration_s: 8.0 });
+    let duration_s = 8.0;
+    let wake_s = EVENT_S - 1.0 + duration_s;
+    run.simulation.apply_operation(paused, Operation::Pause { duration_s });
     run.run_until(EVENT_S);
     run.simulation.end_broadcast();
 
@@ -111,7 +114,11 @@ fn broadcast_ends_at_every_viewer_including_late_and_paused_ones() {
         let log = run.get_log(link);
         assert!(log.has_ended, "{link:?}");
         // A viewer that wakes reports the time of its pause before an origin can tell it the end.
-        let is_pause = |line: &Line| paused.contains(&link) && line.outcome.is_err();
+        let is_pause = |line: &Line| {
+            paused.contains(&link)
+                && line.outcome.is_err()
+                && line.get_publication_s() + PLAYOUT_DELAY_S < wake_s + 1.0
+        };
         assert!(log.iter_lines(&(EVENT_S + 0.1..f64::MAX)).all(is_pause), "{link:?}");
     }
     assert_eq!(run.get_status(LinkId(0)).phase, Phase::Ended);

@@ -36,12 +36,30 @@ queue_ms = 250
 "#;
 
 const MIN_DESCENDANT_COUNT: usize = 2_000;
+/// An origin uplink with a slot for each direct child of the failed relay.
+const ORIGIN_KBPS: f64 = 30_000.0;
+/// One with slots for two thirds of them.
+const SMALL_ORIGIN_KBPS: f64 = 15_000.0;
 const ORIGIN_OPEN_S: f64 = 9.0;
 const FAILURE_S: f64 = 32.0;
 /// The time after the failure over which gaps, skips and parent changes count.
 const OBSERVED_S: f64 = 5.0;
 /// One in this many leaves has a thin downlink, if any has.
 const THIN_LEAF_PERIOD: usize = 10;
+
+/// The links on which the cases differ.
+#[derive(Debug, Clone, Copy)]
+struct Links {
+    origin_kbps: f64,
+    /// The downlink of the thin leaves, if there are any.
+    thin_kbps: Option<f64>,
+}
+
+impl Links {
+    const AMPLE: Self = Self { origin_kbps: ORIGIN_KBPS, thin_kbps: None };
+    const THIN_LEAVES: Self = Self { thin_kbps: Some(400.0), ..Self::AMPLE };
+    const SMALL_ORIGIN: Self = Self { origin_kbps: SMALL_ORIGIN_KBPS, ..Self::AMPLE };
+}
 
 /// Viewers that join at the same time, with the same uplink.
 #[derive(Debug, Clone, Copy)]
@@ -82,9 +100,11 @@ struct Outcome {
 }
 
 /// Lets the waves join, and returns the run and the leaves whose downlink is `thin_kbps`.
-fn build_overlay(options: Options, thin_kbps: Option<f64>) -> (BaseLayerRun, Vec<LinkId>) {
+fn build_overlay(options: Options, links: Links) -> (BaseLayerRun, Vec<LinkId>) {
+    let Links { origin_kbps, thin_kbps } = links;
     let waves = list_waves();
     let mut scenario = Scenario::parse_text(SCENARIO).unwrap();
+    scenario.origins.uplink_kbps = origin_kbps;
     scenario.viewers = waves.iter().map(|wave| wave.viewer_count).sum();
     let get_fraction = |wave: &Wave| f64::from(wave.viewer_count) / f64::from(scenario.viewers);
     scenario.events = waves.iter().map(|w| build_join(w.at_s, get_fraction(w), 0.0)).collect();
@@ -134,8 +154,8 @@ fn find_descendants(
 }
 
 /// Applies `failure` to the relay with the most descendants.
-fn measure_failure(failure: Operation, options: Options, thin_kbps: Option<f64>) -> Outcome {
-    let (mut run, thin_leaves) = build_overlay(options, thin_kbps);
+fn measure_failure(failure: Operation, options: Options, links: Links) -> Outcome {
+    let (mut run, thin_leaves) = build_overlay(options, links);
     let count_thin_bytes =
         |run: &BaseLayerRun| run.sum_statuses(&thin_leaves, |s| s.counters.received_bytes);
     let window_s = 3.0;
@@ -173,12 +193,14 @@ fn measure_failure(failure: Operation, options: Options, thin_kbps: Option<f64>)
             .zip(later_counts)
             .filter(|(a, b)| *a != b)
             .count(),
-        thin_downlink_kbps: thin_kbps.map(|_| thin_kilobits / window_s / thin_leaves.len() as f64),
+        thin_downlink_kbps: links
+            .thin_kbps
+            .map(|_| thin_kilobits / window_s / thin_leaves.len() as f64),
     }
 }
 
 fn check_failure(failure: Operation) {
-    let outcome = measure_failure(failure, Options::default(), None);
+    let outcome = measure_failure(failure, Options::default(), Links::AMPLE);
     println!("{outcome:?}");
     assert!(outcome.descendant_count >= MIN_DESCENDANT_COUNT, "{outcome:?}");
     assert!(outcome.child_count <= outcome.descendant_count / 20, "{outcome:?}");
@@ -200,12 +222,22 @@ fn pause_is_hidden_from_all_descendants() {
 /// The stricter targets above are not met on such links: see `journal/base-protection.md`.
 #[test]
 fn crash_keeps_promise_3_on_400_kbps_downlinks() {
-    let outcome = measure_failure(Operation::Crash, Options::default(), Some(400.0));
+    let outcome = measure_failure(Operation::Crash, Options::default(), Links::THIN_LEAVES);
     assert!(outcome.descendant_count >= MIN_DESCENDANT_COUNT, "{outcome:?}");
     assert!(outcome.longest_gap_s <= 3.0, "{outcome:?}");
     assert!(outcome.max_skip_count <= 15, "{outcome:?}");
     // A downlink that is full before the failure could never catch up.
     assert!(outcome.thin_downlink_kbps.is_some_and(|kbps| kbps < 380.0), "{outcome:?}");
+}
+
+/// Nor are they met on every seed when the origin has no slot for some of the direct children.
+#[test]
+fn crash_keeps_promise_3_without_a_skip_behind_a_small_origin() {
+    let outcome = measure_failure(Operation::Crash, Options::default(), Links::SMALL_ORIGIN);
+    println!("{outcome:?}");
+    assert!(outcome.descendant_count >= MIN_DESCENDANT_COUNT, "{outcome:?}");
+    assert!(outcome.longest_gap_s <= 3.0, "{outcome:?}");
+    assert_eq!(outcome.skipping_viewer_count, 0, "{outcome:?}");
 }
 
 #[test]
@@ -222,8 +254,8 @@ fn compare_base_protection() {
         let mechanisms = Mechanisms { standby, neighbour_repair, ..Mechanisms::default() };
         let options = Options { base_stripe_count, mechanisms, ..Options::default() };
         println!("stripes {base_stripe_count}, standby {standby}, repair {neighbour_repair}");
-        for thin_kbps in [None, Some(400.0)] {
-            let outcome = measure_failure(Operation::Crash, options, thin_kbps);
+        for links in [Links::AMPLE, Links::THIN_LEAVES] {
+            let outcome = measure_failure(Operation::Crash, options, links);
             println!("  {outcome:.2?}");
         }
     }
