@@ -6,7 +6,7 @@ Under scarcity, efficiency follows the share of the true uplink that relays can 
 starting point held media for a train every 400 ms and took the slope of the reported arrivals. Its
 own study gave a median of 0.94 of the truth with admission at 0.85 of that, which is about 0.80, and
 1.05 to 1.15 with a p95 of 1.35 to 1.5 on token buckets. Cable, which has a 30 kB bucket, supplies
-35 % of the uplink in `scarce`. Feedback on every packet cost 36 kbit/s a viewer. I did not build
+35 % of the uplink in `scarce`. Feedback on every packet cost 36 kbit/s a viewer. We did not build
 that design; these figures are the study's.
 
 All other figures are measured: "harness" is `tollbridge-netem`'s `link_measurement` test, and
@@ -22,7 +22,7 @@ Censored bursts, bucket depth and idle periods need no special cases, and the wi
 gives the admission margin. The first version had, on constant links in the harness, a median
 estimate of 1.002 to 1.008 and a budget of 0.96 in all four classes, at 8 to 47 reports a second.
 
-I considered a particle filter (reports arrive out of order, and sampling noise would shake the
+We considered a particle filter (reports arrive out of order, and sampling noise would shake the
 budget) and an extended Kalman filter (the likelihood is flat on one side), and built neither.
 
 Tracking was easy. Nearly all later work went into states that confirm themselves.
