@@ -55,15 +55,12 @@ def run_schedule(broadcast: Broadcast, rng: random.Random) -> None:
     partition_hosts(broadcast, [*broadcast.find_busiest("origin", 1), *sorted(minority)], 9, 4)
     partition_hosts(broadcast, broadcast.find_busiest("viewer", 3), 5, 8)
 
-    origins = broadcast.find_busiest("origin", 1)
-    broadcast.set_feed_blocked(origins, True)
-    broadcast.wait_seconds(6)
-    broadcast.set_feed_blocked(origins, False)
-    broadcast.wait_seconds(3)
+    block_feed(broadcast, broadcast.find_busiest("origin", 1), 6, 3)
 
     interrupt_hosts(broadcast, [PUBLISHER_HOST], SIGKILL, 0, 10)
     interrupt_hosts(broadcast, [PUBLISHER_HOST], SIGSTOP, 4, 10)
     interrupt_hosts(broadcast, [PUBLISHER_HOST], SIGKILL, 4, 11)
+    block_feed(broadcast, broadcast.list_hosts("origin"), 2.5, 7)
 
     collapse_links(broadcast, [*broadcast.find_busiest("viewer", 2), *rng.sample(viewers, 2)], 7)
     broadcast.wait_seconds(STEADY_DURATION_S)
@@ -89,6 +86,15 @@ def partition_hosts(
     broadcast.set_partition_side(hosts, 1)
     broadcast.wait_seconds(duration_s)
     broadcast.set_partition_side(hosts, 0)
+    broadcast.wait_seconds(recovery_s)
+
+
+def block_feed(
+    broadcast: Broadcast, origins: list[str], duration_s: float, recovery_s: float
+) -> None:
+    broadcast.set_feed_blocked(origins, True)
+    broadcast.wait_seconds(duration_s)
+    broadcast.set_feed_blocked(origins, False)
     broadcast.wait_seconds(recovery_s)
 
 
