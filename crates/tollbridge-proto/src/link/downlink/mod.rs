@@ -4,11 +4,13 @@ mod dispersion;
 mod limit;
 mod loss;
 mod overload;
+mod plausibility;
 
 use dispersion::Dispersion;
 use limit::Limit;
 use loss::LossDetector;
 use overload::OverloadDetector;
+use plausibility::PlausibilityCheck;
 
 use super::path::Arrival;
 use super::{LinkLoad, track_median};
@@ -52,6 +54,7 @@ pub(super) struct Downlink {
     dispersion: Dispersion,
     overload: OverloadDetector,
     loss: LossDetector,
+    plausibility: PlausibilityCheck,
     limit: Limit,
 }
 
@@ -82,6 +85,7 @@ impl Downlink {
             dispersion: Dispersion::default(),
             overload: OverloadDetector::default(),
             loss: LossDetector::new(now),
+            plausibility: PlausibilityCheck::default(),
             limit: Limit::default(),
         };
         downlink.set_capacity(INITIAL_CAPACITY);
@@ -114,6 +118,7 @@ impl Downlink {
         }
         let timing = Timing { gap, excess, jitter: self.jitter, ends_outage };
         self.dispersion.handle_arrival(now, arrival, timing, self.subscribed);
+        self.plausibility.record_packet(arrival.wire_bytes);
         self.loss.handle_arrival(now, arrival);
         if let Some(rate) = self.overload.handle_arrival(now, arrival, timing, self.subscribed) {
             self.handle_overload(now, rate);
@@ -125,6 +130,7 @@ impl Downlink {
 
     pub fn update(&mut self, now: Instant, load: &LinkLoad) {
         self.subscribed = load.subscribed;
+        self.plausibility.update(now, load.subscribed);
         let mut estimate = self.dispersion.compute_estimate(now);
         if let Some(sample) = self.loss.take_sample(now) {
             let is_full =
@@ -180,7 +186,8 @@ impl Downlink {
         self.overload.get_queue_delay() - (now - self.last_arrival_time)
     }
 
-    fn handle_overload(&mut self, now: Instant, rate: Bitrate) {
+    fn handle_overload(&mut self, now: Instant, measured: Bitrate) {
+        let Some(rate) = self.plausibility.bound_capacity(now, measured) else { return };
         self.set_capacity(rate);
         self.dispersion.clear_samples();
         self.limit.handle_overload(now, rate);
