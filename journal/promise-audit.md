@@ -62,10 +62,16 @@ after the feed returned:
 |---|---|---|
 | b977838 | 2.02 s, 10 skips | 2.84 s, 13 skips |
 | The synthetic source sends 2 late chunks, not 10 | 0.66 s, 3 skips | not measured |
+| No backlog is pushed to base-layer leaves (adopted) | 1.71 s, 4 skips | 2.10 s, 6 skips |
 
 The first guess was to blame the synthetic source. Changing it hides the fault from the pause test and
 cannot help an isolated publisher, whose backlog the origins request. It was not adopted, and the
 isolation became a step of the audit.
+
+After 1.5 s without a base segment, a peer now pushes the backlog only to children that relay; a leaf
+requests it at its own rate. With that, seeds 5, 6 and 7 kept all four promises, with longest gaps of
+1.94, 2.01 and 2.05 s. Simulated `relay-loss` and `partition` at 500 viewers kept the same efficiency,
+skip ratio and gaps. Thin viewers still skip a few chunks after an outage.
 
 ## Review of the queue limit
 

@@ -6,7 +6,7 @@ use super::Peer;
 use crate::membership::NeighbourKind;
 use crate::relay::Transfer;
 use crate::session::SessionId;
-use crate::stream::{self, InsertOutcome, Segment, get_chunk_time};
+use crate::stream::{self, InsertOutcome, Segment, get_chunk_at, get_chunk_time};
 use crate::wire::{Block, Message};
 use crate::{CHUNK_DURATION, Duration, Event, Fault, Instant, SkipReason, Suite};
 
@@ -18,6 +18,9 @@ const EVENT_CAPACITY: usize = 4_096;
 const RELEASE_REPEAT_INTERVAL: Duration = Duration::from_millis(150);
 /// The age of the segments that a peer with [`Fault::Replay`] sends.
 const REPLAY_AGE_CHUNK_COUNT: u32 = 10;
+
+/// After this long without a base segment, the chunks published meanwhile count as a backlog.
+const BACKLOG_OUTAGE: Duration = Duration::from_millis(1_500);
 
 impl<S: Suite> Peer<S> {
     /// At the publisher, sends the signed segments of one chunk to the origins.
@@ -131,6 +134,10 @@ impl<S: Suite> Peer<S> {
         if is_newest && stripe == 0 {
             self.set_feed_stalled(now, segment.get_header().is_last);
         }
+        if stripe == 0 && now - self.subscriptions[0].verified_at > BACKLOG_OUTAGE {
+            let stream_time = self.clock.get_time(now).unwrap_or_default();
+            self.first_live_chunk = get_chunk_at(stream_time - CHUNK_DURATION);
+        }
         let subscription = &mut self.subscriptions[stripe];
         subscription.verified_at = now;
         subscription.newest_chunk = subscription.newest_chunk.max(chunk);
@@ -165,6 +172,11 @@ impl<S: Suite> Peer<S> {
         let sent = if self.has_fault(Fault::Replay) { replayed } else { Some(segment) };
         let Some(sent) = sent.filter(|_| !self.has_fault(Fault::Withhold)) else { return };
         for child in self.supply.iter_receivers(stripe) {
+            // A pushed backlog would overflow a thin downlink, so a leaf requests it at its own rate.
+            let is_base_leaf = child.demand.layer == 0 && !child.demand.is_base_relay();
+            if is_base_leaf && chunk < self.first_live_chunk {
+                continue;
+            }
             if chunk >= child.demand.bid.first_chunk.max(self.first_useful_chunk) {
                 let transfer = Transfer::new(child.id, sent, u64::MAX, false);
                 let is_expedited = child.demand.is_base_relay();

@@ -67,6 +67,8 @@ pub struct Peer<S: Suite> {
     layout: Option<Layout>,
     /// The oldest chunk that is not yet due.
     first_useful_chunk: u32,
+    /// Earlier chunks are the backlog of an outage of this peer's base layer.
+    first_live_chunk: u32,
     ticked_at: Instant,
     /// When the pacer lets the next block leave.
     transmit_at: Instant,
@@ -115,6 +117,7 @@ impl<S: Suite> Peer<S> {
             staggered: VecDeque::new(),
             layout: None,
             first_useful_chunk: 0,
+            first_live_chunk: 0,
             ticked_at: now - Link::UPDATE_INTERVAL,
             transmit_at: Instant::NEVER,
             playout_at: Instant::NEVER,
