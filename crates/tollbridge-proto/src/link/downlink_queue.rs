@@ -70,6 +70,11 @@ impl DownlinkQueue {
             self.refuted_until = now + REFUTATION_DURATION;
             self.collapse_end = now;
         }
+        // The baselines of one-way delays absorb part of a queue that grows slowly.
+        if link.get_downlink_queue_delay(now) > PROMPT_MARGIN {
+            let excess = round_trip - self.min_round_trip - link.get_uplink_queue_delay();
+            self.delay = self.delay.max(excess);
+        }
     }
 
     /// Records that the estimator has seen the capacity collapse.

@@ -17,7 +17,10 @@ const INITIAL_TRIAL_FACTOR: u64 = 4;
 /// An estimate can be too low, so the next layer is tried against a confirmed one after this long,
 /// times the square of the factor by which it falls short.
 const CONFIRMED_TRIAL_DELAY: Duration = Duration::from_secs(45);
-/// The same once no estimate has been confirmed for this long.
+/// A layer that a confirmed estimate misses by less than this factor is not tried: the queue would
+/// fill too slowly to notice, and the viewer is within one layer as it is.
+const MIN_TRIAL_SHORTFALL: f64 = 1.15;
+/// The trial delay once no estimate has been confirmed for this long.
 const UNCONFIRMED_TRIAL_DELAY: Duration = Duration::from_secs(3);
 /// A cut is reversed at once if, within this time, the queue drains at this multiple of the rate
 /// that caused the cut, and above the subscribed rate.
@@ -165,7 +168,8 @@ impl Limit {
                 } else {
                     self.confirmed_time.max(self.overload_time)
                 };
-                if now >= start + delay && blocked_duration >= TRIAL_DELAY {
+                let is_marginal = is_confirmed && shortfall < MIN_TRIAL_SHORTFALL;
+                if now >= start + delay && blocked_duration >= TRIAL_DELAY && !is_marginal {
                     (self.rate, self.trial_end) = (next_layer, now + PROBATION);
                 }
             }
