@@ -269,7 +269,7 @@ impl<S: Suite> Peer<S> {
         // A shorter stall may be that of one origin, whose trees the viewer has to leave at once.
         if was_stalled && !is_stalled && outage > FEED_STALL_LIMIT * 3 {
             let parents = self.subscriptions.iter_mut().filter_map(|s| s.parent.as_mut());
-            parents.for_each(|parent| parent.delivered_at = now);
+            parents.for_each(|parent| (parent.delivered_at, parent.resumed_at) = (now, now));
             self.origins.outage_due_until = now + self.config.descriptor.playout_delay;
         }
     }
