@@ -64,13 +64,16 @@ impl<S: Suite> Peer<S> {
             self.origins.primary.filter(|_| self.is_origin() || self.target.is_base_refused),
         );
         let (subscribed, next_layer) = self.get_downlink_load();
+        // An outage of the feed leaves no queue and no estimate, which looks like a fast downlink.
+        let is_downlink_unmeasured =
+            self.origins.is_feed_stalled || now < self.origins.outage_due_until;
         let load = LinkLoad {
             granted: self.supply.auction.get_granted(),
             is_in_demand: self.supply.price.has_unmet_demand(),
             may_relay: self.may_relay() && !receivers.is_empty(),
             max_upload: self.config.limits.max_upload.filter(|_| self.supply.leaving.is_empty()),
             subscribed,
-            next_layer,
+            next_layer: next_layer.filter(|_| !is_downlink_unmeasured),
         };
         self.link.update(now, &load);
         self.downlink_queue.update(now, &self.link);
