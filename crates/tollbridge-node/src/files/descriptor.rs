@@ -14,6 +14,8 @@ use tollbridge_proto::{Duration, StreamDescriptor};
 use super::{FileError, OriginAddress, parse_toml, read_text_file};
 
 const CHECKSUM_BYTES: usize = 4;
+/// The characters that enclose a URL in running text (RFC 3986, appendix C), and other quotes.
+const URL_DELIMITERS: [char; 9] = ['"', '<', '>', '\'', '`', '“', '”', '‘', '’'];
 
 /// What the broadcaster hands to origins and viewers. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,15 +90,14 @@ impl Descriptor {
 
     /// Reads `location`: a stream URL, or the path of a file that holds a descriptor or a URL.
     pub fn load(location: &str) -> Result<Self, DescriptorError> {
-        if Self::is_url(location) {
-            return Self::parse_url(location);
+        if let Some(body) = extract_url_body(location) {
+            return Self::parse_url_body(body);
         }
         let path = Path::new(location);
         let text = read_text_file(path)?;
-        let result = if Self::is_url(&text) {
-            Self::parse_url(&text)
-        } else {
-            Self::parse_file(path, &text)
+        let result = match extract_url_body(&text) {
+            Some(body) => Self::parse_url_body(body),
+            None => Self::parse_file(path, &text),
         };
         result.map_err(|error| match error {
             DescriptorError::File(_) => error,
@@ -106,7 +107,7 @@ impl Descriptor {
 
     /// Returns whether `location` is a stream URL and not a path.
     pub fn is_url(location: &str) -> bool {
-        location.trim_start().starts_with(Self::URL_PREFIX)
+        extract_url_body(location).is_some()
     }
 
     /// Checks the fields against their ranges.
@@ -161,18 +162,17 @@ impl Descriptor {
         descriptor.validate_fields().map(|()| descriptor)
     }
 
-    fn parse_url(url: &str) -> Result<Self, DescriptorError> {
+    fn parse_url_body(body: &str) -> Result<Self, DescriptorError> {
         use DescriptorError::DamagedUrl;
         // Mail programs wrap long lines, and browsers append a slash.
-        let url: String = url.split_whitespace().collect();
-        let encoded = url.trim_start_matches(Self::URL_PREFIX).trim_end_matches('/');
+        let encoded: String = body.trim_end_matches('/').split_whitespace().collect();
         let bytes = URL_SAFE_NO_PAD.decode(encoded).map_err(|_| DamagedUrl)?;
-        let (body, checksum) = bytes.split_last_chunk().ok_or(DamagedUrl)?;
-        if *checksum != compute_checksum(body) {
+        let (fields, checksum) = bytes.split_last_chunk().ok_or(DamagedUrl)?;
+        if *checksum != compute_checksum(fields) {
             return Err(DamagedUrl);
         }
-        check_version(postcard::from_bytes(body).map_err(|_| DamagedUrl)?)?;
-        let descriptor: Self = postcard::from_bytes(body).map_err(|_| DamagedUrl)?;
+        check_version(postcard::from_bytes(fields).map_err(|_| DamagedUrl)?)?;
+        let descriptor: Self = postcard::from_bytes(fields).map_err(|_| DamagedUrl)?;
         descriptor.validate_fields().map(|()| descriptor)
     }
 }
@@ -207,6 +207,14 @@ impl<'de> Deserialize<'de> for KeyBytes {
             .map(Self)
             .map_err(|_| serde::de::Error::custom("expected 64 hexadecimal digits"))
     }
+}
+
+/// Returns the text after [`Descriptor::URL_PREFIX`], or `None` if `text` is not a stream URL.
+/// The scheme is case-insensitive (RFC 3986, section 3.1).
+fn extract_url_body(text: &str) -> Option<&str> {
+    let url = text.trim().trim_matches(URL_DELIMITERS);
+    let (prefix, body) = url.split_at_checked(Descriptor::URL_PREFIX.len())?;
+    prefix.eq_ignore_ascii_case(Descriptor::URL_PREFIX).then_some(body)
 }
 
 fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -244,6 +252,24 @@ mod tests {
         let windows_toml = format!("\u{feff}{}", toml.replace('\n', " \r\n"));
         let wrapped_url = format!("\u{feff} {}\r\n{}/\r\n", &url[..70], &url[70..]);
         for text in [toml, windows_toml, wrapped_url] {
+            assert_eq!(load_text(&text).unwrap(), descriptor);
+        }
+    }
+
+    #[test]
+    fn url_may_have_its_scheme_in_any_case_and_be_enclosed_in_quotes() {
+        let descriptor = create_descriptor();
+        let url = descriptor.format_url();
+        for text in [
+            url.replace("tollbridge:", "TOLLBRIDGE:"),
+            url.replace("tollbridge:", "Tollbridge:"),
+            format!("\"{url}\" \r\n"),
+            format!("'{url}'"),
+            format!("“{url}”"),
+            format!("<{url}/>"),
+        ] {
+            assert!(Descriptor::is_url(&text), "{text}");
+            assert_eq!(Descriptor::load(&text).unwrap(), descriptor);
             assert_eq!(load_text(&text).unwrap(), descriptor);
         }
     }
