@@ -27,6 +27,8 @@ enum LogFormat {
 pub fn install_subscriber(arguments: &Arguments) {
     let builder = tracing_subscriber::fmt()
         .with_writer(std::io::stderr)
+        // The report of a failed write would go to standard error too, and panic.
+        .log_internal_errors(false)
         .with_target(false)
         .with_max_level(arguments.log_level);
     match arguments.log_format {

@@ -4,10 +4,12 @@ mod commands;
 mod config;
 mod logging;
 mod node_options;
+mod output;
 mod stream_files;
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// Exit status of a command that could not do its job. Status 1 is a verdict, such as a broken

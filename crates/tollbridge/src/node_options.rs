@@ -1,6 +1,5 @@
 //! What `publish`, `origin` and `view` have in common.
 
-use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
@@ -8,6 +7,8 @@ use anyhow::Context;
 use tollbridge_node::files::Descriptor;
 use tollbridge_node::{Node, Service, ServiceConfig, UdpSocket};
 use tollbridge_proto::{Bitrate, PeerConfig, Role};
+
+use crate::output::print_line;
 
 /// The flags of every node.
 #[derive(Debug, clap::Args)]
@@ -66,7 +67,7 @@ impl NodeOptions {
             tracing::warn!(%http_address, "other hosts can read the HTTP interface");
         }
         tracing::info!(%udp_address, %http_address, "started");
-        writeln!(std::io::stdout(), "http://{http_address}/")?;
+        print_line(format_args!("http://{http_address}/"))?;
         Ok((node, service))
     }
 

@@ -1,12 +1,13 @@
 //! `tollbridge check`.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use tollbridge_netem::records::RunRecords;
 use tollbridge_testbed::check::check_run;
+
+use crate::output::write_output;
 
 const EXAMPLES: &str = "\
 Exit status: 0 if no promise is broken, 1 if one is, 2 if the records cannot be read.
@@ -43,6 +44,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     } else {
         result.to_string()
     };
-    std::io::stdout().write_all(text.as_bytes())?;
+    write_output(|output| output.write_all(text.as_bytes()))?;
     Ok(if result.has_broken_promise() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }

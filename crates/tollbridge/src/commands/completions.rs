@@ -1,9 +1,10 @@
 //! `tollbridge completions`.
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::CommandFactory;
+
+use crate::output::write_output;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -22,6 +23,6 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut script = Vec::new();
     clap_complete::generate(arguments.shell, &mut crate::Cli::command(), "tollbridge", &mut script);
-    std::io::stdout().write_all(&script)?;
+    write_output(|output| output.write_all(&script))?;
     Ok(ExitCode::SUCCESS)
 }

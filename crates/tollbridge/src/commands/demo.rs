@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::Context;
 use tollbridge_netem::Scenario;
 use tollbridge_netem::records::PeerRole;

@@ -1,6 +1,5 @@
 //! `tollbridge keygen`.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -12,6 +11,7 @@ use tollbridge_node::files::{
 use tollbridge_node::generate_random_bytes;
 use tollbridge_proto::stream::VerifyingKey;
 
+use crate::output::print_line;
 use crate::stream_files::{
     DESCRIPTOR_FILE, FEED_KEY_FILE, SIGNING_KEY_FILE, STATE_FILE, TOKEN_KEY_FILE, URL_FILE,
     derive_session_key, derive_verifying_key,
@@ -70,7 +70,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         create_file(&directory.join(name), contents, *mode)?;
     }
     tracing::info!(directory = %directory.display(), file_count = files.0.len(), "created a stream");
-    writeln!(std::io::stdout(), "{url}")?;
+    print_line(url)?;
     Ok(ExitCode::SUCCESS)
 }
 

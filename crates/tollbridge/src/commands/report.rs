@@ -1,6 +1,5 @@
 //! `tollbridge report`.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -8,6 +7,8 @@ use anyhow::Context;
 use tollbridge_netem::records::RunRecords;
 use tollbridge_testbed::check::check_run;
 use tollbridge_testbed::report::render_report;
+
+use crate::output::print_line;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -32,6 +33,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let path = arguments.output.unwrap_or_else(|| arguments.directory.join("report.html"));
     std::fs::write(&path, render_report(&records, &result))
         .with_context(|| path.display().to_string())?;
-    writeln!(std::io::stdout(), "{}", path.display())?;
+    print_line(path.display())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::Context;
 use rayon::prelude::*;
 use tollbridge_netem::Scenario;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use anstream::eprintln;
 use anyhow::Context;
 use tollbridge_netem::{Scenario, convert_seconds};
 use tollbridge_proto::Mechanisms;

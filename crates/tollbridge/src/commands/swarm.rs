@@ -5,6 +5,7 @@ use std::net::{IpAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use anyhow::Context;
 use tollbridge_netem::Scenario;
 use tollbridge_netem::records::CountersRow;

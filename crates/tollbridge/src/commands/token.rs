@@ -1,6 +1,5 @@
 //! `tollbridge token`.
 
-use std::io::{BufWriter, Write};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,6 +11,7 @@ use tollbridge_proto::StandardSuite;
 use tollbridge_proto::session::ViewerToken;
 use tollbridge_proto::stream::{SigningKey, VerifyingKey};
 
+use crate::output::write_output;
 use crate::stream_files::{TOKEN_KEY_FILE, derive_verifying_key, locate_file, read_matching_key};
 
 const EXAMPLES: &str = "\
@@ -49,15 +49,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let stream_key = VerifyingKey(descriptor.verifying_key.0);
     let expiry = read_unix_time() + (*valid_for).into();
 
-    let mut output = BufWriter::new(std::io::stdout());
-    for _ in 0..arguments.count.get() {
-        let seed = generate_random_bytes()?;
-        writeln!(
-            output,
-            "{}",
-            ViewerToken::issue::<StandardSuite>(&key, &stream_key, expiry, seed)
-        )?;
-    }
-    output.flush()?;
+    write_output(|output| {
+        (0..arguments.count.get()).try_for_each(|_| {
+            let seed = generate_random_bytes()?;
+            let token = ViewerToken::issue::<StandardSuite>(&key, &stream_key, expiry, seed);
+            writeln!(output, "{token}")
+        })
+    })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -6,6 +6,7 @@ mod faults;
 mod files;
 mod harness;
 mod http;
+mod output;
 mod player;
 mod records;
 mod swarm;

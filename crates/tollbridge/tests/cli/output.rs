@@ -1,0 +1,69 @@
+//! Standard output and standard error that cannot be written to.
+
+use std::fs::{self, File};
+use std::io::PipeWriter;
+
+use crate::harness::Stream;
+
+#[test]
+fn closed_standard_error_loses_no_file_and_changes_no_exit_status() {
+    let stream = create_stream_with_scenario();
+    for (arguments, expected_status) in [
+        ("keygen -o new --origin 127.0.0.1:7400 --log-level info", 0),
+        ("simulate smoke.toml --viewers 4 --output run", 0),
+        ("view absent.toml", 2),
+    ] {
+        let output = stream.build_command(arguments).stderr(create_closed_pipe()).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_status), "{arguments}");
+    }
+    assert!(stream.get_path("run/run.json").exists());
+}
+
+#[test]
+fn closed_standard_output_is_silent_and_changes_no_exit_status() {
+    let stream = create_stream_with_scenario();
+    for directory in ["run", "broken"] {
+        let arguments = format!("simulate smoke.toml --viewers 4 --output {directory}");
+        assert!(stream.run_command(&arguments).status.success());
+    }
+    // Without the published chunks, every played one breaks promise 1.
+    let published = fs::read_to_string(stream.get_path("broken/published.csv")).unwrap();
+    let first_rows: String = published.split_inclusive('\n').take(2).collect();
+    fs::write(stream.get_path("broken/published.csv"), first_rows).unwrap();
+
+    for (arguments, expected_status) in [
+        ("token stream.toml --count 4000000000", 0),
+        ("keygen -o new --origin 127.0.0.1:7400", 0),
+        ("completions bash", 0),
+        ("check run", 0),
+        ("check broken", 1),
+        ("report run", 0),
+        ("search --count 1 --output search", 0),
+    ] {
+        let output = stream.build_command(arguments).stdout(create_closed_pipe()).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stderr), "", "{arguments}");
+        assert_eq!(output.status.code(), Some(expected_status), "{arguments}");
+    }
+}
+
+#[test]
+fn full_disk_behind_standard_output_is_an_error() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let full_device = File::options().write(true).open("/dev/full").unwrap();
+    let output = stream.build_command("token stream.toml").stdout(full_device).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("standard output: No space left"));
+}
+
+fn create_stream_with_scenario() -> Stream {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let scenario = include_str!("../../../../scenarios/smoke.toml");
+    fs::write(stream.get_path("smoke.toml"), scenario).unwrap();
+    stream
+}
+
+fn create_closed_pipe() -> PipeWriter {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    writer
+}
