@@ -75,12 +75,15 @@ pub struct Origins {
 /// Why a scenario's text was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum ParseError {
-    /// A key is unknown, missing or of the wrong type.
-    #[error("{}{}", format_key_prefix(.0.path()), .0.inner())]
-    Structure(Box<serde_path_to_error::Error<toml::de::Error>>),
-    /// The text is not TOML.
-    #[error(transparent)]
-    Syntax(#[from] toml::de::Error),
+    /// The text is not TOML, or a key is unknown, missing or of the wrong type. The line is not
+    /// quoted, because it holds a secret if a key file was given in place of a scenario.
+    #[error("line {line_number}: {cause}")]
+    Format {
+        /// The line, counted from 1.
+        line_number: usize,
+        /// The key, where there is one, and what is wrong with it.
+        cause: String,
+    },
     /// A value is out of range.
     #[error(transparent)]
     Value(#[from] KeyError),
@@ -117,8 +120,15 @@ impl Scenario {
 
     /// Parses and validates the TOML in `text`.
     pub fn parse_text(text: &str) -> Result<Self, ParseError> {
-        let scenario: Self = serde_path_to_error::deserialize(toml::Deserializer::parse(text)?)
-            .map_err(|error| ParseError::Structure(Box::new(error)))?;
+        let convert_error = |key_prefix: &str, error: &toml::de::Error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            ParseError::Format { line_number, cause: format!("{key_prefix}{}", error.message()) }
+        };
+        let document =
+            toml::Deserializer::parse(text).map_err(|error| convert_error("", &error))?;
+        let scenario: Self = serde_path_to_error::deserialize(document)
+            .map_err(|error| convert_error(&format_key_prefix(error.path()), error.inner()))?;
         scenario.validate_values()?;
         Ok(scenario)
     }

@@ -66,6 +66,41 @@ fn secret_key_passed_as_a_descriptor_or_configuration_is_not_printed() {
 }
 
 #[test]
+fn secret_file_passed_as_a_scenario_is_not_printed() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    fs::write(stream.get_path("ingest.secret"), "an ingest passphrase\n").unwrap();
+    for name in ["origin-0.key", "ingest.secret"] {
+        let secret = fs::read_to_string(stream.get_path(name)).unwrap();
+        let output = stream.run_command(&format!("simulate {name} --output run"));
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.contains(&format!("{name}: line 1")), "{message}");
+        assert!(!message.contains(secret.trim()), "{message}");
+    }
+}
+
+#[test]
+fn secret_passed_in_place_of_its_file_is_not_printed() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let key = fs::read_to_string(stream.get_path("origin-0.key")).unwrap();
+    let token = String::from_utf8(stream.run_command("token stream.toml").stdout).unwrap();
+    let (key, token) = (key.trim(), token.trim());
+    fs::write(stream.get_path("node.toml"), format!("[origin]\nkey = '{key}'")).unwrap();
+    for (arguments, secret) in [
+        (format!("origin stream.toml --key {key}"), key),
+        ("origin stream.toml --config node.toml".into(), key),
+        (format!("view stream.toml --token-file {token}"), token),
+        (format!("view stream.toml {token}"), token),
+        (format!("view {token}"), token),
+    ] {
+        let output = stream.run_command(&arguments);
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(2), "{arguments}: {message}");
+        assert!(message.contains("<redacted secret>"), "{arguments}: {message}");
+        assert!(!message.contains(&secret[secret.len() - 16..]), "{arguments}: {message}");
+    }
+}
+
+#[test]
 fn occupied_port_is_named() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let origin = stream.start_origin(0, "");
