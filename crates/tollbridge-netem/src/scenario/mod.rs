@@ -47,7 +47,8 @@ pub struct Scenario {
     /// Size of a keyframe chunk over the mean chunk size.
     #[serde(default = "get_one")]
     pub keyframe_factor: f64,
-    /// Time from the publication of a chunk to its playout.
+    /// Time from the publication of a chunk to its playout. The protocol under test defines its
+    /// range, so it is validated here only as a time.
     #[serde(default = "get_default_playout_delay_ms")]
     pub playout_delay_ms: u64,
     /// One-way delay between two access links, fixed per pair.
@@ -203,7 +204,7 @@ impl Scenario {
         })?;
         // Beyond this factor, the keyframe alone exceeds the bytes of its whole interval.
         check_between("keyframe_factor", self.keyframe_factor, 0.01, chunk_count)?;
-        check_between("playout_delay_ms", self.playout_delay_ms as f64, 200.0, 60_000.0)
+        check_between("playout_delay_ms", self.playout_delay_ms as f64, 0.0, MAX_SECONDS * 1e3)
     }
 }
 

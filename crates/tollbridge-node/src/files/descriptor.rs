@@ -69,9 +69,9 @@ pub enum DescriptorError {
         /// The name of the field.
         field: &'static str,
         /// Its value.
-        value: u32,
+        value: u64,
         /// The valid values.
-        range: RangeInclusive<u32>,
+        range: RangeInclusive<u64>,
     },
     /// DNS gave an address for none of the origins.
     #[error("no origin's host name can be resolved")]
@@ -84,9 +84,9 @@ impl Descriptor {
     /// The start of every stream URL.
     pub const URL_PREFIX: &str = "tollbridge://";
     /// The valid values of `playout_delay_ms`.
-    pub const PLAYOUT_DELAY_RANGE_MS: RangeInclusive<u32> = 1_000..=10_000;
+    pub const PLAYOUT_DELAY_RANGE_MS: RangeInclusive<u64> = 1_000..=10_000;
     /// The valid numbers of origin entries.
-    pub const ORIGIN_COUNT_RANGE: RangeInclusive<u32> = 1..=64;
+    pub const ORIGIN_COUNT_RANGE: RangeInclusive<u64> = 1..=64;
 
     /// Reads `location`: a stream URL, or the path of a file that holds a descriptor or a URL.
     pub fn load(location: &str) -> Result<Self, DescriptorError> {
@@ -113,8 +113,13 @@ impl Descriptor {
     /// Checks the fields against their ranges.
     pub fn validate_fields(&self) -> Result<(), DescriptorError> {
         check_version(self.version)?;
-        check_range("playout_delay_ms", self.playout_delay_ms, Self::PLAYOUT_DELAY_RANGE_MS)?;
-        check_range("number of origins", self.origins.len() as u32, Self::ORIGIN_COUNT_RANGE)
+        Self::validate_playout_delay(self.playout_delay_ms.into())?;
+        check_range("number of origins", self.origins.len() as u64, Self::ORIGIN_COUNT_RANGE)
+    }
+
+    /// Checks `playout_delay_ms` against [`Self::PLAYOUT_DELAY_RANGE_MS`].
+    pub fn validate_playout_delay(playout_delay_ms: u64) -> Result<(), DescriptorError> {
+        check_range("playout_delay_ms", playout_delay_ms, Self::PLAYOUT_DELAY_RANGE_MS)
     }
 
     /// Returns the contents of the descriptor file.
@@ -231,8 +236,8 @@ fn check_version(version: u32) -> Result<(), DescriptorError> {
 
 fn check_range(
     field: &'static str,
-    value: u32,
-    range: RangeInclusive<u32>,
+    value: u64,
+    range: RangeInclusive<u64>,
 ) -> Result<(), DescriptorError> {
     if range.contains(&value) {
         return Ok(());

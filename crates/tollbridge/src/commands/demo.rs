@@ -5,7 +5,6 @@ use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Context;
-use tollbridge_netem::Scenario;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_testbed::demo::{DemoPage, build_scenario, run_demo};
 use tollbridge_testbed::swarm::{Feed, HostSet};
@@ -33,7 +32,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         std::fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     }
     let scenario = match &arguments.scenario {
-        Some(path) => Scenario::load_file(path)?,
+        Some(path) => super::simulate::read_scenario_file(path)?,
         None => build_scenario(),
     };
     println!(

@@ -2,13 +2,14 @@
 
 use std::io::IsTerminal;
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anstream::eprintln;
 use anyhow::Context;
 use tollbridge_netem::{Scenario, convert_seconds};
+use tollbridge_node::files::Descriptor;
 use tollbridge_proto::Mechanisms;
 use tollbridge_sim::{Options, Simulation};
 
@@ -70,10 +71,11 @@ enum Mechanism {
 impl ScenarioArguments {
     /// Reads the file and applies the replacements.
     pub fn load_scenario(&self) -> anyhow::Result<Scenario> {
-        let mut scenario = Scenario::load_file(&self.scenario)?;
+        let mut scenario = read_scenario_file(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.playout_delay_ms = self.playout_delay_ms.unwrap_or(scenario.playout_delay_ms);
-        scenario.validate_values().context("invalid --playout-delay-ms")?;
+        Descriptor::validate_playout_delay(scenario.playout_delay_ms)
+            .context("invalid --playout-delay-ms")?;
         if let Some(viewer_count) = self.viewers {
             scenario.rescale_viewers(viewer_count).context("invalid --viewers")?;
         }
@@ -99,6 +101,14 @@ impl Arguments {
             adapt_layer_rates: self.adapt_layer_rates,
         }
     }
+}
+
+/// Reads a scenario whose playout delay is one that a stream descriptor allows.
+pub fn read_scenario_file(path: &Path) -> anyhow::Result<Scenario> {
+    let scenario = Scenario::load_file(path)?;
+    Descriptor::validate_playout_delay(scenario.playout_delay_ms)
+        .with_context(|| format!("invalid scenario {}", path.display()))?;
+    Ok(scenario)
 }
 
 /// Runs the scenario, with progress on standard error.

@@ -101,6 +101,28 @@ fn secret_passed_in_place_of_its_file_is_not_printed() {
 }
 
 #[test]
+fn scenarios_and_descriptors_allow_the_same_playout_delays() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let scenario = include_str!("../../../../scenarios/smoke.toml");
+    fs::write(stream.get_path("smoke.toml"), scenario).unwrap();
+    for (delay_ms, is_valid) in [(999, false), (1_000, true), (10_000, true), (10_001, false)] {
+        let text = format!("playout_delay_ms = {delay_ms}\n{scenario}");
+        fs::write(stream.get_path("delay.toml"), text).unwrap();
+        for arguments in [
+            format!("keygen -o {delay_ms} --origin [::1]:7 --playout-delay-ms {delay_ms}"),
+            format!("simulate smoke.toml --viewers 4 --output run --playout-delay-ms {delay_ms}"),
+            "simulate delay.toml --viewers 4 --output run".into(),
+        ] {
+            if is_valid {
+                assert!(stream.run_command(&arguments).status.success(), "{arguments}");
+            } else {
+                assert_error(&stream, &arguments, &["playout_delay_ms: expected 1000 to 10000"]);
+            }
+        }
+    }
+}
+
+#[test]
 fn occupied_port_is_named() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let origin = stream.start_origin(0, "");
