@@ -67,7 +67,7 @@ impl Metrics {
         let windows = || replay.steady_windows.iter();
         let steady_efficiencies = windows().filter_map(|window| window.sums.get_efficiency());
         let (origin_bytes, sent_bytes) = sum_traffic(records, roster)?;
-        let played_bytes = total.payload_kbit * 125.0;
+        let played_bytes = (total.payload_kbit + replay.payload_after_end_kbit) * 125.0;
         Ok(Self {
             viewer_count: roster.peers.iter().filter(|peer| peer.is_viewer).count(),
             eligible_share: divide(

@@ -50,6 +50,9 @@ pub(super) struct Replay {
     pub running_viewer_count: u64,
     pub miss_count: u64,
     pub switch_count: u64,
+    /// Played payload of the chunks that are due after the last step, and so in no second of
+    /// `series`. A swarm's viewers play a few of them before they are stopped.
+    pub payload_after_end_kbit: f64,
 }
 
 /// The chunk that is due at one step. The slices are by peer.
@@ -83,20 +86,6 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
         network.advance_to(now_s);
         let fair_rates = network.compute_fair_rates(&rates);
         let mut sums = replay.track_eligibility(roster, &network, &fair_rates, chunk_s);
-        // Chunks that were played although they are due after the run count in its last step.
-        let end_chunk = if step + 1 == played.len() {
-            step + 1
-        } else {
-            (step + 1).saturating_sub(delay_steps)
-        };
-        for (chunk, by_peer) in
-            played.iter().enumerate().take(end_chunk).skip(step.saturating_sub(delay_steps))
-        {
-            let rates = get_rates(records, chunk);
-            for (peer, &layer_count) in roster.peers.iter().zip(by_peer) {
-                sums[peer.class_index].payload_kbit += rates[usize::from(layer_count)] * chunk_s;
-            }
-        }
         fair_history.push_back(fair_rates);
         if let Some(chunk) = step.checked_sub(delay_steps)
             && let Some(fair_rates) = fair_history.pop_front()
@@ -109,12 +98,23 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
                 fair_rates: &fair_rates,
                 expired_step: step.checked_sub(count_steps(SKIP_WINDOW_S / chunk_s)),
             };
+            for (peer, &layer_count) in roster.peers.iter().zip(due.played) {
+                sums[peer.class_index].payload_kbit +=
+                    due.rates[usize::from(layer_count)] * chunk_s;
+            }
             let misses = replay.score_chunk(roster, &due, &mut sums);
             replay.count_skips(roster, &due, step, &mut sums);
             let windows = &mut replay.steady_windows;
             steady::add_chunk(windows, network.last_change_s, now_s, &sum_all(&sums), &misses);
         }
         replay.add_to_series(step * run.chunk_ms as usize / 1_000, &sums);
+    }
+    for (chunk, by_peer) in played.iter().enumerate().skip(played.len().saturating_sub(delay_steps))
+    {
+        let rates = get_rates(records, chunk);
+        let total_kbps: f64 =
+            by_peer.iter().map(|&layer_count| rates[usize::from(layer_count)]).sum();
+        replay.payload_after_end_kbit += total_kbps * chunk_s;
     }
     replay.steady_windows.retain(|window| window.is_scored(chunk_s));
     replay.series.steady_seconds =

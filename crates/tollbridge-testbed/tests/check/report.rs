@@ -4,7 +4,7 @@ use tollbridge_netem::records::{EventMarker, HostRow, LayoutRow, RunInfo, RunRec
 use tollbridge_testbed::check::check_run;
 use tollbridge_testbed::report::render_report;
 
-use crate::fixtures::{create_origin_row, create_records};
+use crate::fixtures::{Line, build_run, create_origin_row, create_records};
 use crate::peer_metrics::build_sampled_run;
 
 fn render_page(records: &RunRecords) -> String {
@@ -38,6 +38,23 @@ fn page_has_each_chart_with_the_events_marked() {
     }
     assert_eq!(page.matches("<title>steady at 10 s").count(), page.matches("<svg").count());
     assert!(page.contains("Promise 4 BROKEN") && page.contains("The hosts, not the links"));
+}
+
+#[test]
+fn chunks_played_after_the_end_count_in_the_totals_but_not_in_the_last_point() {
+    let records = build_run(|_| {});
+    let extended_records =
+        build_run(|lines| lines.extend([285, 286].map(|chunk| Line::new(chunk, 5))));
+    let [points, extended_points] = [&records, &extended_records].map(|records| {
+        let page = render_page(records);
+        let (before, _) = page.split_once("<title>played payload").expect("the series exists");
+        before.rsplit_once("points=").expect("the series has points").1.to_owned()
+    });
+    assert_eq!(extended_points, points);
+    let [overhead, extended_overhead] = [&records, &extended_records].map(|records| {
+        check_run(records).expect("the records are consistent").metrics.wire_overhead
+    });
+    assert!(extended_overhead < overhead, "{extended_overhead:?} against {overhead:?}");
 }
 
 #[test]
