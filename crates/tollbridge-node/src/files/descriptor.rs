@@ -11,11 +11,9 @@ use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::VerifyingKey;
 use tollbridge_proto::{Duration, StreamDescriptor};
 
-use super::{FileError, OriginAddress, parse_toml, read_text_file};
+use super::{FileError, OriginAddress, normalize_pasted_text, parse_toml, read_text_file};
 
 const CHECKSUM_BYTES: usize = 4;
-/// The characters that enclose a URL in running text (RFC 3986, appendix C), and other quotes.
-const URL_DELIMITERS: [char; 9] = ['"', '<', '>', '\'', '`', '“', '”', '‘', '’'];
 
 /// What the broadcaster hands to origins and viewers. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,12 +89,12 @@ impl Descriptor {
     /// Reads `location`: a stream URL, or the path of a file that holds a descriptor or a URL.
     pub fn load(location: &str) -> Result<Self, DescriptorError> {
         if let Some(body) = extract_url_body(location) {
-            return Self::parse_url_body(body);
+            return Self::parse_url_body(&body);
         }
         let path = Path::new(location);
         let text = read_text_file(path)?;
         let result = match extract_url_body(&text) {
-            Some(body) => Self::parse_url_body(body),
+            Some(body) => Self::parse_url_body(&body),
             None => Self::parse_file(path, &text),
         };
         result.map_err(|error| match error {
@@ -169,8 +167,8 @@ impl Descriptor {
 
     fn parse_url_body(body: &str) -> Result<Self, DescriptorError> {
         use DescriptorError::DamagedUrl;
-        // Mail programs wrap long lines, and browsers append a slash.
-        let encoded: String = body.trim_end_matches('/').split_whitespace().collect();
+        // Browsers append a slash.
+        let encoded = body.trim_end_matches('/');
         let bytes = URL_SAFE_NO_PAD.decode(encoded).map_err(|_| DamagedUrl)?;
         let (fields, checksum) = bytes.split_last_chunk().ok_or(DamagedUrl)?;
         if *checksum != compute_checksum(fields) {
@@ -216,10 +214,10 @@ impl<'de> Deserialize<'de> for KeyBytes {
 
 /// Returns the text after [`Descriptor::URL_PREFIX`], or `None` if `text` is not a stream URL.
 /// The scheme is case-insensitive (RFC 3986, section 3.1).
-fn extract_url_body(text: &str) -> Option<&str> {
-    let url = text.trim().trim_matches(URL_DELIMITERS);
+fn extract_url_body(text: &str) -> Option<String> {
+    let url = normalize_pasted_text(text);
     let (prefix, body) = url.split_at_checked(Descriptor::URL_PREFIX.len())?;
-    prefix.eq_ignore_ascii_case(Descriptor::URL_PREFIX).then_some(body)
+    prefix.eq_ignore_ascii_case(Descriptor::URL_PREFIX).then(|| body.to_owned())
 }
 
 fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {

@@ -21,6 +21,8 @@ pub const SECRET_FILE_MODE: u32 = 0o600;
 pub const PUBLIC_FILE_MODE: u32 = 0o644;
 
 const MAX_FILE_BYTES: u64 = 64 << 10;
+/// The characters that enclose a URL in running text (RFC 3986, appendix C), and other quotes.
+const QUOTE_CHARACTERS: [char; 9] = ['"', '<', '>', '\'', '`', '“', '”', '‘', '’'];
 
 /// A file that cannot be used, and why.
 #[derive(Debug, thiserror::Error)]
@@ -54,6 +56,12 @@ pub fn read_text_file(path: &Path) -> Result<String, FileError> {
     let text = str::from_utf8(&bytes)
         .map_err(|_| FileError::from_contents(path, "not valid UTF-8 text"))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// Returns a URL or a token without whitespace, which mail programs insert when they wrap a line,
+/// and without enclosing quotes.
+pub fn normalize_pasted_text(text: &str) -> String {
+    text.split_whitespace().collect::<String>().trim_matches(QUOTE_CHARACTERS).to_owned()
 }
 
 /// Parses `text`, the contents of `path`, as TOML. An error names the field and the line number.

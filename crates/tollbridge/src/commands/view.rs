@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use tollbridge_node::files::read_text_file;
+use tollbridge_node::files::{normalize_pasted_text, read_text_file};
 use tollbridge_proto::session::ViewerToken;
 use tollbridge_proto::{Bitrate, LAYER_COUNT, PeerConfig, ViewerLimits};
 
@@ -67,10 +67,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 /// The token is parsed here because the argument parser would print a mistyped secret.
 fn load_token(arguments: &Arguments) -> anyhow::Result<Option<ViewerToken>> {
-    let token = match (&arguments.token, &arguments.token_file) {
-        (Some(text), _) => text.parse().context("--token")?,
-        (_, Some(path)) => read_text_file(path)?.parse().context(path.display().to_string())?,
+    // Shells and container files express an unset variable as an empty one.
+    let inline_token = arguments.token.as_ref().filter(|text| !text.is_empty());
+    let token = match (inline_token, &arguments.token_file) {
+        (Some(text), _) => parse_token(text).context("--token or TOLLBRIDGE_TOKEN")?,
+        (_, Some(path)) => {
+            parse_token(&read_text_file(path)?).context(path.display().to_string())?
+        }
         (None, None) => return Ok(None),
     };
     Ok(Some(token))
+}
+
+fn parse_token(text: &str) -> anyhow::Result<ViewerToken> {
+    let token_count = text.lines().filter(|line| line.parse::<ViewerToken>().is_ok()).count();
+    ensure!(token_count <= 1, "expected one viewer token, found {token_count}");
+    Ok(normalize_pasted_text(text).parse()?)
 }

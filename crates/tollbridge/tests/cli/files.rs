@@ -123,6 +123,26 @@ fn scenarios_and_descriptors_allow_the_same_playout_delays() {
 }
 
 #[test]
+fn pasted_token_is_accepted_and_a_list_of_tokens_is_refused() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let output = stream.run_command("token stream.toml --count 3");
+    let tokens = String::from_utf8(output.stdout).unwrap();
+    let token = tokens.lines().next().unwrap();
+    let wrapped_token = format!("\u{feff}{} \r\n{}\r\n", &token[..72], &token[72..]);
+    fs::write(stream.get_path("viewer.token"), wrapped_token).unwrap();
+    for (flags, variable) in
+        [("", format!("\"{token}\"")), ("--token-file viewer.token", String::new())]
+    {
+        let mut command = stream.build_command(&format!("view stream.toml {flags}"));
+        command.env("TOLLBRIDGE_TOKEN", variable);
+        assert_eq!(NodeProcess::start(command).get_text("/status").0, 200);
+    }
+    fs::write(stream.get_path("tokens.txt"), tokens).unwrap();
+    let expected = "tokens.txt: expected one viewer token, found 3";
+    assert_error(&stream, "view stream.toml --token-file tokens.txt", &[expected]);
+}
+
+#[test]
 fn occupied_port_is_named() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let origin = stream.start_origin(0, "");
