@@ -92,8 +92,9 @@ fn get_http_port(role: Role) -> u16 {
 pub fn parse_rate(text: &str) -> Result<Bitrate, &'static str> {
     let unit_start = text.find(char::is_alphabetic).unwrap_or(text.len());
     let (number, unit) = text.split_at(unit_start);
-    // A capital B stands for bytes, so the case of that letter is significant.
-    let unit = unit.trim().replace('K', "k").replace('M', "m").replace('G', "g");
+    // A capital B stands for bytes, except in `Bit`, so the case of that letter is significant.
+    let unit =
+        unit.trim().replace("Bit", "bit").replace('K', "k").replace('M', "m").replace('G', "g");
     let unit_bps = match unit.trim_end_matches("/s") {
         "" | "kbit" | "kbps" => Some(1e3),
         "mbit" | "mbps" => Some(1e6),
@@ -112,7 +113,7 @@ mod tests {
 
     #[test]
     fn rates_are_in_bits_and_ambiguous_units_are_refused() {
-        for text in ["2500", "2500kbit", "2.5Mbit/s", " 2.5 Mbps ", "0.0025gbit"] {
+        for text in ["2500", "2500kbit", "2.5Mbit/s", "2.5 MBit/s", " 2.5 Mbps ", "0.0025gbit"] {
             assert_eq!(parse_rate(text), Ok(Bitrate::from_kbps(2500)), "{text}");
         }
         for text in ["", "0", "-5", "2MB", "2MBps", "2M", "2,5mbit", "inf", "NaN"] {
