@@ -56,7 +56,9 @@ pub fn run_demo(
                         show_page(&DemoPage { peer: row.clone(), address });
                     }
                 }
-                Observation::Action(_) | Observation::Output { .. } => {}
+                Observation::Action(_)
+                | Observation::LayoutChange { .. }
+                | Observation::Output { .. } => {}
             }
         }
         for failure in supervisor.take_failures() {

@@ -29,6 +29,8 @@ pub struct SwarmConfig {
     pub scenario: Scenario,
     /// What the publisher broadcasts.
     pub feed: Feed,
+    /// Whether the three middle layer rates follow the audience.
+    pub adapts_layer_rates: bool,
     /// The hosts of the run.
     pub hosts: HostSet,
     /// The first UDP port on each host.

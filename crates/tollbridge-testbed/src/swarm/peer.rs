@@ -10,12 +10,17 @@ use rustix::process::{Pid, Signal};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tollbridge_netem::LinkId;
-use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
+use tollbridge_node::publisher::{
+    ChunkSource, PacedSyntheticSource, Publisher, Schedule, SourceError, SourceOutput,
+};
 use tollbridge_node::{
     Node, Service, ServiceConfig, generate_random_bytes, read_clock, sleep_until,
 };
 use tollbridge_proto::session::SecretKey;
-use tollbridge_proto::{Duration, Instant, Mechanisms, PeerConfig, Role, Status, ViewerLimits};
+use tollbridge_proto::stream::Layout;
+use tollbridge_proto::{
+    Duration, Instant, LAYER_COUNT, Mechanisms, PeerConfig, Role, Status, ViewerLimits,
+};
 
 use super::config::StreamSettings;
 use super::{Feed, SwarmError, keys};
@@ -36,6 +41,7 @@ pub struct PeerSpecification {
     pub start_micros: u64,
     pub stream: StreamSettings,
     pub feed: Feed,
+    pub adapts_layer_rates: bool,
     pub emulator: EmulatorConfig,
 }
 
@@ -46,6 +52,15 @@ pub enum PeerMessage {
     Ready(SocketAddr),
     /// Sent once a second, and before a graceful exit.
     Sample(Box<PeerSample>),
+    /// Sent by the publisher, before it signs the first chunk with other layer rates.
+    LayoutChange(LayoutChange),
+}
+
+/// The cumulative payload rates from `first_chunk` on.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LayoutChange {
+    pub first_chunk: u32,
+    pub layer_kbps: [u32; LAYER_COUNT],
 }
 
 /// The state of a peer and of its process.
@@ -119,7 +134,7 @@ fn run_publisher(
     let first_chunk_at = Instant::from_micros(specification.start_micros);
     let schedule = Schedule { first_chunk: 0, first_chunk_at };
     let layout = stream.build_layout()?;
-    let mut source: Box<dyn ChunkSource> = match &specification.feed {
+    let source: Box<dyn ChunkSource> = match &specification.feed {
         Feed::Synthetic => {
             Box::new(PacedSyntheticSource::new(stream.build_source(), layout, schedule))
         }
@@ -135,10 +150,37 @@ fn run_publisher(
         state: None,
         schedule,
         layout,
-        adapts_layer_rates: false,
+        adapts_layer_rates: specification.adapts_layer_rates,
         last_chunk: None,
     };
-    Ok(publisher.run(node, source.as_mut())?)
+    Ok(publisher.run(node, &mut LayoutReporter { source, layout })?)
+}
+
+/// Passes on the chunks of `source`, and reports each change of their layout to the runner.
+struct LayoutReporter {
+    source: Box<dyn ChunkSource>,
+    /// The layout of the previous chunk.
+    layout: Layout,
+}
+
+impl ChunkSource for LayoutReporter {
+    fn wait_for_output(&mut self) -> Result<SourceOutput, SourceError> {
+        let output = self.source.wait_for_output()?;
+        if let SourceOutput::Chunk(header, _) = &output
+            && header.layout != self.layout
+        {
+            self.layout = header.layout;
+            send_message(&PeerMessage::LayoutChange(LayoutChange {
+                first_chunk: header.chunk,
+                layer_kbps: header.layout.get_cumulative_kbps(),
+            }))?;
+        }
+        Ok(output)
+    }
+
+    fn set_layout(&mut self, layout: Layout) -> Result<(), SourceError> {
+        self.source.set_layout(layout)
+    }
 }
 
 fn build_peer_config(specification: &PeerSpecification, role: Role) -> io::Result<PeerConfig> {

@@ -67,6 +67,7 @@ impl Launcher {
             start_micros: self.start.as_micros(),
             stream: StreamSettings::new(scenario),
             feed: self.config.feed.clone(),
+            adapts_layer_rates: self.config.adapts_layer_rates,
             emulator: EmulatorConfig {
                 link,
                 profile: LinkProfile::derive_for_link(scenario, link),

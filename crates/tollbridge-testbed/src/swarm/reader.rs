@@ -17,7 +17,7 @@ use tollbridge_netem::records::LayerDigest;
 use tollbridge_node::read_clock;
 use tollbridge_proto::Instant;
 
-use super::peer::{PeerMessage, PeerSample};
+use super::peer::{LayoutChange, PeerMessage, PeerSample};
 
 /// On a saturated host, the share of the CPU that reading gets grows with its number of threads.
 const THREAD_COUNT: usize = 8;
@@ -34,6 +34,8 @@ pub enum Output {
     Ready(SocketAddr),
     /// Its periodic sample.
     Sample(Box<PeerSample>),
+    /// It is the publisher, and has changed the layer rates.
+    LayoutChange(LayoutChange),
     /// A line of its player interface.
     Chunk(ChunkLine),
     /// Output that breaks the contract of the interface.
@@ -155,6 +157,9 @@ async fn read_messages(stdout: OwnedFd, is_viewer: bool, sink: &Sink) -> io::Res
                 }
             }
             PeerMessage::Sample(sample) => sink.send_output(Output::Sample(sample)).await,
+            PeerMessage::LayoutChange(change) => {
+                sink.send_output(Output::LayoutChange(change)).await
+            }
         }
     }
     Ok(())

@@ -5,9 +5,10 @@ use std::fmt;
 
 use procfs::{CpuTime, CurrentSI, KernelStats};
 use sha2::{Digest, Sha256};
+use tollbridge_netem::LinkId;
 use tollbridge_netem::records::{
-    HostRow, LayerDigest, PeerRole, PeerState, PlayerRecorder, ProcessUsage, PublishedRow,
-    RunRecords, Runner, StatusSampler, TimelineRow, TrafficRow,
+    HostRow, LayerDigest, LayoutRow, PeerRole, PeerState, PlayerRecorder, ProcessUsage,
+    PublishedRow, RunRecords, Runner, StatusSampler, TimelineRow, TrafficRow,
 };
 use tollbridge_proto::stream::{Layout, get_chunk_at};
 use tollbridge_proto::{Duration, Instant, LAYER_COUNT};
@@ -58,8 +59,10 @@ struct PeerRecording {
 pub struct Recording {
     records: RunRecords,
     stream: StreamSettings,
-    layout: Layout,
+    /// Each layout by its first chunk. Only the publisher's host learns of those after chunk 0.
+    layouts: BTreeMap<u32, Layout>,
     host_index: u32,
+    runs_publisher: bool,
     peers: BTreeMap<u32, PeerRecording>,
     next_host_sample: Instant,
     /// The totals at the previous host sample.
@@ -73,11 +76,14 @@ impl Recording {
     pub fn new(config: &SwarmConfig) -> Result<Self, SwarmError> {
         let run = config.scenario.build_run_info(Runner::Swarm, config.hosts.addresses.len());
         let stream = StreamSettings::new(&config.scenario);
+        let publisher_host_index =
+            config.build_directory()?.placement.get_host_index(LinkId::PUBLISHER);
         Ok(Self {
             records: RunRecords::new(run),
-            layout: stream.build_layout()?,
+            layouts: BTreeMap::from([(0, stream.build_layout()?)]),
             stream,
             host_index: config.hosts.own_index,
+            runs_publisher: publisher_host_index == config.hosts.own_index,
             peers: BTreeMap::new(),
             next_host_sample: Instant::ZERO + HOST_SAMPLE_INTERVAL,
             cpu_time: KernelStats::current()?.total,
@@ -89,6 +95,11 @@ impl Recording {
     pub fn record_observation(&mut self, observation: Observation) {
         match observation {
             Observation::Action(action) => self.record_change(action.row),
+            Observation::LayoutChange { first_chunk, layout } => {
+                self.layouts.insert(first_chunk, layout);
+                let layer_kbps = layout.get_cumulative_kbps().map(f64::from);
+                self.records.layouts.push(LayoutRow::new(first_chunk, layer_kbps));
+            }
             Observation::Output { peer, time, output } => {
                 self.record_output(peer, convert_to_seconds(time), output);
             }
@@ -128,7 +139,7 @@ impl Recording {
         let duration_s = self.records.run.duration_s.min(convert_to_seconds(now));
         self.records.run.duration_s = duration_s;
         self.records.traffic = traffic;
-        if self.host_index == 0 {
+        if self.runs_publisher {
             let last_chunk = get_chunk_at(now - Instant::ZERO);
             self.records.published = (0..=last_chunk).map(|n| self.digest_chunk(n)).collect();
         }
@@ -174,13 +185,21 @@ impl Recording {
                 player.record_skip(chunk);
                 self.layer_counts[0] += 1;
             }
-            (Output::Chunk(_) | Output::Ready(_) | Output::Invalid(_) | Output::Closed, _) => {}
+            (
+                Output::Chunk(_)
+                | Output::Ready(_)
+                | Output::LayoutChange(_)
+                | Output::Invalid(_)
+                | Output::Closed,
+                _,
+            ) => {}
         }
     }
 
-    /// Regenerates `chunk` from the seed, so that the reference does not come from the publisher.
+    /// Regenerates `chunk` from the seed, so that only its layer rates come from the publisher.
     fn digest_chunk(&self, chunk: u32) -> PublishedRow {
-        let payloads = self.stream.build_source().generate_payloads(chunk, &self.layout);
+        let (_, layout) = self.layouts.range(..=chunk).next_back().expect("chunk 0 has a layout");
+        let payloads = self.stream.build_source().generate_payloads(chunk, layout);
         let digests = payloads.map(|bytes| LayerDigest::from_sha256(&Sha256::digest(bytes).into()));
         PublishedRow { chunk, digests: digests.into() }
     }

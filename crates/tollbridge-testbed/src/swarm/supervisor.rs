@@ -6,8 +6,10 @@ use rustix::process::Signal;
 use tollbridge_netem::records::{PeerRole, PeerState, TrafficRow};
 use tollbridge_netem::{Action, ActionKind, Driver, LinkId, Ranking, TrueState, UNLIMITED_RATE};
 use tollbridge_node::{read_clock, sleep_until};
+use tollbridge_proto::stream::Layout;
 use tollbridge_proto::{Duration, Instant};
 
+use super::peer::LayoutChange;
 use super::process::{Launcher, PeerProcess};
 use super::reader::{Output, Reader, TimedOutput};
 use super::{SwarmConfig, SwarmError};
@@ -25,6 +27,8 @@ const BUSY_WINDOW: Duration = Duration::from_secs(5);
 pub enum Observation {
     /// An action has been applied.
     Action(Action),
+    /// The publisher, which runs on this host, uses `layout` from `first_chunk` on.
+    LayoutChange { first_chunk: u32, layout: Layout },
     /// An origin or viewer has delivered `output`, `time` after the publication of chunk 0.
     Output { peer: u32, time: Instant, output: Output },
 }
@@ -126,7 +130,10 @@ impl Supervisor {
         while let Some(TimedOutput { slot_index, read_at, output }) = self.reader.poll_output() {
             self.handle_output(slot_index, read_at, &output)?;
             let TrueState { peer, link, .. } = self.members[slot_index].state;
-            if link != LinkId::PUBLISHER {
+            if let Output::LayoutChange(LayoutChange { first_chunk, layer_kbps }) = output {
+                let layout = Layout::new(layer_kbps)?;
+                observations.push(Observation::LayoutChange { first_chunk, layout });
+            } else if link != LinkId::PUBLISHER {
                 let time = self.convert_time(read_at);
                 observations.push(Observation::Output { peer, time, output });
             }
@@ -255,7 +262,7 @@ impl Supervisor {
                 member.base_subtree_size =
                     base_stripes.map(|stripe| stripe.subtree_size).max().unwrap_or(0);
             }
-            Output::Chunk(_) => {}
+            Output::Chunk(_) | Output::LayoutChange(_) => {}
             Output::Invalid(error) => self.failures.push(format!("peer {peer}: {error}")),
             Output::Closed => {
                 let Some(process) = member.process.take() else { return Ok(()) };

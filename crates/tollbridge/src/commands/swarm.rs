@@ -46,6 +46,9 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = DEFAULT_TICK.as_millis())]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=50))]
     tick_ms: u64,
+    /// Let the publisher fit the three middle layer rates to the audience
+    #[arg(long)]
+    adapt_layer_rates: bool,
     #[command(flatten)]
     hosts: HostArguments,
 }
@@ -88,6 +91,7 @@ impl HostArguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let scenario = arguments.scenario.load_scenario()?;
     let config = SwarmConfig {
+        adapts_layer_rates: arguments.adapt_layer_rates,
         base_port: arguments.base_port,
         tick: Duration::from_millis(arguments.tick_ms),
         ..build_config(scenario, Feed::Synthetic, arguments.hosts.build_host_set()?)?
@@ -125,6 +129,7 @@ pub fn build_config(scenario: Scenario, feed: Feed, hosts: HostSet) -> anyhow::R
     Ok(SwarmConfig {
         scenario,
         feed,
+        adapts_layer_rates: false,
         hosts,
         base_port: DEFAULT_BASE_PORT,
         tick: DEFAULT_TICK,
