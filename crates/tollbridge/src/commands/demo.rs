@@ -5,9 +5,10 @@ use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Context;
+use clap::builder::BoolishValueParser;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_testbed::demo::{DemoPage, build_scenario, run_demo};
-use tollbridge_testbed::swarm::{Feed, HostSet};
+use tollbridge_testbed::swarm::{Feed, HostSet, SwarmConfig};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -24,6 +25,10 @@ pub struct Arguments {
     /// Take the audience, links and events from this scenario file
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    /// Whether the three middle layer rates follow the audience
+    #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
+    #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    adapt_rates: bool,
 }
 
 /// Runs the demo until it is interrupted.
@@ -41,7 +46,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         scenario.origins.count, scenario.viewers
     );
     let feed = Feed::Video(arguments.video);
-    run_demo(super::swarm::build_config(scenario, feed, HostSet::create_single())?, print_page)?;
+    let config = SwarmConfig {
+        adapts_layer_rates: arguments.adapt_rates,
+        ..super::swarm::build_config(scenario, feed, HostSet::create_single())?
+    };
+    run_demo(config, print_page)?;
     Ok(ExitCode::SUCCESS)
 }
 
