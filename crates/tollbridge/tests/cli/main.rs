@@ -6,6 +6,8 @@ mod faults;
 mod files;
 mod harness;
 mod http;
+#[cfg(feature = "encoder")]
+mod layer_rates;
 mod output;
 mod player;
 mod records;

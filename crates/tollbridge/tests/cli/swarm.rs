@@ -15,7 +15,7 @@ const SMOKE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/s
 const EVENTS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/every-event.toml");
 
 /// A runner, which is killed when this value is dropped.
-struct Runner(Child);
+pub struct Runner(pub Child);
 
 impl Drop for Runner {
     fn drop(&mut self) {
