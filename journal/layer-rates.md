@@ -46,6 +46,51 @@ Measured in the simulator at commit `04d362a`, on one seed:
 
 No viewer skipped a chunk at the change. The test `layout_change_causes_no_skip` checks that on 40 viewers.
 
+## On real processes
+All runs were on a 32-core AMD EPYC that other work often saturated. The change needed no fix.
+
+**Synthetic payloads.** `tollbridge swarm scenarios/rate-mismatch.toml --viewers 100 --seed S`, with and
+without `--adapt-layer-rates` at the same time. The played rate is again the mean from 70 s on. `check`
+marks every run as host-limited for its CPU use; the emulator's lateness was 9 to 10 ms at p99.
+
+| Seed | Pinned | Adapted to 300, 900, 2,000, 3,550, 4,500 | Change at | Chunks not played on time |
+|---|---|---|---|---|
+| 101 | 2,116 kbit/s | 2,630 kbit/s (+24 %) | 62 s | 1 in the adapted run, at 12 s |
+| 102 | 2,128 kbit/s | 2,670 kbit/s (+25 %) | 61 s | 2 in the adapted run, at 11 s and 15 s |
+| 103 | 2,088 kbit/s | 2,614 kbit/s (+25 %) | 62 s | none |
+
+All four promises held in each run, and no viewer skipped at or after the change.
+
+**The real encoder, on emulated links.** `cargo test -p tollbridge --test cli layer_rates -- --nocapture`
+runs the demo on a noisy 360p clip, with two origins and viewers on downlinks of 100,000, 4,400, 2,500 and
+1,350 kbit/s. In three runs on two cores each, the rates changed at 62 s to 300, 900, 2,240, 3,550 and
+4,500 kbit/s. No viewer skipped, and ffmpeg decoded 80 s of every viewer's `/live.webm` without an error.
+The rates below are the payload bytes that `/chunks` delivered, in kbit/s.
+
+| | Rate that each layer adds | Played by the four viewers |
+|---|---|---|
+| Nominal before | 300, 400, 700, 1,200, 1,900 | |
+| 40 to 60 s, first run | 278, 380, 665, 1,144, 1,812 | 4,279, 2,467, 1,323, 658 |
+| Nominal after | 300, 600, 1,340, 1,310, 950 | |
+| 75 to 85 s, first run | 259, 526, 1,187, 1,148, 846 | 3,967, 3,120, 1,973, 785 (+13 %) |
+| 75 to 85 s, best run | 272, 558, 1,257, 1,226, 916 | 4,229, 3,313, 2,087, 830 (+20 %) |
+
+In two of the runs all layers are about 6 % lower alike, probably because the encoder repeated late
+pictures, so the test compares each layer with their sum. It fails if the encoder keeps its old budgets.
+
+**The real encoder, behind the kernel's shaper.** Two runs of `publish --source test`, two origins with
+`--max-upload 10Mbit` and 12 viewers, each in a network namespace behind `tc tbf burst 3000 latency 200ms`:
+two downlinks at 50 Mbit/s, three near 4,500 kbit/s, four near 2,550 and three near 1,400. Both runs
+changed to 300, 900, 2,000, 3,550 and 4,500 kbit/s after 61 s. In the first, the mean played rate rose from
+1,916 to 2,385 kbit/s (+25 %). In the second, the ten slow downlinks lost 30 % at about 87 s, and the rates
+changed again 61 s after the first change, to 300, 800, 1,400, 2,500 and 4,500. No viewer skipped at any of
+the three changes, and ffmpeg decoded the four streams that it read without an error. Two faults remain:
+
+- One viewer on 1,450 kbit/s skipped one chunk at 20 s, under the default rates. It was playing 1,400 kbit/s
+  and tried 2,600, and the repairs of its base layer were lost in the full queue.
+- The viewer on 980 kbit/s released the new layer at 800 kbit/s for loss at each trial, and played the base
+  layer. The probable cause is that the histogram leaves no margin for keyframes.
+
 ## Wrong guess
 Reinsertion was expected to stay within 5 % of exhaustive search. The worst audience loses 5.7 %,
 because moving one rate at a time stops at a local optimum. The test's bound is now 0.94. With only
