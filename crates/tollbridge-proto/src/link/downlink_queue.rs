@@ -102,6 +102,12 @@ impl DownlinkQueue {
         self.delay
     }
 
+    /// Returns the part of `round_trip`, to an origin, that neither the distance nor this queue
+    /// explains.
+    pub fn get_unexplained_delay(&self, round_trip: Duration) -> Duration {
+        round_trip - self.min_round_trip - self.delay
+    }
+
     /// Returns whether the downlink, not a parent, explains what is late or missing.
     pub fn is_busy(&self, now: Instant, link: &Link) -> bool {
         self.delay > BUSY_DELAY || (link.is_downlink_congested(now) && now >= self.refuted_until)

@@ -189,6 +189,12 @@ impl Link {
         self.uplink.get_budget()
     }
 
+    /// Returns whether the neighbours' reports have stopped within the last second, as they do when
+    /// the uplink collapses.
+    pub fn was_uplink_silent(&self, now: Instant) -> bool {
+        self.uplink.was_silent(now)
+    }
+
     /// Returns the smoothed queueing delay on the uplink.
     pub fn get_uplink_queue_delay(&self) -> Duration {
         self.uplink.get_queue_delay()

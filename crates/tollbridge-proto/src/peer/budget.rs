@@ -24,10 +24,6 @@ const BACKLOG_TICK_COUNT: usize = 10;
 const OVERCOMMIT_DURATION: Duration = Duration::from_millis(1_500);
 /// Children that a viewer keeps when its downlink barely holds the base layer.
 const THIN_DOWNLINK_CHILD_COUNT: u64 = 4;
-/// By this time without the base layer, a viewer with a working uplink has reached an origin.
-const BLOCKED_UPLINK_DELAY: Duration = Duration::from_millis(900);
-/// An uplink with a longer queue is blocked.
-const BLOCKED_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// Children get this share of the user's upload limit, less [`CONTROL_RESERVE`].
 const USER_LIMIT_SHARE: f64 = 0.95;
 const CONTROL_RESERVE: Bitrate = Bitrate::from_kbps(30);
@@ -118,10 +114,7 @@ impl<S: Suite> Peer<S> {
     /// layer.
     fn get_feedback_limit(&self, now: Instant) -> Bitrate {
         let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
-        let is_thin = self.is_viewer()
-            && self.downlink_queue.is_suspected()
-            && self.link.get_downlink_capacity() < base_rate * 3 / 2;
-        match is_thin {
+        match self.is_downlink_thin() {
             false => Bitrate::MAX,
             // The queue would make every child late too.
             true if self.is_downlink_busy(now) => Bitrate::ZERO,
@@ -160,18 +153,5 @@ impl<S: Suite> Peer<S> {
         } else {
             limit
         }
-    }
-
-    /// Returns whether this viewer has lost the base layer while its uplink is so full that its own
-    /// requests do not get through.
-    pub(super) fn detect_blocked_uplink(&self, now: Instant) -> bool {
-        let capacity = self.link.get_uplink_capacity();
-        let has_collapsed = self.link.get_uplink_budget().shedding_limit < capacity / 4
-            || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY;
-        self.is_viewer()
-            && self.subscriptions[0].had_parent
-            && now - self.subscriptions[0].verified_at > BLOCKED_UPLINK_DELAY
-            && !self.origins.is_feed_stalled
-            && ((has_collapsed && self.origins.primary.is_none()) || self.supply.is_uplink_blocked)
     }
 }

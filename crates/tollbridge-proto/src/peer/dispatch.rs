@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::Peer;
 use crate::link::Stamp;
-use crate::membership::{Neighbour, NeighbourKind};
+use crate::membership::{Neighbour, NeighbourKind, View};
 use crate::session::{Contact, PublicKey, SessionEvent, SessionId};
 use crate::stream::count_elided_bytes;
 use crate::wire::{Message, get_ip_header_bytes};
@@ -72,10 +72,11 @@ impl<S: Suite> Peer<S> {
     }
 
     fn handle_message(&mut self, now: Instant, id: SessionId, message: Message<'_>) {
+        let is_uplink_blocked = self.is_uplink_blocked(now);
         let neighbour = &mut self.neighbours[id];
         if is_rate_limited(&message) {
             let is_viewer = neighbour.kind == NeighbourKind::Viewer;
-            if self.supply.is_uplink_blocked || (is_viewer && !neighbour.charge_actions(now, 1)) {
+            if is_uplink_blocked || (is_viewer && !neighbour.charge_actions(now, 1)) {
                 return;
             }
         }
@@ -122,7 +123,7 @@ impl<S: Suite> Peer<S> {
                 }
             }
             Message::Audience(summary) => self.handle_audience(id, summary),
-            Message::Close => self.remove_neighbour(now, id),
+            Message::Close => self.handle_close(now, id),
         }
     }
 
@@ -205,6 +206,15 @@ impl<S: Suite> Peer<S> {
             }
             NeighbourKind::Publisher | NeighbourKind::Origin | NeighbourKind::Viewer => {}
         }
+    }
+
+    /// A supplier that ends the session is in trouble, so the remaining offers of it are not used.
+    fn handle_close(&mut self, now: Instant, id: SessionId) {
+        let neighbour = &self.neighbours[id];
+        if !(neighbour.subscribed | neighbour.bidding).is_empty() {
+            self.exclude_neighbour(now, id, View::OFFER_LIFETIME);
+        }
+        self.remove_neighbour(now, id);
     }
 
     /// Tells `id` that the session ends, and removes it once that message has left.

@@ -204,6 +204,9 @@ impl<S: Suite> Peer<S> {
         if fitting_count.is_none() && limit < get_layers_wire_rate(&layout, 1) * 2 {
             self.downlink_queue.record_collapse(now);
             self.target.slow_upgrade_until = now + SLOW_UPGRADE_DURATION;
+            if self.is_downlink_thin() {
+                self.relieve_collapsed_downlink(now);
+            }
         }
         self.release_layers(now, fitting_count.unwrap_or(1), false);
         self.target.released_at = now;
@@ -227,7 +230,7 @@ impl<S: Suite> Peer<S> {
             return;
         }
         // Feedback and bids for enhancements would compete with the rescue of the base layer.
-        if self.supply.is_uplink_blocked {
+        if self.is_uplink_blocked(now) {
             return self.release_layers(now, 1, false);
         }
         let max_count = self.config.limits.max_layer_count.clamp(1, LAYER_COUNT);

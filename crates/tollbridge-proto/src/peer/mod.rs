@@ -3,6 +3,7 @@
 mod advertising;
 mod aggregation;
 mod budget;
+mod collapse;
 mod discovery;
 mod dispatch;
 mod layers;

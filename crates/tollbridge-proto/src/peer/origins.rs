@@ -101,7 +101,8 @@ impl<S: Suite> Peer<S> {
         if self.is_viewer() && !self.playout.is_ended() {
             self.replace_primary_origin(now, is_stall_unexplained && !is_busy);
         }
-        let interval = if is_stall_unexplained && self.is_in_rescue(now) {
+        let is_urgent = is_stall_unexplained && self.is_in_rescue(now);
+        let interval = if is_urgent || self.is_uplink_blocked(now) {
             PING_RETRY_INTERVAL
         } else if is_busy && self.target.playing_count <= 2 {
             BUSY_PING_INTERVAL
@@ -135,7 +136,7 @@ impl<S: Suite> Peer<S> {
         if self.origins.primary.is_none()
             && is_base_lost
             && self.is_in_rescue(now)
-            && !self.supply.is_uplink_blocked
+            && !self.is_uplink_blocked(now)
         {
             (0..RESCUE_DIAL_COUNT).for_each(|_| self.dial_next_origin(now));
         } else if (self.origins.primary.is_none() || now >= self.origins.primary_expires_at)
@@ -287,6 +288,7 @@ impl<S: Suite> Peer<S> {
         self.origins.is_unauthorized = false;
         self.downlink_queue.record_round_trip(now, now - sent_at, &self.link);
         if self.is_viewer() {
+            self.unblock_drained_uplink(now - sent_at);
             self.select_primary_origin(now, id, pong.is_feed_stalled);
         }
         if let Some(stream_time) = pong.stream_time {

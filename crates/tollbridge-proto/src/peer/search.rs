@@ -114,7 +114,7 @@ impl<S: Suite> Peer<S> {
         self.target.is_base_refused |=
             is_rescue && is_slow && self.is_primary_origin_full(now, &demand);
         // Answers would add to the queue that is the problem.
-        let is_constrained = self.supply.is_uplink_blocked
+        let is_constrained = self.is_uplink_blocked(now)
             || self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
         let max_bid_count =
             if is_rescue && !is_slow && !is_constrained { RESCUE_BID_COUNT } else { 1 };

@@ -32,8 +32,8 @@ pub(super) struct Supply {
     /// Revoked children that keep their stream until `handover_deadline`.
     pub leaving: Vec<Child>,
     handover_deadline: Instant,
-    /// Whether the uplink is kept for this viewer's own rescue, so that it answers nobody.
-    pub is_uplink_blocked: bool,
+    /// Until when the uplink is kept for this viewer's own rescue.
+    pub blocked_until: Instant,
     pub history: LoadHistory,
     /// Orders the stripes differently at each peer, which spreads the relays over the trees.
     pub preference_seed: u64,
@@ -54,7 +54,7 @@ impl Supply {
             budget: UplinkBudget::default(),
             leaving: Vec::new(),
             handover_deadline: Instant::ZERO,
-            is_uplink_blocked: false,
+            blocked_until: Instant::ZERO,
             history: LoadHistory::default(),
             preference_seed: random.u64(..),
             advertisement: Advertisement::default(),
@@ -91,8 +91,8 @@ impl<S: Suite> Peer<S> {
             let copy_count = self.supply.budget.admission_limit.as_bps() / stream_rate.as_bps();
             self.supply.auction.seed_count = (copy_count / SEED_DIVISOR) as usize;
         }
-        self.supply.is_uplink_blocked = self.detect_blocked_uplink(now);
-        if self.supply.is_uplink_blocked {
+        self.detect_blocked_uplink(now);
+        if self.is_uplink_blocked(now) {
             return self.drop_all_children();
         }
         if !self.may_relay() {
@@ -115,16 +115,6 @@ impl<S: Suite> Peer<S> {
         }
         self.supply.price.update(elapsed, self.supply.get_spare());
         self.update_advertisement(now);
-    }
-
-    /// Stops all sending to children without telling them, which would take uplink too.
-    fn drop_all_children(&mut self) {
-        self.supply.budget = UplinkBudget::default();
-        self.supply.padding.clear();
-        self.send_queue.cancel_transfers(|_| true);
-        while let Some(child) = self.supply.auction.shed_child(Bitrate::ZERO) {
-            self.release_child(child.id, child.demand.get_stripe());
-        }
     }
 
     /// Asks the children beyond the user's limits to move, and serves them until they have.

@@ -34,7 +34,7 @@ pub struct OverloadDetector {
     /// The longest gap since the last checkpoint, with the bytes of the packet that ended it.
     longest_gap: (Duration, u32),
     path_id: u16,
-    /// The delay of the last media packets of the newest path and of the path before it.
+    /// The delay of the last media packet, and of a recent packet on another path.
     delay: Duration,
     other_delay: Option<Duration>,
     /// The path of the last media packet, in a run or not, and when it last differed.
@@ -92,6 +92,9 @@ impl OverloadDetector {
                 self.other_delay = Some(self.delay);
             }
             (self.path_id, self.delay) = (arrival.path_id, timing.excess);
+        } else if self.path_id != 0 && self.path_id != arrival.path_id {
+            // On a collapsed link, one parent's burst lasts for hundreds of milliseconds.
+            self.other_delay = self.other_delay.max(Some(timing.excess.min(self.delay)));
         }
         if timing.ends_outage {
             self.checkpoints.clear();
@@ -120,7 +123,7 @@ impl OverloadDetector {
             >= if self.other_delay.is_some() { LONG_DELAY } else { SINGLE_PATH_DELAY }
     }
 
-    /// Returns the delay that the last two parents' packets had in common.
+    /// Returns the delay that the packets of two neighbours had in common.
     pub fn get_queue_delay(&self) -> Duration {
         let only_delay = if self.has_single_parent { self.delay } else { Duration::ZERO };
         self.other_delay.map_or(only_delay, |other_delay| other_delay.min(self.delay))

@@ -73,16 +73,17 @@ impl RequestSchedule {
 
     /// Returns the request for a control packet. Control traffic is not paced, so it can exceed an
     /// estimate that is too low; that estimate admits no media, and only this corrects it.
+    /// While reports are overdue (`is_silent`), every neighbour is asked: the uplink may be intact
+    /// and only the children cut off.
     pub fn choose_control_request(
         &mut self,
         now: Instant,
         path: &mut LinkPath,
         predicted_ms: f32,
+        is_silent: bool,
     ) -> Request {
-        let is_due = predicted_ms > CONTROL_DELAY_MS
-            && now >= self.last_time + CONTROL_INTERVAL
-            && now >= path.next_request_time;
-        if !is_due {
+        let is_queued = predicted_ms > CONTROL_DELAY_MS && now >= self.last_time + CONTROL_INTERVAL;
+        if !(is_queued || is_silent) || now < path.next_request_time {
             return Request::None;
         }
         self.last_time = now;

@@ -35,6 +35,8 @@ const THIN_RATE: Bitrate = Bitrate::from_kbps(700);
 const BURST_PACKET_COUNT: u32 = 6;
 /// A report that ends a silence with a delay above this confirms a collapse.
 const COLLAPSE_DELAY_MS: f32 = 150.0;
+/// A silence is remembered for this long, because a collapsed uplink still passes single probes.
+const SILENCE_MEMORY: Duration = Duration::from_secs(1);
 /// One overflow scales the rate by at least this.
 const MIN_OVERFLOW_FACTOR: f32 = 0.5;
 
@@ -53,6 +55,7 @@ pub(super) struct Uplink {
     is_queue_unknown: bool,
     /// Since when no report has arrived although many are overdue.
     silence_start: Option<Instant>,
+    silence_memory_end: Instant,
     collapse: CollapseHistory,
     overflow: OverflowDetector,
     padding: Padding,
@@ -72,6 +75,7 @@ impl Uplink {
             has_new_observation: false,
             is_queue_unknown: false,
             silence_start: None,
+            silence_memory_end: now,
             collapse: CollapseHistory::default(),
             overflow: OverflowDetector::default(),
             padding: Padding::default(),
@@ -92,7 +96,8 @@ impl Uplink {
         let request = match kind {
             PacketKind::Control => {
                 self.policy.record_control_packet(bytes);
-                self.schedule.choose_control_request(now, path, predicted_ms)
+                let is_silent = self.silence_start.is_some();
+                self.schedule.choose_control_request(now, path, predicted_ms, is_silent)
             }
             PacketKind::Media { .. } => {
                 let expects_queue = self.pacer.expects_queue(bytes * (BURST_PACKET_COUNT - 1));
@@ -198,6 +203,10 @@ impl Uplink {
         self.overflow.ignore_episode(now);
     }
 
+    pub fn was_silent(&self, now: Instant) -> bool {
+        now < self.silence_memory_end
+    }
+
     pub fn is_thin(&self) -> bool {
         self.get_capacity() < THIN_RATE
     }
@@ -205,6 +214,9 @@ impl Uplink {
     fn check_losses(&mut self, now: Instant) {
         self.silence_start =
             loss::is_silent(now, &self.log).then(|| self.silence_start.unwrap_or(now));
+        if self.silence_start.is_some() {
+            self.silence_memory_end = now + SILENCE_MEMORY;
+        }
         if let Some(lost_share) = self.overflow.detect_overflow(now) {
             // The losses are those of the recent rate, which the fit may have lowered since.
             let rate = self.policy.get_recent_rate() * (1.0 - lost_share).max(MIN_OVERFLOW_FACTOR);

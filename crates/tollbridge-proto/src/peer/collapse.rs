@@ -1,0 +1,92 @@
+//! Protects the base layer of a viewer whose own uplink or downlink has collapsed.
+//!
+//! The queue of such a link fills at once, and a large relay's control traffic alone would keep it
+//! full. So the viewer stops relaying, and stops the traffic with its former children too.
+
+use super::Peer;
+use crate::allocation::get_layers_wire_rate;
+use crate::link::UplinkBudget;
+use crate::membership::NeighbourKind;
+use crate::stream::get_chunk_at;
+use crate::wire::{Advertisement, Message};
+use crate::{Bitrate, Duration, Instant, Suite};
+
+/// Base chunks that the parent omits after a downlink collapse. In a full queue each would lose
+/// some blocks, and delay the first segment that fits.
+const OMITTED_CHUNK_COUNT: u32 = 3;
+/// By this time without the base layer, a viewer with a working uplink has had a pong.
+const BLOCKED_UPLINK_DELAY: Duration = Duration::from_millis(650);
+/// An uplink with a longer queue is blocked.
+const BLOCKED_QUEUE_DELAY: Duration = Duration::from_millis(400);
+/// An uplink stays blocked this long after the base layer returns, unless a pong is prompt.
+const BLOCKED_UPLINK_HOLD: Duration = Duration::from_secs(3);
+
+impl<S: Suite> Peer<S> {
+    /// Returns whether this viewer's downlink barely holds the base layer.
+    pub(super) fn is_downlink_thin(&self) -> bool {
+        let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
+        self.is_viewer()
+            && self.downlink_queue.is_suspected()
+            && self.link.get_downlink_capacity() < base_rate * 3 / 2
+    }
+
+    /// Ends every session to a viewer other than a parent or a standby, withdraws the
+    /// advertisement, and makes room in the queue for a whole base segment.
+    pub(super) fn relieve_collapsed_downlink(&mut self, now: Instant) {
+        self.supply.budget = UplinkBudget::default();
+        self.supply.advertisement = Advertisement::default();
+        for id in self.neighbours.iter().map(|neighbour| neighbour.id).collect::<Vec<_>>() {
+            let neighbour = &self.neighbours[id];
+            let is_kept = neighbour.kind != NeighbourKind::Viewer
+                || !(neighbour.subscribed | neighbour.bidding).is_empty()
+                || self.discovery.standbys.contains(&id);
+            if !is_kept {
+                self.close_neighbour(now, id);
+            } else if neighbour.is_connected {
+                self.send_advertisement(now, id);
+            }
+        }
+        if let Some(parent) = self.subscriptions[0].get_parent_id() {
+            let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
+            let first_chunk = live_chunk.saturating_add(OMITTED_CHUNK_COUNT);
+            self.neighbours.send_message(now, parent, &Message::Advance { stripe: 0, first_chunk });
+        }
+    }
+
+    /// Returns whether the uplink is kept for this viewer's own rescue, so that it answers nobody.
+    pub(super) fn is_uplink_blocked(&self, now: Instant) -> bool {
+        now < self.supply.blocked_until
+    }
+
+    /// Blocks the uplink if this viewer has lost the base layer while its own requests do not get
+    /// through.
+    pub(super) fn detect_blocked_uplink(&mut self, now: Instant) {
+        let has_collapsed = self.link.was_uplink_silent(now)
+            || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY;
+        let is_base_lost = self.is_viewer()
+            && self.subscriptions[0].had_parent
+            && now - self.subscriptions[0].verified_at > BLOCKED_UPLINK_DELAY
+            && !self.origins.is_feed_stalled;
+        let is_unanswered = has_collapsed && self.origins.primary.is_none();
+        if is_base_lost && (is_unanswered || self.is_uplink_blocked(now)) {
+            self.supply.blocked_until = now + BLOCKED_UPLINK_HOLD;
+        }
+    }
+
+    /// Unblocks the uplink if `round_trip`, to an origin, shows that its queue has drained.
+    pub(super) fn unblock_drained_uplink(&mut self, round_trip: Duration) {
+        if self.downlink_queue.get_unexplained_delay(round_trip) < BLOCKED_QUEUE_DELAY {
+            self.supply.blocked_until = Instant::ZERO;
+        }
+    }
+
+    /// Stops all sending to children without telling them, which would take uplink too.
+    pub(super) fn drop_all_children(&mut self) {
+        self.supply.budget = UplinkBudget::default();
+        self.supply.padding.clear();
+        self.send_queue.cancel_transfers(|_| true);
+        while let Some(child) = self.supply.auction.shed_child(Bitrate::ZERO) {
+            self.release_child(child.id, child.demand.get_stripe());
+        }
+    }
+}
