@@ -1,12 +1,17 @@
 //! The queue on a viewer's own downlink, as failure detection needs it.
 
 use super::Link;
-use crate::{Duration, Instant};
+use crate::{Bitrate, Duration, Instant};
 
 /// A longer queue delays and drops packets enough to resemble a failing parent.
 const BUSY_DELAY: Duration = Duration::from_millis(250);
 /// A link with a queue delivers packets at least this often.
 const MAX_ARRIVAL_GAP: Duration = Duration::from_millis(150);
+/// A link was idle if a packet follows the last by its time at this rate, and the margin.
+const MIN_RATE: Bitrate = Bitrate::from_kbps(150);
+const IDLE_MARGIN: Duration = Duration::from_millis(40);
+/// An idle link overrules the estimator for this long.
+const IDLE_REFUTATION_DURATION: Duration = Duration::from_millis(200);
 /// A queue that is not seen for a moment is assumed to drain by this share of the elapsed time.
 const DRAIN_SHARE: f64 = 0.5;
 /// After a collapse the queue is full at once, but its delay shows only as the old packets leave.
@@ -50,9 +55,13 @@ impl Default for DownlinkQueue {
 }
 
 impl DownlinkQueue {
-    /// Records that a packet has arrived.
-    pub fn record_arrival(&mut self, now: Instant) {
-        self.arrived_at = now;
+    /// Records that a packet has arrived. If the link was idle before it, there is no queue, however
+    /// late the neighbours' packets are.
+    pub fn record_arrival(&mut self, now: Instant, wire_bytes: usize) {
+        let gap = now - std::mem::replace(&mut self.arrived_at, now);
+        if gap > IDLE_MARGIN + MIN_RATE.get_transfer_time(wire_bytes as u64) {
+            self.refute_queue(now, IDLE_REFUTATION_DURATION);
+        }
     }
 
     /// Records that a segment has arrived `lag` after its publication. No queue is longer than the
@@ -66,9 +75,7 @@ impl DownlinkQueue {
         self.min_round_trip = self.min_round_trip.min(round_trip);
         self.is_suspected = round_trip >= self.min_round_trip + PROMPT_MARGIN;
         if !self.is_suspected && self.is_busy(now, link) {
-            self.delay = Duration::ZERO;
-            self.refuted_until = now + REFUTATION_DURATION;
-            self.collapse_end = now;
+            self.refute_queue(now, REFUTATION_DURATION);
         }
         // The baselines of one-way delays absorb part of a queue that grows slowly.
         if link.get_downlink_queue_delay(now) > PROMPT_MARGIN {
@@ -116,5 +123,11 @@ impl DownlinkQueue {
     /// Returns whether no round trip has come back promptly since the last sign of a long queue.
     pub fn is_suspected(&self) -> bool {
         self.is_suspected
+    }
+
+    fn refute_queue(&mut self, now: Instant, duration: Duration) {
+        self.delay = Duration::ZERO;
+        self.refuted_until = self.refuted_until.max(now + duration);
+        self.collapse_end = now;
     }
 }

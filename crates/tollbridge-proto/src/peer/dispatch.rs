@@ -23,8 +23,10 @@ impl<S: Suite> Peer<S> {
             Ok(Some((id, plaintext))) if self.neighbours.get(id).is_some() => {
                 self.handle_plaintext(now, id, plaintext, packet_bytes).is_some()
             }
-            Ok(_) => true,
-            Err(reason) => !reason.is_malformed(),
+            other => {
+                self.downlink_queue.record_arrival(now, packet_bytes);
+                !other.is_err_and(|reason| reason.is_malformed())
+            }
         };
         self.counters.dropped_datagram_count += u64::from(!is_valid);
     }
@@ -53,7 +55,7 @@ impl<S: Suite> Peer<S> {
         let is_media = matches!(message, Some(Message::Block(_)));
         let neighbour = &mut self.neighbours[id];
         neighbour.received_at = now;
-        self.downlink_queue.record_arrival(now);
+        self.downlink_queue.record_arrival(now, wire_bytes);
         let stamp = Stamp::from_bytes(*stamp);
         self.link.handle_packet(now, &mut neighbour.path, stamp, wire_bytes, is_media);
         if let Some(deadline) = neighbour.path.get_report_deadline() {

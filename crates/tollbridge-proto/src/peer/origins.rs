@@ -1,6 +1,7 @@
 //! Sessions with origins: the publisher's feed, a viewer's primary origin, and the stream clock.
 
 use super::Peer;
+use super::tick::CHILD_TIMEOUT;
 use crate::allocation::Parent;
 use crate::membership::NeighbourKind;
 use crate::session::SessionId;
@@ -160,6 +161,15 @@ impl<S: Suite> Peer<S> {
         let Some(&origin) = origins.get(self.origins.dial_index % origins.len().max(1)) else {
             return;
         };
+        // The origin may have ended the session during a partition, and would drop every packet.
+        let known = self.sessions.find(&origin.key).and_then(|id| self.neighbours.get(id));
+        if let Some(neighbour) = known
+            && neighbour.is_connected
+            && now - neighbour.received_at > CHILD_TIMEOUT
+            && self.origins.primary != Some(neighbour.id)
+        {
+            self.remove_neighbour(now, neighbour.id);
+        }
         if let Some(id) = self.connect_neighbour(now, origin)
             && self.neighbours[id].is_connected
             && now - self.neighbours[id].sent_at > DIAL_INTERVAL / 2
@@ -246,6 +256,9 @@ impl<S: Suite> Peer<S> {
     /// present one.
     fn select_primary_origin(&mut self, now: Instant, id: SessionId, is_feed_stalled: bool) {
         let was_stalled = self.origins.is_feed_stalled;
+        if self.origins.primary.is_none() {
+            self.restart_base_rescue(now);
+        }
         let is_expired = self.origins.primary.is_none() || now >= self.origins.primary_expires_at;
         if is_expired || (was_stalled && !is_feed_stalled) {
             let duration =

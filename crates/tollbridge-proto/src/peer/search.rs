@@ -149,6 +149,14 @@ impl<S: Suite> Peer<S> {
         }
     }
 
+    /// Speeds up a slow search for the base layer, because the viewer is no longer cut off.
+    pub(super) fn restart_base_rescue(&mut self, now: Instant) {
+        let searching_since = self.subscriptions[0].searching_since.as_mut();
+        if let Some(since) = searching_since.filter(|_| !self.target.is_base_refused) {
+            *since = (*since).max(now - RESCUE_DELAY);
+        }
+    }
+
     /// Returns whether the stripe of `demand` has no parent, and the primary origin no slot for it.
     fn is_primary_origin_full(&self, now: Instant, demand: &Demand) -> bool {
         let Some(primary) = self.origins.primary.map(|id| &self.neighbours[id]) else {

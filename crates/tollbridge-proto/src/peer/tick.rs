@@ -29,7 +29,7 @@ const ADVERTISEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// Periodic messages wait this long for a report or a block to carry them, which saves a packet.
 const PIGGYBACK_DELAY: Duration = Duration::from_millis(400);
 /// A child that has missed three renewals is gone.
-const CHILD_TIMEOUT: Duration = Duration::from_millis(3_500);
+pub(super) const CHILD_TIMEOUT: Duration = Duration::from_millis(3_500);
 /// Any other neighbour is dropped after this much silence.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
