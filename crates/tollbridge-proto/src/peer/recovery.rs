@@ -271,12 +271,12 @@ impl<S: Suite> Peer<S> {
             && !neighbour.subscribed.iter().any(is_behind);
         let advertisement = &neighbour.advertisement;
         let distance = advertisement.get_distance(repair.stripe);
+        // An origin's uplink is kept for the base layer. It ranks above every viewer only after
+        // another source has failed, or if this peer's uplink may pass only one request.
+        let prefers_origin =
+            (is_live && !repair.failed_sources.is_empty()) || self.link.was_uplink_silent(now);
         match neighbour.kind {
-            // An origin's uplink is kept for the base layer. It ranks above every viewer only after
-            // another source has failed.
-            NeighbourKind::Origin if is_base && is_live && !repair.failed_sources.is_empty() => {
-                Some(8)
-            }
+            NeighbourKind::Origin if is_base && prefers_origin => Some(8),
             NeighbourKind::Origin if is_base => Some(2 + u32::from(is_live)),
             NeighbourKind::Origin | NeighbourKind::Publisher => None,
             NeighbourKind::Viewer if !is_base && distance.is_none_or(|d| d > age) => None,

@@ -38,6 +38,8 @@ const LIVENESS_LIMIT: Duration = Duration::from_millis(500);
 const UNADVERTISED_BID_COST: f32 = 20_000.0;
 /// Cost of a base parent that shared the failed path.
 const SHARED_PATH_COST: f32 = 3_000.0;
+/// Cost of a relay, which may have failed too, while few of this peer's bids pass its own uplink.
+const RELAY_RISK_COST: f32 = 5_000.0;
 /// Cost of opening a session; much higher when the base layer is waiting.
 const SESSION_COST: f32 = 60.0;
 const BASE_SESSION_COST: f32 = 1_500.0;
@@ -114,8 +116,7 @@ impl<S: Suite> Peer<S> {
         self.target.is_base_refused |=
             is_rescue && is_slow && self.is_primary_origin_full(now, &demand);
         // Answers would add to the queue that is the problem.
-        let is_constrained = self.is_uplink_blocked(now)
-            || self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
+        let is_constrained = self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
         let max_bid_count =
             if is_rescue && !is_slow && !is_constrained { RESCUE_BID_COUNT } else { 1 };
         let mut has_idle_relay = !self.subscriptions[stripe].bids.is_empty();
@@ -130,6 +131,7 @@ impl<S: Suite> Peer<S> {
         }
         if (!has_idle_relay || is_rescue)
             && !is_constrained
+            && !self.is_uplink_blocked(now)
             && now >= self.subscriptions[stripe].next_query_at
         {
             let interval = match (is_slow, self.target.is_base_refused) {
@@ -236,6 +238,7 @@ impl<S: Suite> Peer<S> {
         let (stripe, mechanisms) = (demand.get_stripe(), &self.config.mechanisms);
         let is_base_recovery =
             demand.layer == 0 && demand.bid.claim.is_playing && !demand.bid.is_voluntary;
+        let prefers_origin = is_base_recovery && self.link.was_uplink_silent(now);
         let advertised = self.iter_suppliers(now, stripe).filter_map(|(supplier_id, supplier)| {
             let distance = supplier.advertisement.get_distance(stripe)?;
             if max_distance.is_some_and(|max_distance| distance >= max_distance) {
@@ -253,7 +256,9 @@ impl<S: Suite> Peer<S> {
                     SHARED_PARENT_COST * self.neighbours[id].subscribed.len() as f32
                 }
             };
-            let cost = supplier.get_bid_cost(demand, mechanisms)? + session_cost;
+            let risk_cost =
+                if prefers_origin && !supplier.is_origin { RELAY_RISK_COST } else { 0.0 };
+            let cost = supplier.get_bid_cost(demand, mechanisms)? + session_cost + risk_cost;
             let is_idle_relay = !supplier.is_origin && supplier.has_slot_for(demand, mechanisms);
             Some(Choice { supplier_id, cost, is_idle_relay })
         });
