@@ -58,3 +58,13 @@ fn first_fault_schedules_keep_the_promises_and_invariants() {
     let directory = tempfile::tempdir().unwrap();
     assert_success(&run_tollbridge("search --count 16 --output", directory.path()));
 }
+
+/// In each schedule, an origin ends its session with a viewer that is cut off from it.
+#[test]
+fn viewers_reach_an_origin_again_after_a_long_partition() {
+    let directory = tempfile::tempdir().unwrap();
+    for seed in [46, 1282, 1497] {
+        let arguments = format!("search --first-seed {seed} --count 1 --output");
+        assert_success(&run_tollbridge(&arguments, directory.path()));
+    }
+}

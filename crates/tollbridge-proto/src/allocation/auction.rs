@@ -45,8 +45,15 @@ impl Auction {
 
     /// Returns the granted rate of the layers above the base.
     pub fn get_enhancement_rate(&self) -> Bitrate {
+        self.get_rate_above(0)
+    }
+
+    /// Returns the granted rate of the layers above `layer`.
+    pub fn get_rate_above(&self, layer: usize) -> Bitrate {
         let get_rate = |list: &Vec<Child>| {
-            list.first().filter(|c| c.demand.layer > 0).map(|c| c.demand.rate * list.len() as u64)
+            list.first()
+                .filter(|c| c.demand.layer > layer)
+                .map(|c| c.demand.rate * list.len() as u64)
         };
         self.children.iter().filter_map(get_rate).sum()
     }

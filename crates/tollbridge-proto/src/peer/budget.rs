@@ -61,8 +61,7 @@ impl<S: Suite> Peer<S> {
         );
         let (subscribed, next_layer) = self.get_downlink_load();
         // An outage of the feed leaves no queue and no estimate, which looks like a fast downlink.
-        let is_downlink_unmeasured =
-            self.origins.is_feed_stalled || now < self.origins.outage_due_until;
+        let is_downlink_unmeasured = self.origins.is_in_outage(now);
         let load = LinkLoad {
             granted: self.supply.auction.get_granted(),
             is_in_demand: self.supply.price.has_unmet_demand(),

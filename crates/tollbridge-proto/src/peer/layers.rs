@@ -12,9 +12,9 @@ use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
 const UPGRADE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The range of the delay after a failed upgrade, which doubles with each failure.
 const MIN_BACKOFF: Duration = Duration::from_millis(500);
-const MAX_BACKOFF: Duration = Duration::from_secs(4);
+const MAX_BACKOFF: Duration = Duration::from_millis(1_500);
 /// Interval between queries for a layer that nobody offers.
-const UPGRADE_QUERY_INTERVAL: Duration = Duration::from_millis(1_000);
+const UPGRADE_QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// The first queries for a new layer, which are [`FAST_QUERY_INTERVAL`] apart.
 const FAST_QUERY_COUNT: u32 = 5;
 const FAST_QUERY_INTERVAL: Duration = Duration::from_millis(100);
@@ -283,7 +283,7 @@ impl<S: Suite> Peer<S> {
     /// Returns the lowest enhancement layer with a stripe that has found no parent in time for
     /// playout to go on.
     fn find_unsupplied_layer(&self, now: Instant) -> Option<usize> {
-        let timeout = self.config.descriptor.playout_delay * 2 / 3;
+        let timeout = self.config.descriptor.playout_delay * 4 / 5;
         let is_unsupplied = |&stripe: &usize| {
             let subscription = &self.subscriptions[stripe];
             subscription.searching_since.is_some_and(|since| now - since > timeout)
@@ -313,7 +313,7 @@ impl<S: Suite> Peer<S> {
         if now < self.target.upgrade_at
             || self.target.upgrade_started_at.is_some()
             || self.drain_deadline.is_some()
-            || self.origins.is_feed_stalled
+            || self.origins.is_in_outage(now)
             || !self.get_playing_stripes().iter().all(is_attached)
         {
             return;

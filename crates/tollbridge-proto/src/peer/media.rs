@@ -228,7 +228,7 @@ impl<S: Suite> Peer<S> {
             .origins
             .primary
             .is_some_and(|primary| self.neighbours[primary].kind == NeighbourKind::Origin);
-        if self.origins.is_feed_stalled || now < self.origins.outage_due_until {
+        if self.origins.is_in_outage(now) {
             SkipReason::NoFeed
         } else if has_parent {
             SkipReason::Late

@@ -63,7 +63,7 @@ pub(super) struct OriginState {
     /// Whether the primary origin receives nothing from the publisher.
     pub is_feed_stalled: bool,
     /// Until when the chunks that are due belong to an outage of the feed that has ended.
-    pub outage_due_until: Instant,
+    outage_due_until: Instant,
 }
 
 impl OriginState {
@@ -81,6 +81,11 @@ impl OriginState {
             is_feed_stalled: false,
             outage_due_until: Instant::ZERO,
         }
+    }
+
+    /// Returns whether the feed is stalled, or the chunks that are due belong to such a stall.
+    pub fn is_in_outage(&self, now: Instant) -> bool {
+        self.is_feed_stalled || now < self.outage_due_until
     }
 
     pub fn remove_neighbour(&mut self, id: SessionId) {

@@ -27,12 +27,12 @@ const LIVENESS_LIMIT: Duration = Duration::from_millis(400);
 const STRIPE_FETCH_LIMIT: usize = 2;
 /// Whole segments of all stripes that may be requested at once, on a downlink with room.
 const FETCH_LIMIT: usize = 6;
-/// During a stall, a base segment is expected after the stripe's lag, but at most this long.
+/// Without a working parent, a segment is expected after the stripe's lag, but at most this long.
 const MAX_EXPECTED_LAG: Duration = Duration::from_millis(600);
 /// Neighbours replace a parent for this long at most. Then the viewer has to be admitted.
 const NEIGHBOUR_REPAIR_DURATION: Duration = Duration::from_secs(4);
 /// Requests for one enhancement segment to neighbours other than the parent.
-const NEIGHBOUR_ATTEMPT_COUNT: u8 = 3;
+const NEIGHBOUR_ATTEMPT_COUNT: u8 = 8;
 /// A neighbour with a greater budget is a preferred source of base segments, even when it is full.
 const LARGE_BUDGET_KBPS: u32 = 2_000;
 /// An origin that declines a request gets no other for this long. When a large subtree stalls, the
@@ -122,7 +122,10 @@ impl<S: Suite> Peer<S> {
             if expects_chunks && !is_congested {
                 last = last.max(last_urgent_chunk);
             }
-            if is_stalled {
+            // Until it has a new parent, a viewer pulls the stripe from any neighbour that holds it.
+            let has_lost_parent =
+                subscription.had_parent && subscription.get_working_parent().is_none();
+            if is_stalled || (has_lost_parent && expects_chunks && !is_congested) {
                 let expected_lag = subscription.lag.min(MAX_EXPECTED_LAG);
                 last = last.max(get_chunk_at(stream_time - expected_lag - BASE_STALL_LIMIT / 2));
             }
@@ -225,7 +228,8 @@ impl<S: Suite> Peer<S> {
             return Some(id);
         }
         let stream_time = self.clock.get_time(now)?;
-        let is_urgent = repair.chunk <= self.get_last_urgent_chunk(stream_time)
+        let is_urgent = parent.is_none()
+            || repair.chunk <= self.get_last_urgent_chunk(stream_time)
             || self.is_base_stalled(now, stripe);
         let is_base = self.get_layer(stripe) == 0;
         let is_eligible = subscription.had_parent
@@ -271,13 +275,14 @@ impl<S: Suite> Peer<S> {
             && !neighbour.subscribed.iter().any(is_behind);
         let advertisement = &neighbour.advertisement;
         let distance = advertisement.get_distance(repair.stripe);
-        // An origin's uplink is kept for the base layer. It ranks above every viewer only after
-        // another source has failed, or if this peer's uplink may pass only one request.
+        // An origin ranks above every viewer only for the base layer, after another source has
+        // failed or if this peer's uplink may pass only one request.
         let prefers_origin =
             (is_live && !repair.failed_sources.is_empty()) || self.link.was_uplink_silent(now);
         match neighbour.kind {
             NeighbourKind::Origin if is_base && prefers_origin => Some(8),
             NeighbourKind::Origin if is_base => Some(2 + u32::from(is_live)),
+            NeighbourKind::Origin if advertisement.spare_kbps > MIN_SUPPLIER_SPARE_KBPS => Some(5),
             NeighbourKind::Origin | NeighbourKind::Publisher => None,
             NeighbourKind::Viewer if !is_base && distance.is_none_or(|d| d > age) => None,
             NeighbourKind::Viewer => {

@@ -18,7 +18,9 @@ const NON_CHILD_REQUEST_COST: u64 = 2;
 /// Segments for such neighbours may use half of the spare uplink, and displace this share of the
 /// enhancement layers. More would be a way around admission control.
 const NON_CHILD_SHARE: f64 = 0.025;
-/// The same for base segments.
+/// The further share of the layers above its own that an enhancement segment may displace.
+const NON_CHILD_LOWER_LAYER_SHARE: f64 = 0.3;
+/// The share of the enhancement layers that a base segment may displace.
 const NON_CHILD_BASE_SHARE: f64 = 0.6;
 /// Such segments may run ahead of their rate by this much.
 const NON_CHILD_BURST_DURATION: Duration = Duration::from_millis(700);
@@ -85,9 +87,15 @@ impl<S: Suite> Peer<S> {
             return false;
         }
         let is_base = self.get_layer(stripe) == 0;
-        let share = if is_base { NON_CHILD_BASE_SHARE } else { NON_CHILD_SHARE };
-        let rate = self.supply.get_spare() / 2
-            + self.supply.auction.get_enhancement_rate().scale_by(share);
+        let auction = &self.supply.auction;
+        let higher_rate = auction.get_rate_above(transfer.layer.into());
+        let displaced_rate = if is_base {
+            higher_rate.scale_by(NON_CHILD_BASE_SHARE)
+        } else {
+            auction.get_enhancement_rate().scale_by(NON_CHILD_SHARE)
+                + higher_rate.scale_by(NON_CHILD_LOWER_LAYER_SHARE)
+        };
+        let rate = self.supply.get_spare() / 2 + displaced_rate;
         let time = &mut self.supply.non_child_repair_times[usize::from(!is_base)];
         let end = (*time).max(now) + rate.get_transfer_time(transfer.get_backlog_bytes());
         let is_served = end <= now + NON_CHILD_BURST_DURATION;

@@ -15,9 +15,7 @@ use crate::{Duration, Instant, Suite};
 const BID_TIMEOUT: Duration = Duration::from_millis(300);
 /// Further time if the session is still to be opened, through a NAT.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(350);
-/// A search waits this long for an offer of idle uplink before it preempts or uses an origin.
-const OFFER_WAIT: Duration = Duration::from_millis(180);
-/// Interval between the queries of a search for the base layer. Higher layers take twice as long.
+/// Interval between the queries of a search.
 const QUERY_INTERVAL: Duration = Duration::from_millis(90);
 /// The same after [`RESCUE_DURATION`], or while the feed is stalled.
 const SLOW_QUERY_INTERVAL: Duration = Duration::from_millis(450);
@@ -26,6 +24,9 @@ const REFUSED_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// A viewer that has lacked the base layer for this long bids in parallel and dials every origin.
 const RESCUE_DELAY: Duration = Duration::from_millis(250);
 const RESCUE_BID_COUNT: usize = 3;
+/// The same for a stripe of a layer that the viewer's higher layers depend on.
+const LOWER_LAYER_BID_DELAY: Duration = Duration::from_millis(100);
+const LOWER_LAYER_BID_COUNT: usize = 2;
 /// Behind a longer downlink queue, a viewer makes one bid at a time and no query.
 const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// After this long, a rescue slows down: the viewer is cut off, or there is no uplink for it.
@@ -117,15 +118,18 @@ impl<S: Suite> Peer<S> {
             is_rescue && is_slow && self.is_primary_origin_full(now, &demand);
         // Answers would add to the queue that is the problem.
         let is_constrained = self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
-        let max_bid_count =
-            if is_rescue && !is_slow && !is_constrained { RESCUE_BID_COUNT } else { 1 };
+        let is_lower_layer = !is_base && demand.layer + 1 < self.target.playing_count;
+        let max_bid_count = match is_constrained {
+            false if is_rescue && !is_slow => RESCUE_BID_COUNT,
+            false if is_lower_layer && age > LOWER_LAYER_BID_DELAY => LOWER_LAYER_BID_COUNT,
+            _ => 1,
+        };
         let mut has_idle_relay = !self.subscriptions[stripe].bids.is_empty();
         while self.subscriptions[stripe].bids.len() < max_bid_count
             && let Some(choice) = self.select_supplier(now, &demand, is_rescue && !is_slow, None)
         {
             has_idle_relay = choice.is_idle_relay;
-            let waits_for_offer = !has_idle_relay && !is_base && age < OFFER_WAIT;
-            if waits_for_offer || !self.send_bid(now, choice.supplier_id, &demand) {
+            if !self.send_bid(now, choice.supplier_id, &demand) {
                 break;
             }
         }
@@ -139,7 +143,7 @@ impl<S: Suite> Peer<S> {
                 (true, false) => SLOW_QUERY_INTERVAL,
                 (true, true) => self.randomize_delay(REFUSED_QUERY_INTERVAL),
             };
-            self.subscriptions[stripe].next_query_at = now + interval * if is_base { 1 } else { 2 };
+            self.subscriptions[stripe].next_query_at = now + interval;
             self.query_neighbour(now, stripe);
             // The primary origin has not helped, and another may have spare uplink.
             if is_rescue

@@ -2,7 +2,9 @@
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod broadcast;
+mod collapse;
 mod handover;
 mod harness;
 mod large_subtree;
+mod partition;
 mod shortage;
