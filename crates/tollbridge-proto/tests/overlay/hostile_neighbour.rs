@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::wire::Message;
-use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT, Phase, ViewerLimits};
+use tollbridge_proto::{Bitrate, Counters, Duration, LAYER_COUNT, Phase, ViewerLimits};
 
 use crate::common::script::{Script, build_ideal_advertisement, run_script};
 use crate::common::swarm::{NODE_COUNT, ORIGIN, STEP};
@@ -46,12 +46,11 @@ fn memory_does_not_grow_under_a_lasting_attack() {
     assert!(growth_bytes < 100_000 * NODE_COUNT as i64, "the heap grew by {growth_bytes} bytes");
 }
 
-#[test]
-fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
+/// Sends a viewer the ideal advertisement from twenty peers that send no media, and returns its
+/// counters.
+fn offer_false_parents(origin_upload: Bitrate) -> Counters {
     let mut script = run_script(&[]);
-    // A nearly full origin is costly, so the false advertisement is worth a move.
-    let limits =
-        ViewerLimits { max_upload: Some(Bitrate::from_kbps(650)), ..ViewerLimits::default() };
+    let limits = ViewerLimits { max_upload: Some(origin_upload), ..ViewerLimits::default() };
     script.swarm.nodes[ORIGIN].peer.set_limits(script.swarm.now, limits);
     for key_number in 10..30 {
         script.swarm.restart_hostile_node(key_number);
@@ -60,9 +59,19 @@ fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
             run_for(&mut script, Duration::from_millis(100));
         }
     }
-    let counters = script.swarm.nodes[VIEWER].peer.get_status(script.swarm.now).counters;
-    assert!(counters.base_parent_change_count >= 2, "the viewer never took the false parent");
-    assert_eq!(counters.skipped_chunk_count, 0);
+    script.swarm.nodes[VIEWER].peer.get_status(script.swarm.now).counters
+}
+
+#[test]
+fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
+    // A nearly full origin is costly, so the false advertisement is worth a move.
+    let mut change_count = 0;
+    for origin_kbps in [430, 500, 650, 900] {
+        let counters = offer_false_parents(Bitrate::from_kbps(origin_kbps));
+        assert_eq!(counters.skipped_chunk_count, 0, "with an origin of {origin_kbps} kbit/s");
+        change_count += counters.base_parent_change_count;
+    }
+    assert!(change_count >= 20, "the viewer changed its base parent only {change_count} times");
 }
 
 #[test]
