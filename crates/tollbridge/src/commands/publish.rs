@@ -39,6 +39,7 @@ pub struct Arguments {
     /// A video file; srt://, rtmp:// or udp://IP:PORT to listen on; `test` for a test picture; or
     /// `synthetic` for pseudo-random bytes
     #[arg(long, env = "TOLLBRIDGE_SOURCE", value_hint = clap::ValueHint::FilePath)]
+    #[arg(hide_env_values = true)]
     source: String,
     /// The secret signing key [default: signing.key beside the descriptor]
     #[arg(long, env = "TOLLBRIDGE_SIGNING_KEY", value_name = "FILE")]
