@@ -67,5 +67,70 @@ connection now makes it dial a second origin.
 The second step was stable but left the strong uplinks outside. The third let them in, and exposed a
 limit meant for thin downlinks that had been shedding whole fiber relays.
 
+## Stripes that vanish with their origin
+With nine of ten origins gone (4,000 viewers), efficiency stayed at 0.694, and 0.625 when steady. The last
+origin had given every slot to large subtrees of low layers, so some top stripes had no root at all, and no
+upgrade outranks such a subtree. A few seeds per stripe that rank does not decide gave 0.936 and 0.999.
+
+## One viewer in 40,000
+Of the first 24 full runs, three had one steady violator each: a 4G viewer whose downlink was about 2 %
+below the top layer, and which lost two layers when it tried that layer. Four rules came from their traces.
+They were checked together, by the next full runs, and not measured apart.
+
+- One doubtful measurement of the downlink costs one layer at most, unless the mean received rate agrees.
+- A queue of over 450 ms releases the top layer, even without loss.
+- A layer that a confirmed estimate misses by less than 15 % is not tried.
+- No queue is believed to be longer than the age of the newest segment.
+
+## A large relay's own link collapses
+Random collapses mostly hit leaves. Collapsing the busiest relays was a hundred times worse.
+`downlink-collapse` and `uplink-collapse` at 200 viewers have 90 collapses a run; the tables count the
+violators of promise 3 in 64 runs. Counts of this size vary by about their square root.
+
+**Downlink, to 400 kbit/s.** A packet trace showed base segments arriving with four of their seven blocks, for
+seconds. A hundred former children kept sending renewals, requests and introductions, more than the
+50 kbit/s of margin, so the queue never drained and cut the tail off every burst.
+
+| Step, each on top of the last kept one | Violators | Kept |
+|---|---|---|
+| Before | 161 | |
+| An idle gap ends the assumed queue; bids prefer an origin; one bid at a time (each alone) | 149; 142; 175 | No |
+| Close the sessions to all viewers but parents and standbys | 98 | Yes |
+| Late control packets count as evidence of the queue, which halves the time to detection | 63 | Yes; it costs 0.003 of efficiency in `home-networks` |
+| Withdraw the advertisement at once, and avoid a supplier that closed the session | 36 | Yes |
+| Close new inbound sessions | 38 | No |
+| The parent omits three base chunks (39 without the two rows above; 47 with five chunks) | 16 to 24 | Yes |
+
+Omitting chunks lowered the skip ratio too, from 0.0082 to 0.0076: those chunks were lost anyway.
+
+**Uplink, to 100 kbit/s.** The viewer stopped its media but sent 130 to 400 kbit/s of control. It unblocked at
+the first base segment, with an estimate 30 times too high, and filled the queue again.
+
+| Step | Violators | Kept |
+|---|---|---|
+| Before | 104 | |
+| Remember overdue reports for 1 s | 80 | Yes |
+| Stay blocked until a pong is prompt | 25 | Yes |
+| Also assume a 1.2 s queue for timeouts; also restart the estimate at 200 kbit/s; also forget the children | 39; 30; 58 | No |
+| An idle downlink refutes its queue: late neighbours had looked like a collapse | 16 to 19, from 26 | Yes |
+| Ask an origin first, and keep three bids in parallel (per 96 runs; 27 and 19 for each alone) | 10 | Yes |
+
+We had expected longer timeouts to help, as on the downlink. It does not: a full uplink drops most packets, so more
+attempts win.
+
 ## Random fault schedules
-SEARCH
+`tollbridge search` found what the named scenarios did not. The first 1,000 schedules had 38 failures, then
+16 and 7 as the fixes above went in. On 3,000 schedules, commit `77c0eef` had 33, all of promise 3. Three
+faults came from reading them:
+
+- **An origin cut off from all its children** took the missing reports for a collapse of its uplink. It then
+  admitted nobody, so no media went out that could end the silence. Control packets now ask for reports too.
+- **After a long partition**, a viewer kept sending on a session that the origin had ended, for up to 15 s. It
+  now replaces one that has been silent for 3.5 s.
+- **A slow search stayed slow** after the viewer had reached an origin again, and spent its one bid at a time on
+  stale offers. Reaching an origin now restarts the rescue.
+
+With these and the collapse rules, 15 to 19 of the 3,000 failed, depending on the commit. Nearly all that remain
+have the viewer's own link collapse while its parent fails too. A bid then waits 1.5 s in the queue, which
+leaves no time for a second attempt. Releasing further layers while the base layer is starved changed nothing
+(17 against 16).

@@ -46,6 +46,33 @@ These causes are read from the checker's loss tables; they are not ablations of 
 The mesh is less fair. In `scarce` it played 93.6 % of the fair rate but 91.2 % when capped at the fair
 layer, because strong relays take the top layer; Tollbridge played 89.2 % and 97.2 %.
 
+## Adopting what makes it win
+Second by second in `herd`, both protocols reach the same rate under scarcity. After the first drop, the
+mesh glides down to it from above, while Tollbridge fell to half of it and took 12 s to climb back. In that
+time it sent 90 % of the uplink, on incomplete layers and on catching up.
+
+Each row is one change to commit `cee13fa`'s parent, with `herd` at 500 viewers and the mean of 8 seeds.
+Differences below .002 are noise.
+
+| Change | Efficiency | Switches per minute | Kept |
+|---|---|---|---|
+| None | .9214 | 5.19 | |
+| Preempt at once, without waiting 180 ms for an offer of idle uplink | .9258 | 5.14 | Yes |
+| Upgrade backoff up to 1.5 s, not 4; a query every 400 ms, not 1,000 | .9254 | 5.09 | Yes |
+| Two bids for a lost stripe of a lower layer, and twice the queries | .9246 | 4.79 | Yes |
+| Requests of non-children displace 30 % of the higher layers; more attempts | .9235 | 4.93 | Yes |
+| The same, and pull from any holder as soon as the parent is lost | .9239 | 4.99 | Yes |
+| Origins serve enhancement requests from spare uplink | .9226 | 5.08 | Yes |
+| Neighbour requests from 1.35 s of age, not 2 | .9228 | 5.25 | No |
+| More fetches at once; other backlog limits; other retained subtrees; a shorter stall hold | .920 to .923 | 5.1 to 5.4 | No |
+| All kept rows, and a starved layer is held for 2.4 s | .9319 | 4.63 | |
+
+Together they also took `relay-loss` from .935 to .943 and left `scarce` at .910. They cost a tenth more origin
+traffic in `matchday`. A share of 60 % for non-children was worse (`relay-loss` .938, 2.5 switches).
+
+That closes about a fifth of the gap in `herd`. The rest is structural: a tree stripe is all or nothing and takes a
+bid to move, whereas the mesh reassigns every segment. [Benchmarks](../docs/benchmarks.md) has the current comparison.
+
 ## Tuning
 400 viewers, 50 s, joins over 10 s, churn throughout, and two 7 s uplink drops in `herd`. One run per
 cell, so differences below about .005 should be treated as noise. About 170 runs in all.
