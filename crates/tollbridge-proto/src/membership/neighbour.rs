@@ -68,8 +68,8 @@ pub struct Neighbour {
     pub has_expired_bid: bool,
     /// The neighbour is not to become a parent before this time.
     pub excluded_until: Instant,
-    /// The neighbour gets no request before this time, unless it is the parent.
-    pub declined_until: Instant,
+    /// Until when the neighbour gets no request: for the base layer, and for higher layers.
+    pub declined_until: [Instant; 2],
     /// Whether the neighbour has cast its one vote on the type of this peer's NAT.
     pub has_reported_address: bool,
     /// The virtual time of the rate limit on actions.
@@ -103,7 +103,7 @@ impl Neighbour {
             release_repeat_count: 0,
             has_expired_bid: false,
             excluded_until: Instant::ZERO,
-            declined_until: Instant::ZERO,
+            declined_until: [Instant::ZERO; 2],
             has_reported_address: false,
             action_time: Instant::ZERO,
             audience: None,

@@ -246,7 +246,8 @@ impl<S: Suite> Peer<S> {
         let candidates = self.neighbours.iter().filter(|neighbour| {
             neighbour.is_connected
                 && is_untried(&neighbour.id)
-                && now >= neighbour.excluded_until.max(neighbour.declined_until)
+                && now
+                    >= neighbour.excluded_until.max(neighbour.declined_until[usize::from(!is_base)])
                 && !(neighbour.granted | neighbour.subscribed).contains(stripe)
         });
         let ranked = candidates.filter_map(|neighbour| {
@@ -313,7 +314,8 @@ impl<S: Suite> Peer<S> {
             repair.has_progress = false;
             repair.deadline = now;
             if self.neighbours[id].kind == NeighbourKind::Origin {
-                self.neighbours[id].declined_until = now + ORIGIN_DECLINE_BACKOFF;
+                let index = usize::from(self.get_layer(stripe) > 0);
+                self.neighbours[id].declined_until[index] = now + ORIGIN_DECLINE_BACKOFF;
             }
         }
     }

@@ -24,7 +24,7 @@ const REFUSED_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// A viewer that has lacked the base layer for this long bids in parallel and dials every origin.
 const RESCUE_DELAY: Duration = Duration::from_millis(250);
 const RESCUE_BID_COUNT: usize = 3;
-/// The same for a stripe of a layer that the viewer's higher layers depend on.
+/// After this long, a viewer bids in parallel for a stripe that its higher layers depend on.
 const LOWER_LAYER_BID_DELAY: Duration = Duration::from_millis(100);
 const LOWER_LAYER_BID_COUNT: usize = 2;
 /// Behind a longer downlink queue, a viewer makes one bid at a time and no query.

@@ -41,7 +41,7 @@ pub enum Message<'a> {
     Revoke { stripe: u8, is_draining: bool },
     /// All that the sender holds or bids for at the receiver. Anything else is released.
     Renew(SmallVec<[Claim; 4]>),
-    /// The child has the chunks before `first_chunk` from elsewhere, or will request them.
+    /// The child has the chunks before `first_chunk` from elsewhere, or has no room for them now.
     Advance { stripe: u8, first_chunk: u32 },
     /// Asks for the `blocks` of a segment, or with an empty mask, for all of it.
     Request { stripe: u8, chunk: u32, blocks: u64 },
