@@ -70,7 +70,20 @@ gave 0.892, against 0.915 with prices off: after capacity returned, the price st
 were still climbing. Only the suppliers' prices count now, as the decomposition says, and `herd` gave 0.917.
 
 ## What each mechanism gains alone
-ABLATION
+Commit `12ac076`, seed 101, `tollbridge simulate --disable`. Each cell is `quality_efficiency`, and parent
+changes per viewer-minute.
+
+| Turned off | `tight` | `scarce` | `herd` |
+|---|---|---|---|
+| Nothing | 0.986, 11 | 0.915, 12 | 0.930, 18 |
+| Prices | 0.985, 11 | 0.909, 12 | 0.925, 18 |
+| Admission | 0.937, 42 | 0.455, 237, and promise 4 breaks | 0.715, 127 |
+| Damping | 0.984, 197 | 0.825, 250 | 0.855, 388 |
+| Insertion | 0.982, 10 | 0.911, 9 | 0.913, 16 |
+
+Admission is what keeps every iterate feasible, and damping is what keeps it still. Prices gain half a point at
+most, which is little more than the spread between seeds (0.2 to 0.4). We had expected more. The auction's ranks
+already order the bids at each relay, so the price adds only the steering of bids toward cheaper relays.
 
 ## Layer switches in `herd`: missed
 `herd` removes and restores 40 % of the uplink four times, so the fair layer itself changes about four
@@ -85,3 +98,4 @@ times a minute, and viewers that follow it make five switches against a target o
 | The same for 45 s | 0.794 | 3.4 | 30, and promise 4 breaks |
 
 No policy reaches two switches before it breaks the efficiency target and a promise, so we keep the efficiency.
+[Faster recovery](side-by-side-mesh-pull.md#adopting-what-makes-it-win) later removed a tenth of the switches.

@@ -118,6 +118,20 @@ the first base segment, with an estimate 30 times too high, and filled the queue
 We had expected longer timeouts to help, as on the downlink. It does not: a full uplink drops most packets, so more
 attempts win.
 
+## Two more in 24 full runs
+At commit `12ac076`, two of the 24 runs at 40,000 viewers had one violator each. A second run with the same seed,
+logging only that peer, showed both causes.
+
+- **`home-networks`, seed 102: a gap of 3.26 s.** The downlink collapsed just as a new child sent 47 kB of padding.
+  The first packet of a new path has no baseline, so it looked punctual and reset the detector, and the padding then
+  filled the link for a second. A new path now cannot refute a queue of 70 ms or more.
+- **`scarce`, seed 102: two layers down for 3 s.** A busy period on a 4.4 Mbit/s downlink was followed by a burst from
+  one parent with a 786 kbit/s uplink. That read as a collapse, which bypassed the limit of one layer. Above
+  520 kbit/s, a collapse must now also show a long queue.
+
+Any change to the protocol gives every seed a new trajectory, so a later clean run does not prove that these
+two fixes work. They rest on the traces.
+
 ## Random fault schedules
 `tollbridge search` found what the named scenarios did not. The first 1,000 schedules had 38 failures, then
 16 and 7 as the fixes above went in. On 3,000 schedules, commit `77c0eef` had 33, all of promise 3. Three
@@ -130,7 +144,7 @@ faults came from reading them:
 - **A slow search stayed slow** after the viewer had reached an origin again, and spent its one bid at a time on
   stale offers. Reaching an origin now restarts the rescue.
 
-With these and the collapse rules, 15 to 19 of the 3,000 failed, depending on the commit. Nearly all that remain
+With these and the collapse rules, 14 to 19 of the 3,000 failed, depending on the commit. Nearly all that remain
 have the viewer's own link collapse while its parent fails too. A bid then waits 1.5 s in the queue, which
 leaves no time for a second attempt. Releasing further layers while the base layer is starved changed nothing
 (17 against 16).

@@ -68,7 +68,8 @@ Differences below .002 are noise.
 | All kept rows, and a starved layer is held for 2.4 s | .9319 | 4.63 | |
 
 Together they also took `relay-loss` from .935 to .943 and left `scarce` at .910. They cost a tenth more origin
-traffic in `matchday`. A share of 60 % for non-children was worse (`relay-loss` .938, 2.5 switches).
+traffic in `matchday` at this size, and a quarter more at 40,000 viewers, where they also took `relay-loss` from
+19.3 to 20.6 parent changes a minute, past its target. A share of 60 % for non-children was worse (`relay-loss` .938, 2.5 switches).
 
 That closes about a fifth of the gap in `herd`. The rest is structural: a tree stripe is all or nothing and takes a
 bid to move, whereas the mesh reassigns every segment. [Benchmarks](../docs/benchmarks.md) has the current comparison.
