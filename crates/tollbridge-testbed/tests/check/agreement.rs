@@ -1,5 +1,6 @@
 //! The checker and the reference scorer give the same metrics.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
 
@@ -19,11 +20,14 @@ pub fn assert_agreement(directory: &Path) -> Metrics {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/score_run.py");
     let output = Command::new("python3").arg(script).arg(directory).output().expect("python3 runs");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let expected: serde_json::Value =
+    // The reference prints some whole numbers as integers, so both sides are read as `f64`.
+    let expected: BTreeMap<String, Option<f64>> =
         serde_json::from_slice(&output.stdout).expect("the output is JSON");
     let records = RunRecords::read(directory).expect("the records are valid");
     let metrics = check_run(&records).expect("the records are consistent").metrics;
-    assert_eq!(serde_json::json!(metrics), expected);
+    let actual: BTreeMap<String, Option<f64>> = serde_json::from_value(serde_json::json!(metrics))
+        .expect("each metric is a number or null");
+    assert_eq!(actual, expected);
     metrics
 }
 
