@@ -69,10 +69,10 @@ impl OverloadDetector {
         }
         self.has_single_parent =
             now > self.path_switch_time + SINGLE_PATH_DURATION && now >= self.refutation_end;
-        // The baseline of a new neighbour contains the queue, so its packets cannot refute one.
+        // The baseline of a new neighbour contains the queue, so its packets cannot refute a long
+        // one.
         if timing.excess <= timing.gap + MIN_WAIT + timing.jitter {
-            let has_queue = self.has_long_queue() || self.delay >= SHORT_DELAY;
-            if arrival.is_path_new && has_queue && timing.gap <= SHORT_DELAY {
+            if arrival.is_path_new && self.has_long_queue() && timing.gap <= SHORT_DELAY {
                 self.bytes += u64::from(arrival.wire_bytes);
             } else {
                 if arrival.path_id != self.path_id
