@@ -187,7 +187,10 @@ impl Downlink {
     }
 
     fn handle_overload(&mut self, now: Instant, measured: Bitrate) {
-        let Some(rate) = self.plausibility.bound_capacity(now, measured) else { return };
+        let has_long_queue = self.overload.has_long_queue();
+        let Some(rate) = self.plausibility.bound_capacity(now, measured, has_long_queue) else {
+            return;
+        };
         self.set_capacity(rate);
         self.dispersion.clear_samples();
         self.limit.handle_overload(now, rate);

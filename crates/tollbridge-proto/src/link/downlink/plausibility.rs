@@ -7,6 +7,9 @@ use crate::{Bitrate, Duration, Instant};
 const UPDATE_COUNT: usize = 3;
 /// A capacity below this share of the load is a collapse, which is acted on at once.
 const COLLAPSE_SHARE: f64 = 0.3;
+/// Above this capacity, a collapse must also show a long queue. One slow parent imitates it at the
+/// end of a busy period.
+const THIN_CAPACITY: Bitrate = Bitrate::from_kbps(520);
 /// Any other first cut keeps this share of the load.
 const FIRST_CUT_SHARE: f64 = 0.6;
 /// For this long after the load has fallen, a further cut needs a fallen received rate too.
@@ -38,8 +41,15 @@ impl PlausibilityCheck {
     }
 
     /// Returns the capacity to act on when `measured` suggests an overload, or `None` to wait.
-    pub fn bound_capacity(&self, now: Instant, measured: Bitrate) -> Option<Bitrate> {
-        if measured < self.subscribed.scale_by(COLLAPSE_SHARE) {
+    pub fn bound_capacity(
+        &self,
+        now: Instant,
+        measured: Bitrate,
+        has_long_queue: bool,
+    ) -> Option<Bitrate> {
+        if measured < self.subscribed.scale_by(COLLAPSE_SHARE)
+            && (has_long_queue || measured < THIN_CAPACITY)
+        {
             return Some(measured);
         }
         let floor = if now < self.settling_end {
@@ -50,5 +60,23 @@ impl PlausibilityCheck {
             self.subscribed.scale_by(FIRST_CUT_SHARE)
         };
         (floor < self.subscribed).then_some(measured.max(floor))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn low_rate_without_a_long_queue_costs_one_layer_unless_the_link_is_thin() {
+        let mut check = PlausibilityCheck::default();
+        check.update(Instant::ZERO, Bitrate::from_kbps(3_000));
+        let bound_kbps = |measured_kbps, has_long_queue| {
+            let measured = Bitrate::from_kbps(measured_kbps);
+            check.bound_capacity(Instant::ZERO, measured, has_long_queue).map(Bitrate::as_kbps)
+        };
+        assert_eq!(bound_kbps(786, false), Some(1_800));
+        assert_eq!(bound_kbps(786, true), Some(786));
+        assert_eq!(bound_kbps(400, false), Some(400));
     }
 }
