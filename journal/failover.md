@@ -124,13 +124,23 @@ logging only that peer, showed both causes.
 
 - **`home-networks`, seed 102: a gap of 3.26 s.** The downlink collapsed just as a new child sent 47 kB of padding.
   The first packet of a new path has no baseline, so it looked punctual and reset the detector, and the padding then
-  filled the link for a second. A new path now cannot refute a queue of 70 ms or more.
+  filled the link for a second.
 - **`scarce`, seed 102: two layers down for 3 s.** A busy period on a 4.4 Mbit/s downlink was followed by a burst from
-  one parent with a 786 kbit/s uplink. That read as a collapse, which bypassed the limit of one layer. Above
-  520 kbit/s, a collapse must now also show a long queue.
+  one parent with a 786 kbit/s uplink. That read as a collapse, which bypassed the limit of one layer.
 
-Any change to the protocol gives every seed a new trajectory, so a later clean run does not prove that these
-two fixes work. They rest on the traces.
+Commit `60fe412` added a rule for each. At 40,000 viewers `scarce` (three seeds) and `home-networks` (two) were then
+clean, but `scarce` fell from 0.912 to 0.900 and `herd` had two steady violators. `scarce` at 500 viewers, with the mean
+of ten seeds, separated the rules:
+
+| Rules | Efficiency | Switches per minute | Kept |
+|---|---|---|---|
+| Neither | 0.911 | 1.11 | |
+| Above 520 kbit/s, a collapse must also show a long queue | 0.911 | 1.11 | Yes |
+| That, and a new path cannot refute a queue of 70 ms or more | 0.904 | 1.29 | No |
+
+So the padding case is open. Counting padding as media in the overload detector is the next thing to try; by the trace it
+would detect that collapse 0.4 s sooner. Any change gives every seed a new trajectory, so a clean rerun of one seed proves
+little. Each cause needs a small scenario in which it is common.
 
 ## Random fault schedules
 `tollbridge search` found what the named scenarios did not. The first 1,000 schedules had 38 failures, then
