@@ -39,6 +39,12 @@ Steady parent changes were 1.5 a minute, against 0.1 in the simulator.
 
 The run was not repeated, so whether 40,000 real processes keep promise 4 is open.
 
+## 200,000 viewers
+`headroom` in the simulator, at commit `12ac076`, kept all promises with an efficiency of 0.988, and the origins sent 1.1 %
+of the bytes. It took about 130 kB of memory a peer, against 120 kB at 40,000. Control bytes were 0.62 % against 0.44 % at
+1,000 viewers, and parent changes 17 a minute against 8. The smaller run had twice the origin uplink per viewer, because
+scaling stops at 10 Mbit/s an origin, so size and seed capacity were not separated.
+
 ## Endurance
 Two hours of `two-hours` on real processes, at commit `77c0eef`: 200 viewers at a time and 1,397 in all.
 
