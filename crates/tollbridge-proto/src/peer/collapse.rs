@@ -7,7 +7,6 @@ use super::Peer;
 use crate::allocation::get_layers_wire_rate;
 use crate::link::UplinkBudget;
 use crate::membership::NeighbourKind;
-use crate::stream::get_chunk_at;
 use crate::wire::{Advertisement, Message};
 use crate::{Bitrate, Duration, Instant, Suite};
 
@@ -47,7 +46,7 @@ impl<S: Suite> Peer<S> {
             }
         }
         if let Some(parent) = self.subscriptions[0].get_parent_id() {
-            let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
+            let live_chunk = self.get_live_chunk(now);
             let first_chunk = live_chunk.saturating_add(OMITTED_CHUNK_COUNT);
             self.neighbours.send_message(now, parent, &Message::Advance { stripe: 0, first_chunk });
         }

@@ -180,7 +180,7 @@ impl<S: Suite> Peer<S> {
             self.revoke_stripe(now, stripe);
             self.subscriptions[stripe] = Subscription::default();
         }
-        let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
+        let live_chunk = self.get_live_chunk(now);
         for stripe in (stripes - previous).iter() {
             // `start_base_layer` sets the first chunk of the base stripes.
             if stripe >= Layout::MAX_BASE_STRIPE_COUNT || self.get_layer(stripe) > 0 {
@@ -380,7 +380,7 @@ impl<S: Suite> Peer<S> {
         self.target.unmet_layer = None;
         self.target.query_count = 0;
         // The layer can start at the last switch point, if the few segments since are fetched.
-        let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
+        let live_chunk = self.get_live_chunk(now);
         let oldest_chunk =
             get_chunk_at(get_chunk_time(live_chunk) - (now - started_at) - SWITCH_POINT_LOOKBACK);
         let is_switch_point =

@@ -7,7 +7,6 @@ use crate::allocation::path_cost::Supplier;
 use crate::allocation::{Demand, PendingBid};
 use crate::membership::{Neighbour, NeighbourKind};
 use crate::session::{PublicKey, SessionId};
-use crate::stream::get_chunk_at;
 use crate::wire::{Bid, Message};
 use crate::{Duration, Instant, Suite};
 
@@ -176,7 +175,7 @@ impl<S: Suite> Peer<S> {
     /// Returns the bid that this peer would make for `stripe` now.
     pub(super) fn get_demand(&self, now: Instant, stripe: usize, is_voluntary: bool) -> Demand {
         let subscription = &self.subscriptions[stripe];
-        let live_chunk = self.clock.get_time(now).map_or(0, get_chunk_at);
+        let live_chunk = self.get_live_chunk(now);
         let bid = Bid {
             claim: self.get_claim(stripe),
             is_voluntary,

@@ -58,6 +58,11 @@ impl<S: Suite> Peer<S> {
         self.maintain_neighbours(now);
     }
 
+    /// Returns the chunk that is being published, or 0 before the stream clock is known.
+    pub(super) fn get_live_chunk(&self, now: Instant) -> u32 {
+        self.clock.get_time(now).map_or(0, get_chunk_at)
+    }
+
     /// Moves the store to the chunks between playout and publication.
     pub(super) fn advance_window(&mut self, now: Instant) {
         let Some(stream_time) = self.clock.get_time(now) else { return };

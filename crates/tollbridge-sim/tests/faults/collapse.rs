@@ -21,9 +21,9 @@ fn check_collapse(uplink_kbps: Option<f64>, downlink_kbps: Option<f64>) {
     let operation =
         Operation::SetLink { duration_s: COLLAPSE_DURATION_S, uplink_kbps, downlink_kbps };
     // The last relays to collapse have just received the bids of the first ones' children.
-    for (index, relay) in (0..).zip(viewers[..RELAY_COUNT].chunks(1)) {
+    for (index, &relay) in (0..).zip(&viewers[..RELAY_COUNT]) {
         run.run_until(EVENT_S + 0.05 * f64::from(index));
-        run.simulation.apply_operation(relay, operation);
+        run.simulation.apply_operation(&[relay], operation);
     }
 
     let interval_s = EVENT_S - 1.0..EVENT_S + COLLAPSE_DURATION_S;
