@@ -64,7 +64,7 @@ pub struct LinkLoad {
     pub may_relay: bool,
     /// The user's limit on the send rate.
     pub max_upload: Option<Bitrate>,
-    /// The mean rate of the stripes that have a parent.
+    /// The mean rate of the stripes that arrive.
     pub subscribed: Bitrate,
     /// The cumulative rate of the lowest layer that is not fully subscribed, if there is one.
     pub next_layer: Option<Bitrate>,
@@ -121,17 +121,18 @@ impl Link {
     }
 
     /// Measures a received packet. Losses are found from the stamps' sequence numbers.
+    /// `is_bulk` says that the packet is a block or padding.
     pub fn handle_packet(
         &mut self,
         now: Instant,
         path: &mut LinkPath,
         stamp: Stamp,
         wire_bytes: usize,
-        is_media: bool,
+        is_bulk: bool,
     ) {
         self.assign_path_id(path);
         self.check_stall(now);
-        let arrival = path.measure_arrival(now, stamp, wire_bytes as u32, is_media);
+        let arrival = path.measure_arrival(now, stamp, wire_bytes as u32, is_bulk);
         self.downlink.handle_arrival(now, &arrival);
         path.handle_request(now, stamp, arrival.delay, self.downlink.get_busy_time(now));
     }

@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 
+use super::stamp::{Request, SEQUENCE_MODULUS};
 use super::{Link, LinkLoad, LinkPath, PacketKind, Priority, Report, Stamp};
 use crate::{Bitrate, Duration, Instant};
 
@@ -69,4 +70,45 @@ fn requested_report_is_returned_once() {
     assert_eq!([report.first, report.last].map(|sample| sample.unwrap().sequence), [0, 2]);
     assert!(postcard::to_stdvec(&report).unwrap().len() <= 16);
     assert_eq!(child.take_report(now, &mut to_parent), None);
+}
+
+/// Returns the downlink estimate 350 ms after a new neighbour's padding train starts to arrive at
+/// 400 kbit/s. With `is_downlink_intact`, two parents' blocks still arrive on time.
+fn estimate_downlink_during_slow_train(is_downlink_intact: bool) -> Bitrate {
+    const TRAIN_START_MS: u64 = 10_000;
+    const PACKET_INTERVAL_MS: u64 = 24;
+    let get_time = |millis| Instant::ZERO + Duration::from_millis(millis);
+    let mut link = Link::new(Instant::ZERO);
+    let mut paths: [(LinkPath, u8); 3] = Default::default();
+    let load = LinkLoad { subscribed: Bitrate::from_kbps(4_800), ..LinkLoad::default() };
+    for now_ms in (0..TRAIN_START_MS + 350).step_by(2) {
+        let mut receive_packet = |index: usize, sent_ms| {
+            let (path, sequence) = &mut paths[index];
+            let stamp = Stamp::new(get_time(sent_ms), *sequence, Duration::ZERO, Request::None);
+            *sequence = (*sequence + 1) % SEQUENCE_MODULUS;
+            link.handle_packet(get_time(now_ms), path, stamp, 1_200, true);
+        };
+        if now_ms < TRAIN_START_MS || is_downlink_intact {
+            receive_packet(usize::from(now_ms % 4 == 0), now_ms);
+        }
+        if now_ms >= TRAIN_START_MS && now_ms % PACKET_INTERVAL_MS == 0 {
+            receive_packet(2, TRAIN_START_MS);
+        }
+        if now_ms % Link::UPDATE_INTERVAL.as_millis() == 0 {
+            link.update(get_time(now_ms), &load);
+        }
+    }
+    link.get_downlink_capacity()
+}
+
+#[test]
+fn padding_train_that_fills_a_collapsed_downlink_reveals_its_rate() {
+    let estimate = estimate_downlink_during_slow_train(false);
+    assert!((380..420).contains(&estimate.as_kbps()), "{estimate:?}");
+}
+
+#[test]
+fn padding_train_from_a_slow_uplink_leaves_the_downlink_estimate() {
+    let estimate = estimate_downlink_during_slow_train(true);
+    assert!(estimate.as_kbps() >= 4_800, "{estimate:?}");
 }

@@ -65,7 +65,8 @@ impl<S: Suite> Peer<S> {
         let load = LinkLoad {
             granted: self.supply.auction.get_granted(),
             is_in_demand: self.supply.price.has_unmet_demand(),
-            may_relay: self.may_relay() && !receivers.is_empty(),
+            // A thin downlink leaves one parent, whose own queue a whole train could fill.
+            may_relay: self.may_relay() && !receivers.is_empty() && !self.is_downlink_thin(),
             max_upload: self.config.limits.max_upload.filter(|_| self.supply.leaving.is_empty()),
             subscribed,
             next_layer: next_layer.filter(|_| !is_downlink_unmeasured),

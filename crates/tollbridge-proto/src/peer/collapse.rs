@@ -6,7 +6,8 @@
 use super::Peer;
 use crate::allocation::get_layers_wire_rate;
 use crate::link::UplinkBudget;
-use crate::membership::NeighbourKind;
+use crate::membership::{NeighbourKind, View};
+use crate::session::InboundPolicy;
 use crate::wire::{Advertisement, Message};
 use crate::{Bitrate, Duration, Instant, Suite};
 
@@ -19,8 +20,51 @@ const BLOCKED_UPLINK_DELAY: Duration = Duration::from_millis(650);
 const BLOCKED_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// An uplink stays blocked this long after the base layer returns, unless a pong is prompt.
 const BLOCKED_UPLINK_HOLD: Duration = Duration::from_secs(3);
+/// Behind a longer downlink queue, every answer adds to the problem.
+const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
+
+#[derive(Debug, Default)]
+pub(super) struct CollapseState {
+    /// After a downlink collapse, the first chunk that a parent is to push.
+    pub resume_chunk: u32,
+    /// After a downlink collapse, until when offers of this viewer circulate.
+    refusing_until: Instant,
+    /// No block is sent: the base layer is lost, and no origin answers.
+    pub is_media_paused: bool,
+    /// Until when the uplink is kept for this viewer's own rescue.
+    blocked_until: Instant,
+}
 
 impl<S: Suite> Peer<S> {
+    /// Detects a collapse of either link, and decides how handshakes are answered.
+    pub(super) fn update_collapse_state(&mut self, now: Instant) {
+        self.detect_blocked_uplink(now);
+        // The measurement that released the layers may have been too high to count as thin.
+        if self.is_downlink_thin()
+            && self.is_downlink_constrained()
+            && now >= self.collapse.refusing_until
+        {
+            self.relieve_collapsed_downlink(now);
+        }
+        self.update_inbound_policy(now);
+    }
+
+    fn update_inbound_policy(&mut self, now: Instant) {
+        let policy = if self.collapse.is_media_paused || self.is_uplink_blocked(now) {
+            InboundPolicy::Ignore
+        } else if now < self.collapse.refusing_until {
+            InboundPolicy::Refuse
+        } else {
+            InboundPolicy::Accept
+        };
+        self.sessions.set_inbound_policy(policy);
+    }
+
+    /// Returns whether the downlink's queue is so long that the viewer asks for as little as it can.
+    pub(super) fn is_downlink_constrained(&self) -> bool {
+        self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY
+    }
+
     /// Returns whether this viewer's downlink barely holds the base layer.
     pub(super) fn is_downlink_thin(&self) -> bool {
         let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
@@ -34,6 +78,12 @@ impl<S: Suite> Peer<S> {
     pub(super) fn relieve_collapsed_downlink(&mut self, now: Instant) {
         self.supply.budget = UplinkBudget::default();
         self.supply.advertisement = Advertisement::default();
+        self.collapse.refusing_until = now + View::OFFER_LIFETIME;
+        self.collapse.resume_chunk = self.get_live_chunk(now).saturating_add(OMITTED_CHUNK_COUNT);
+        self.update_inbound_policy(now);
+        // Each of these bids may have been granted, and the link has room for one base stripe.
+        self.withdraw_bids(now, 0);
+        self.withdraw_expired_bids(now);
         for id in self.neighbours.iter().map(|neighbour| neighbour.id).collect::<Vec<_>>() {
             let neighbour = &self.neighbours[id];
             let is_kept = neighbour.kind != NeighbourKind::Viewer
@@ -46,36 +96,36 @@ impl<S: Suite> Peer<S> {
             }
         }
         if let Some(parent) = self.subscriptions[0].get_parent_id() {
-            let live_chunk = self.get_live_chunk(now);
-            let first_chunk = live_chunk.saturating_add(OMITTED_CHUNK_COUNT);
+            let first_chunk = self.collapse.resume_chunk;
             self.neighbours.send_message(now, parent, &Message::Advance { stripe: 0, first_chunk });
         }
     }
 
     /// Returns whether the uplink is kept for this viewer's own rescue, so that it answers nobody.
     pub(super) fn is_uplink_blocked(&self, now: Instant) -> bool {
-        now < self.supply.blocked_until
+        now < self.collapse.blocked_until
     }
 
-    /// Blocks the uplink if this viewer has lost the base layer while its own requests do not get
-    /// through.
-    pub(super) fn detect_blocked_uplink(&mut self, now: Instant) {
+    /// Pauses media if this viewer has lost the base layer while its pings go unanswered, and blocks
+    /// the uplink if the reports show that it is the cause.
+    fn detect_blocked_uplink(&mut self, now: Instant) {
         let has_collapsed = self.link.was_uplink_silent(now)
             || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY;
         let is_base_lost = self.is_viewer()
             && self.subscriptions[0].had_parent
             && now - self.subscriptions[0].verified_at > BLOCKED_UPLINK_DELAY
             && !self.origins.is_feed_stalled;
+        self.collapse.is_media_paused = is_base_lost && self.origins.is_pong_overdue(now);
         let is_unanswered = has_collapsed && self.origins.primary.is_none();
         if is_base_lost && (is_unanswered || self.is_uplink_blocked(now)) {
-            self.supply.blocked_until = now + BLOCKED_UPLINK_HOLD;
+            self.collapse.blocked_until = now + BLOCKED_UPLINK_HOLD;
         }
     }
 
     /// Unblocks the uplink if `round_trip`, to an origin, shows that its queue has drained.
     pub(super) fn unblock_drained_uplink(&mut self, round_trip: Duration) {
         if self.downlink_queue.get_unexplained_delay(round_trip) < BLOCKED_QUEUE_DELAY {
-            self.supply.blocked_until = Instant::ZERO;
+            self.collapse.blocked_until = Instant::ZERO;
         }
     }
 

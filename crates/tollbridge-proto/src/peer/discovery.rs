@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::Peer;
 use super::dispatch::IDLE_TIMEOUT;
+use super::parents::REFUSAL_BACKOFF;
 use super::search::get_supplier;
 use crate::allocation::path_cost::HOP_DISTANCE;
 use crate::allocation::{Child, Demand, get_stripe_wire_rate};
@@ -263,9 +264,13 @@ impl<S: Suite> Peer<S> {
             return;
         }
         match self.sessions.find(&contact.key).and_then(|id| self.neighbours.get_mut(id)) {
-            // A recent advertisement from the neighbour itself overrides a forwarded one.
+            // A forwarded advertisement overrides neither a recent one nor an unanswered bid.
             Some(neighbour)
                 if neighbour.advertisement_expires_at - now > View::OFFER_LIFETIME / 2 => {}
+            Some(neighbour)
+                if neighbour.has_expired_bid
+                    && (!neighbour.is_connected
+                        || now < neighbour.advertisement_expires_at + REFUSAL_BACKOFF) => {}
             Some(neighbour) => {
                 neighbour.advertisement = advertisement;
                 neighbour.advertisement_expires_at = now + View::OFFER_LIFETIME;

@@ -8,7 +8,7 @@ use crate::membership::{Neighbour, NeighbourKind, View};
 use crate::session::{Contact, PublicKey, SessionEvent, SessionId};
 use crate::stream::count_elided_bytes;
 use crate::wire::{Message, get_ip_header_bytes};
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, MAX_DATAGRAM_BYTES, Suite};
 
 /// A session without a subscription stays open this long after its last use.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -24,7 +24,8 @@ impl<S: Suite> Peer<S> {
                 self.handle_plaintext(now, id, plaintext, packet_bytes).is_some()
             }
             other => {
-                self.downlink_queue.record_arrival(now, packet_bytes);
+                // A block of a closed session has its full size on a link, even if `S` elides it.
+                self.downlink_queue.record_arrival(now, MAX_DATAGRAM_BYTES);
                 !other.is_err_and(|reason| reason.is_malformed())
             }
         };
@@ -52,12 +53,12 @@ impl<S: Suite> Peer<S> {
             };
         tracing::trace!(source = ?self.get_address(id), wire_bytes, first = ?message, "packet");
         self.counters.received_bytes += wire_bytes as u64;
-        let is_media = matches!(message, Some(Message::Block(_)));
+        let is_bulk = matches!(message, Some(Message::Block(_) | Message::Padding(_)));
         let neighbour = &mut self.neighbours[id];
         neighbour.received_at = now;
         self.downlink_queue.record_arrival(now, wire_bytes);
         let stamp = Stamp::from_bytes(*stamp);
-        self.link.handle_packet(now, &mut neighbour.path, stamp, wire_bytes, is_media);
+        self.link.handle_packet(now, &mut neighbour.path, stamp, wire_bytes, is_bulk);
         if let Some(deadline) = neighbour.path.get_report_deadline() {
             self.neighbours.schedule_flush(deadline, id);
         }
@@ -67,7 +68,7 @@ impl<S: Suite> Peer<S> {
                 message = Some(Message::decode(&mut rest)?);
             }
         }
-        if is_media {
+        if is_bulk {
             self.enforce_downlink_limit(now);
         }
         Some(())
@@ -175,11 +176,10 @@ impl<S: Suite> Peer<S> {
                 SessionEvent::Unauthorized { id } => {
                     self.origins.is_unauthorized |=
                         self.neighbours.get(id).is_some_and(|n| n.kind == NeighbourKind::Origin);
-                    self.remove_neighbour(now, id);
+                    self.handle_failed_handshake(now, id);
                 }
-                SessionEvent::ConnectFailed { id } | SessionEvent::Closed { id, .. } => {
-                    self.remove_neighbour(now, id);
-                }
+                SessionEvent::ConnectFailed { id } => self.handle_failed_handshake(now, id),
+                SessionEvent::Closed { id, .. } => self.remove_neighbour(now, id),
             }
         }
     }
@@ -208,6 +208,14 @@ impl<S: Suite> Peer<S> {
             }
             NeighbourKind::Publisher | NeighbourKind::Origin | NeighbourKind::Viewer => {}
         }
+    }
+
+    /// The remaining offers of a peer that refuses or ignores a handshake are not used.
+    fn handle_failed_handshake(&mut self, now: Instant, id: SessionId) {
+        if self.neighbours.get(id).is_some() {
+            self.exclude_neighbour(now, id, View::OFFER_LIFETIME);
+        }
+        self.remove_neighbour(now, id);
     }
 
     /// A supplier that ends the session is in trouble, so the remaining offers of it are not used.

@@ -58,6 +58,8 @@ pub(super) struct LayerTarget {
     pub unmet_layer: Option<usize>,
     /// Whether an origin has refused the base layer for lack of uplink.
     pub is_base_refused: bool,
+    /// When a grant last ended such a refusal.
+    pub readmitted_at: Instant,
     /// When a layer was last released to relieve the downlink.
     released_at: Instant,
     /// Until when [`RELEASE_SETTLING`] must pass between one upgrade and the next.
@@ -80,6 +82,7 @@ impl LayerTarget {
             query_count: 0,
             unmet_layer: None,
             is_base_refused: false,
+            readmitted_at: Instant::ZERO,
             released_at: Instant::ZERO,
             slow_upgrade_until: Instant::ZERO,
             overflow: None,
@@ -120,17 +123,20 @@ impl<S: Suite> Peer<S> {
         self.get_layer_stripes(layer_count)
     }
 
-    /// Returns the rate of the stripes that have a parent, and the rate with the next layer.
+    /// Returns the rate of the stripes that arrive, and the rate with the next layer.
     pub(super) fn get_downlink_load(&self) -> (Bitrate, Option<Bitrate>) {
         let Some(layout) = self.layout.filter(|_| self.is_viewer()) else {
             return (Bitrate::ZERO, None);
         };
-        let attached =
-            self.target.stripes.iter().filter(|&s| self.subscriptions[s].parent.is_some());
+        // Neighbours supply the base layer while it has no parent.
+        let arriving = self.target.stripes.iter().filter(|&stripe| {
+            let subscription = &self.subscriptions[stripe];
+            subscription.parent.is_some() || (stripe == 0 && subscription.had_parent)
+        });
         let next_count = self.target.playing_count + 1;
         let has_next = next_count <= self.config.limits.max_layer_count.min(LAYER_COUNT);
         (
-            attached.map(|stripe| get_stripe_wire_rate(&layout, stripe)).sum(),
+            arriving.map(|stripe| get_stripe_wire_rate(&layout, stripe)).sum(),
             has_next.then(|| get_layers_wire_rate(&layout, next_count)),
         )
     }

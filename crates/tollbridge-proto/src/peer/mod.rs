@@ -24,6 +24,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use self::aggregation::Aggregation;
+use self::collapse::CollapseState;
 use self::discovery::Discovery;
 use self::layers::LayerTarget;
 use self::origins::OriginState;
@@ -55,6 +56,7 @@ pub struct Peer<S: Suite> {
     /// Indexed by stripe.
     subscriptions: Vec<Subscription>,
     supply: Supply,
+    collapse: CollapseState,
     target: LayerTarget,
     discovery: Discovery,
     origins: OriginState,
@@ -108,6 +110,7 @@ impl<S: Suite> Peer<S> {
             loss_meter: LossMeter::default(),
             subscriptions: vec![Subscription::default(); MAX_STRIPE_COUNT],
             supply: Supply::new(&mut random),
+            collapse: CollapseState::default(),
             target: LayerTarget::new(now),
             discovery: Discovery::new(&config.descriptor.origins),
             origins: OriginState::new(&mut random),

@@ -88,6 +88,12 @@ impl OriginState {
         self.is_feed_stalled || now < self.outage_due_until
     }
 
+    /// Returns whether a viewer that has lost the base layer should have had an answer by now.
+    pub fn is_pong_overdue(&self, now: Instant) -> bool {
+        self.primary.is_none()
+            || self.unanswered_since.is_some_and(|since| now - since > RESCUE_PRIMARY_TIMEOUT)
+    }
+
     pub fn remove_neighbour(&mut self, id: SessionId) {
         self.primary.take_if(|primary| *primary == id);
     }

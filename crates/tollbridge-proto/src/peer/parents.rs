@@ -167,6 +167,9 @@ impl<S: Suite> Peer<S> {
         let depth = path.get_depth();
         tracing::debug!(stripe, parent = ?self.get_address(id), depth, "granted");
         self.withdraw_bids(now, stripe);
+        if stripe == 0 && self.is_downlink_thin() {
+            self.withdraw_expired_bids(now);
+        }
         // A draining parent still sends the newest chunk, so a request would only duplicate it.
         let is_handover = self.subscriptions[stripe].parent.as_ref().is_some_and(|p| p.is_draining);
         let newest_chunk = newest_chunk.saturating_sub(is_handover.into());
@@ -190,12 +193,12 @@ impl<S: Suite> Peer<S> {
         self.counters.base_parent_change_count += u64::from(subscription.had_parent && is_base);
         let distance = neighbour.advertisement.get_distance(stripe).unwrap_or_default();
         subscription.attach_parent(Parent::new(now, id, path), distance, newest_chunk);
-        // Uplink is so short that the relay has no room for catching up.
-        if is_base
-            && std::mem::take(&mut self.target.is_base_refused)
-            && now - subscription.verified_at > STALL_TIMEOUT
-        {
-            subscription.first_missing_chunk = newest_chunk;
+        if is_base && std::mem::take(&mut self.target.is_base_refused) {
+            self.target.readmitted_at = now;
+            // Uplink is so short that the relay has no room for catching up.
+            if now - subscription.verified_at > STALL_TIMEOUT {
+                subscription.first_missing_chunk = newest_chunk;
+            }
         }
         self.complete_upgrade(now);
         self.find_missing_segments(now);
@@ -279,6 +282,15 @@ impl<S: Suite> Peer<S> {
     pub(super) fn withdraw_bids(&mut self, now: Instant, stripe: usize) {
         while let Some(id) = self.subscriptions[stripe].bids.last().map(|bid| bid.id) {
             self.remove_bid(id, stripe);
+            self.send_renewal(now, id);
+        }
+    }
+
+    /// Withdraws the bids that have timed out, and may still be granted.
+    pub(super) fn withdraw_expired_bids(&mut self, now: Instant) {
+        let expired = self.neighbours.iter().filter(|neighbour| neighbour.has_expired_bid);
+        for id in expired.map(|neighbour| neighbour.id).collect::<Vec<_>>() {
+            self.neighbours[id].has_expired_bid = false;
             self.send_renewal(now, id);
         }
     }

@@ -26,8 +26,8 @@ const RESCUE_BID_COUNT: usize = 3;
 /// After this long, a viewer bids in parallel for a stripe that its higher layers depend on.
 const LOWER_LAYER_BID_DELAY: Duration = Duration::from_millis(100);
 const LOWER_LAYER_BID_COUNT: usize = 2;
-/// Behind a longer downlink queue, a viewer makes one bid at a time and no query.
-const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
+/// After this long, a rescue prefers an origin to the offers, which have proved stale.
+const ORIGIN_RESCUE_DELAY: Duration = Duration::from_millis(900);
 /// After this long, a rescue slows down: the viewer is cut off, or there is no uplink for it.
 const RESCUE_DURATION: Duration = Duration::from_secs(3);
 /// One in this many queries of a slow rescue also dials another origin.
@@ -38,8 +38,10 @@ const LIVENESS_LIMIT: Duration = Duration::from_millis(500);
 const UNADVERTISED_BID_COST: f32 = 20_000.0;
 /// Cost of a base parent that shared the failed path.
 const SHARED_PATH_COST: f32 = 3_000.0;
-/// Cost of a relay, which may have failed too, while few of this peer's bids pass its own uplink.
+/// Cost of a relay, which may have failed too, when there is no time for another bid.
 const RELAY_RISK_COST: f32 = 5_000.0;
+/// Cost of the primary origin in that case, whatever it advertises.
+const PRIMARY_ORIGIN_BID_COST: f32 = 4_000.0;
 /// Cost of opening a session; much higher when the base layer is waiting.
 const SESSION_COST: f32 = 60.0;
 const BASE_SESSION_COST: f32 = 1_500.0;
@@ -116,7 +118,7 @@ impl<S: Suite> Peer<S> {
         self.target.is_base_refused |=
             is_rescue && is_slow && self.is_primary_origin_full(now, &demand);
         // Answers would add to the queue that is the problem.
-        let is_constrained = self.downlink_queue.get_delay() > CONSTRAINED_QUEUE_DELAY;
+        let is_constrained = self.is_downlink_constrained();
         let is_lower_layer = !is_base && demand.layer + 1 < self.target.playing_count;
         let max_bid_count = match is_constrained {
             false if is_rescue && !is_slow => RESCUE_BID_COUNT,
@@ -182,7 +184,8 @@ impl<S: Suite> Peer<S> {
             spare_slot_count: 0,
             reachability: self.get_reachability(),
             first_chunk: (subscription.newest_chunk + 1)
-                .max(live_chunk.saturating_sub(MAX_PUSH_AGE_CHUNK_COUNT)),
+                .max(live_chunk.saturating_sub(MAX_PUSH_AGE_CHUNK_COUNT))
+                .max(self.collapse.resume_chunk),
         };
         let mut demand = self
             .layout
@@ -241,7 +244,11 @@ impl<S: Suite> Peer<S> {
         let (stripe, mechanisms) = (demand.get_stripe(), &self.config.mechanisms);
         let is_base_recovery =
             demand.layer == 0 && demand.bid.claim.is_playing && !demand.bid.is_voluntary;
-        let prefers_origin = is_base_recovery && self.link.was_uplink_silent(now);
+        let searching_since = self.subscriptions[stripe].searching_since;
+        let is_overdue =
+            is_rescue && searching_since.is_some_and(|since| now - since > ORIGIN_RESCUE_DELAY);
+        let prefers_origin = is_base_recovery
+            && (is_overdue || self.link.was_uplink_silent(now) || self.is_downlink_constrained());
         let advertised = self.iter_suppliers(now, stripe).filter_map(|(supplier_id, supplier)| {
             let distance = supplier.advertisement.get_distance(stripe)?;
             if max_distance.is_some_and(|max_distance| distance >= max_distance) {
@@ -273,7 +280,11 @@ impl<S: Suite> Peer<S> {
                     && neighbour.is_biddable(now, stripe)
                     && !neighbour.granted.contains(stripe)
                     && (is_origin || (is_live && neighbour.advertisement.budget_kbps > 0));
-                let cost = UNADVERTISED_BID_COST * if is_origin && is_live { 0.5 } else { 1.0 };
+                let cost = if prefers_origin && self.origins.primary == Some(neighbour.id) {
+                    PRIMARY_ORIGIN_BID_COST
+                } else {
+                    UNADVERTISED_BID_COST * if is_origin && is_live { 0.5 } else { 1.0 }
+                };
                 is_possible.then_some(Choice {
                     supplier_id: SupplierId::Neighbour(neighbour.id),
                     cost,

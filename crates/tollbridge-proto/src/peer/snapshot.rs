@@ -47,6 +47,8 @@ impl<S: Suite> Peer<S> {
             _ if self.drain_deadline.is_some() => Phase::Draining,
             _ if self.origins.is_unauthorized => Phase::Unauthorized,
             _ if self.target.is_base_refused => Phase::NoCapacity,
+            // Such a grant may be revoked before its first segment.
+            _ if self.subscriptions[0].verified_at < self.target.readmitted_at => Phase::NoCapacity,
             Some(age) if has_started && age > STALL_LIMIT && !is_last_chunk_held => Phase::Stalled,
             Some(_) if has_started => Phase::Live,
             _ => Phase::Joining,

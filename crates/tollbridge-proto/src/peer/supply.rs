@@ -32,8 +32,6 @@ pub(super) struct Supply {
     /// Revoked children that keep their stream until `handover_deadline`.
     pub leaving: Vec<Child>,
     handover_deadline: Instant,
-    /// Until when the uplink is kept for this viewer's own rescue.
-    pub blocked_until: Instant,
     pub history: LoadHistory,
     /// Orders the stripes differently at each peer, which spreads the relays over the trees.
     pub preference_seed: u64,
@@ -54,7 +52,6 @@ impl Supply {
             budget: UplinkBudget::default(),
             leaving: Vec::new(),
             handover_deadline: Instant::ZERO,
-            blocked_until: Instant::ZERO,
             history: LoadHistory::default(),
             preference_seed: random.u64(..),
             advertisement: Advertisement::default(),
@@ -91,7 +88,7 @@ impl<S: Suite> Peer<S> {
             let copy_count = self.supply.budget.admission_limit.as_bps() / stream_rate.as_bps();
             self.supply.auction.seed_count = (copy_count / SEED_DIVISOR) as usize;
         }
-        self.detect_blocked_uplink(now);
+        self.update_collapse_state(now);
         if self.is_uplink_blocked(now) {
             return self.drop_all_children();
         }

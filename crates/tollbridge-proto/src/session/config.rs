@@ -59,3 +59,14 @@ impl SessionLimits {
     pub const ORIGIN: Self =
         Self { capacity: 65_000, cookie_threshold: 1_500, max_initiation_rate: 20_000 };
 }
+
+/// How a node answers the initiation of a handshake.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum InboundPolicy {
+    /// Completes the handshake. This is the initial policy.
+    Accept,
+    /// Refuses a new session, which ends the retransmissions and so spares the downlink.
+    Refuse,
+    /// Sends nothing, which spares the uplink.
+    Ignore,
+}

@@ -27,7 +27,7 @@ pub enum SessionEvent {
         /// The session.
         id: SessionId,
     },
-    /// The remote peer refused the local token. Only an origin's refusal is authoritative.
+    /// The remote peer refused the session. Only an origin's refusal shows that the token is bad.
     Unauthorized {
         /// The session.
         id: SessionId,

@@ -18,8 +18,8 @@ use super::timers::{
     REKEY_CONFIRMATION_TIMEOUT, REKEY_JITTER, RESPONDER_REKEY_AGE, get_handshake_deadline,
 };
 use super::{
-    CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES,
-    SessionEvent, SessionId, Sessions,
+    CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, InboundPolicy, Mac,
+    RESPONSE_OVERHEAD_BYTES, SessionEvent, SessionId, Sessions,
 };
 use crate::{Duration, Instant, Suite};
 
@@ -135,6 +135,9 @@ impl<S: Suite> Sessions<S> {
         initiation: &Initiation<'_>,
     ) -> Result<(), DropReason> {
         self.guard.verify_mac1(initiation)?;
+        if self.inbound_policy == InboundPolicy::Ignore {
+            return Err(DropReason::Overloaded);
+        }
         let reply = match self.find_cached_response(source, initiation.reference) {
             Some(response) => response,
             None => match self.guard.admit_initiation(now, source, initiation)? {
@@ -177,7 +180,10 @@ impl<S: Suite> Sessions<S> {
             // A refusal would tell a viewer with a valid token that it is unauthorized.
             return Err(DropReason::Unauthorized);
         }
-        let Some(token_expiry) = self.access.authorize_key::<S>(now, &remote_key, credential)
+        let is_accepted =
+            self.inbound_policy == InboundPolicy::Accept || self.find(&remote_key).is_some();
+        let Some(token_expiry) =
+            self.access.authorize_key::<S>(now, &remote_key, credential).filter(|_| is_accepted)
         else {
             let (_, refusal) = write_response::<S>(responder, reference, &vec![0; payload.len()])?;
             self.queue_transmit(source, refusal);

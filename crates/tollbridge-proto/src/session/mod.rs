@@ -20,7 +20,7 @@ mod timers;
 mod token;
 mod transport;
 
-pub use config::{SessionConfig, SessionLimits};
+pub use config::{InboundPolicy, SessionConfig, SessionLimits};
 pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionCrypto};
 pub use event::{CloseReason, DropReason, SessionEvent};
 pub use keys::{Contact, PublicKey, SecretKey};

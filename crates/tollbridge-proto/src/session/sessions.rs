@@ -11,7 +11,9 @@ use super::guard::Guard;
 use super::packet::{self, Packet, Parameters};
 use super::table::{Phase, Session, Table};
 use super::timers::TimerQueue;
-use super::{Contact, DropReason, PublicKey, SessionConfig, SessionEvent, SessionId};
+use super::{
+    Contact, DropReason, InboundPolicy, PublicKey, SessionConfig, SessionEvent, SessionId,
+};
 use crate::{Duration, Instant, Suite};
 
 const PROLOGUE_LABEL: &[u8] = b"tollbridge session 1";
@@ -37,6 +39,7 @@ pub struct Sessions<S: Suite> {
     pub(super) access: AccessControl,
     pub(super) guard: Guard<S>,
     pub(super) random: ChaCha20Rng,
+    pub(super) inbound_policy: InboundPolicy,
 }
 
 impl<S: Suite> Sessions<S> {
@@ -59,6 +62,7 @@ impl<S: Suite> Sessions<S> {
             access: AccessControl::new::<S>(&config, &local_key),
             guard: Guard::new(&config, local_key, generate_seed(&mut random)),
             random,
+            inbound_policy: InboundPolicy::Accept,
         }
     }
 
@@ -80,6 +84,11 @@ impl<S: Suite> Sessions<S> {
                 self.schedule_timer(id);
             }
         }
+    }
+
+    /// Sets how initiations are answered from now on.
+    pub fn set_inbound_policy(&mut self, policy: InboundPolicy) {
+        self.inbound_policy = policy;
     }
 
     /// Starts a handshake with `contact`, or returns the session that [`find`](Self::find) returns.

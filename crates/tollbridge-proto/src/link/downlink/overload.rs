@@ -34,13 +34,15 @@ pub struct OverloadDetector {
     /// The longest gap since the last checkpoint, with the bytes of the packet that ended it.
     longest_gap: (Duration, u32),
     path_id: u16,
-    /// The delay of the last media packet, and of a recent packet on another path.
+    /// The delay of the last bulk packet, and of a recent packet on another path.
     delay: Duration,
     other_delay: Option<Duration>,
-    /// The path of the last media packet, in a run or not, and when it last differed.
+    /// The path of the last bulk packet, in a run or not, and when it last differed.
     last_path_id: u16,
     path_switch_time: Instant,
-    has_single_parent: bool,
+    /// The delay of one path counts alone: it is the only parent, or its burst has kept every
+    /// punctual packet off the link for longer than a chunk period.
+    accepts_single_path: bool,
     refutation_end: Instant,
 }
 
@@ -62,13 +64,15 @@ impl OverloadDetector {
         timing: Timing,
         subscribed: Bitrate,
     ) -> Option<Bitrate> {
-        if arrival.is_media
+        if arrival.is_bulk
             && std::mem::replace(&mut self.last_path_id, arrival.path_id) != arrival.path_id
         {
             self.path_switch_time = now;
         }
-        self.has_single_parent =
-            now > self.path_switch_time + SINGLE_PATH_DURATION && now >= self.refutation_end;
+        let is_run_long =
+            self.checkpoints.front().is_some_and(|start| now >= start.time + SINGLE_PATH_DELAY);
+        let has_single_parent = now > self.path_switch_time + SINGLE_PATH_DURATION;
+        self.accepts_single_path = (is_run_long || has_single_parent) && now >= self.refutation_end;
         // The baseline of a new neighbour contains the queue, so its packets cannot refute a long
         // one.
         if timing.excess <= timing.gap + MIN_WAIT + timing.jitter {
@@ -87,7 +91,7 @@ impl OverloadDetector {
             return None;
         }
         self.bytes += u64::from(arrival.wire_bytes);
-        if arrival.is_media {
+        if arrival.is_bulk {
             if self.path_id != 0 && self.path_id != arrival.path_id {
                 self.other_delay = Some(self.delay);
             }
@@ -125,7 +129,7 @@ impl OverloadDetector {
 
     /// Returns the delay that the packets of two neighbours had in common.
     pub fn get_queue_delay(&self) -> Duration {
-        let only_delay = if self.has_single_parent { self.delay } else { Duration::ZERO };
+        let only_delay = if self.accepts_single_path { self.delay } else { Duration::ZERO };
         self.other_delay.map_or(only_delay, |other_delay| other_delay.min(self.delay))
     }
 

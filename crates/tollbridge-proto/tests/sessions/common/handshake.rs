@@ -1,7 +1,7 @@
 //! Opening, replacing and limiting sessions.
 
 use tollbridge_proto::session::{
-    CloseReason, DropReason, SessionConfig, SessionEvent, SessionLimits,
+    CloseReason, DropReason, InboundPolicy, SessionConfig, SessionEvent, SessionLimits,
 };
 use tollbridge_proto::stream::VerifyingKey;
 use tollbridge_proto::{Duration, Instant};
@@ -252,4 +252,41 @@ fn full_table_keeps_reserve_for_connect() {
     assert_eq!(network.nodes[0].events.len(), 15);
     assert_eq!(network.connect(0, 18).get_index(), 15);
     assert_eq!(network.try_connect(0, 19), None);
+}
+
+#[test]
+fn refusing_responder_ends_the_retransmissions_and_keeps_no_state() {
+    let mut network = Network::create_pair();
+    network.nodes[1].sessions.set_inbound_policy(InboundPolicy::Refuse);
+    let id = network.connect(0, 1);
+    network.run_for_millis(2_000);
+
+    assert_eq!(network.nodes[0].events, [SessionEvent::Unauthorized { id }]);
+    assert_eq!(network.nodes[1].sessions.get_session_count(), 0);
+    assert_eq!(network.list_sizes().len(), 2);
+}
+
+#[test]
+fn refusing_peers_still_rekey_their_session() {
+    let mut network = Network::create_connected_pair();
+    for node in &mut network.nodes {
+        node.sessions.set_inbound_policy(InboundPolicy::Refuse);
+    }
+    network.run_for_millis(200_000);
+
+    assert!(network.nodes.iter().all(|node| node.events.is_empty()));
+    network.assert_connectivity();
+}
+
+#[test]
+fn ignoring_responder_sends_nothing_until_it_accepts_again() {
+    let mut network = Network::create_pair();
+    network.nodes[1].sessions.set_inbound_policy(InboundPolicy::Ignore);
+    network.connect(0, 1);
+    network.run_for_millis(600);
+    assert_eq!(network.count_bytes_to(create_address(0)), 0);
+
+    network.nodes[1].sessions.set_inbound_policy(InboundPolicy::Accept);
+    network.run_for_millis(600);
+    network.assert_connectivity();
 }
