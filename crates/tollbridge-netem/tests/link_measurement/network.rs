@@ -42,7 +42,7 @@ struct Packet {
     receiver: usize,
     stamp: Stamp,
     wire_bytes: usize,
-    is_bulk: bool,
+    is_media: bool,
     report: Option<Report>,
 }
 
@@ -234,7 +234,7 @@ impl Network {
                 path,
                 packet.stamp,
                 packet.wire_bytes,
-                packet.is_bulk,
+                packet.is_media,
             );
             if let Some(report) = &packet.report {
                 node.report_count += 1;
@@ -355,13 +355,13 @@ impl Network {
             (Fault::FalseReports, Some(report)) => report.falsify(&mut self.rng),
             _ => {}
         }
-        let is_bulk = kind != PacketKind::Control;
+        let is_media = matches!(kind, PacketKind::Media { .. });
         let packet_index = self.free_indexes.pop().unwrap_or_else(|| {
             self.packets.push(None);
             self.packets.len() - 1
         });
         self.packets[packet_index] =
-            Some(Packet { sender, receiver, stamp, wire_bytes, is_bulk, report });
+            Some(Packet { sender, receiver, stamp, wire_bytes, is_media, report });
         if self.now < node.outage_end || !node.outbound.is_empty() {
             node.outbound.push((packet_index, wire_bytes));
         } else {

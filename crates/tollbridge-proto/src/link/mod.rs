@@ -121,18 +121,17 @@ impl Link {
     }
 
     /// Measures a received packet. Losses are found from the stamps' sequence numbers.
-    /// `is_bulk` says that the packet is a block or padding.
     pub fn handle_packet(
         &mut self,
         now: Instant,
         path: &mut LinkPath,
         stamp: Stamp,
         wire_bytes: usize,
-        is_bulk: bool,
+        is_media: bool,
     ) {
         self.assign_path_id(path);
         self.check_stall(now);
-        let arrival = path.measure_arrival(now, stamp, wire_bytes as u32, is_bulk);
+        let arrival = path.measure_arrival(now, stamp, wire_bytes as u32, is_media);
         self.downlink.handle_arrival(now, &arrival);
         path.handle_request(now, stamp, arrival.delay, self.downlink.get_busy_time(now));
     }

@@ -51,8 +51,7 @@ pub struct LinkPath {
 pub(super) struct Arrival {
     pub path_id: u16,
     pub wire_bytes: u32,
-    /// The packet is a block or padding.
-    pub is_bulk: bool,
+    pub is_media: bool,
     /// Packets of the path that are missing before this one.
     pub lost_count: u8,
     /// The packet was counted as missing before.
@@ -102,7 +101,7 @@ impl LinkPath {
         now: Instant,
         stamp: Stamp,
         wire_bytes: u32,
-        is_bulk: bool,
+        is_media: bool,
     ) -> Arrival {
         let one_way_ticks = convert_to_ticks(now).wrapping_sub(stamp.get_send_ticks());
         let sender_delay = stamp.get_queue_delay();
@@ -127,7 +126,7 @@ impl LinkPath {
         Arrival {
             path_id: self.id,
             wire_bytes,
-            is_bulk,
+            is_media,
             lost_count,
             is_reordered: !is_in_order,
             is_path_new: baseline.window_count < 2,

@@ -86,7 +86,7 @@ fn estimate_downlink_during_slow_train(is_downlink_intact: bool) -> Bitrate {
             let (path, sequence) = &mut paths[index];
             let stamp = Stamp::new(get_time(sent_ms), *sequence, Duration::ZERO, Request::None);
             *sequence = (*sequence + 1) % SEQUENCE_MODULUS;
-            link.handle_packet(get_time(now_ms), path, stamp, 1_200, true);
+            link.handle_packet(get_time(now_ms), path, stamp, 1_200, index < 2);
         };
         if now_ms < TRAIN_START_MS || is_downlink_intact {
             receive_packet(usize::from(now_ms % 4 == 0), now_ms);

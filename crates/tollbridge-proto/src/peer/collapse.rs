@@ -16,6 +16,8 @@ use crate::{Bitrate, Duration, Instant, Suite};
 const OMITTED_CHUNK_COUNT: u32 = 3;
 /// By this time without the base layer, a viewer with a working uplink has had a pong.
 const BLOCKED_UPLINK_DELAY: Duration = Duration::from_millis(650);
+/// A pong is overdue by this much beyond the fastest round trip and the downlink's queue.
+const PONG_MARGIN: Duration = Duration::from_millis(150);
 /// An uplink with a longer queue is blocked.
 const BLOCKED_QUEUE_DELAY: Duration = Duration::from_millis(400);
 /// An uplink stays blocked this long after the base layer returns, unless a pong is prompt.
@@ -26,11 +28,11 @@ const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 #[derive(Debug, Default)]
 pub(super) struct CollapseState {
     /// After a downlink collapse, the first chunk that a parent is to push.
-    pub resume_chunk: u32,
+    resume_chunk: u32,
     /// After a downlink collapse, until when offers of this viewer circulate.
     refusing_until: Instant,
-    /// No block is sent: the base layer is lost, and no origin answers.
-    pub is_media_paused: bool,
+    /// When the first ping left since the last pong from any origin.
+    pub awaiting_pong_since: Option<Instant>,
     /// Until when the uplink is kept for this viewer's own rescue.
     blocked_until: Instant,
 }
@@ -50,14 +52,24 @@ impl<S: Suite> Peer<S> {
     }
 
     fn update_inbound_policy(&mut self, now: Instant) {
-        let policy = if self.collapse.is_media_paused || self.is_uplink_blocked(now) {
+        let policy = if self.is_media_paused(now) || self.is_uplink_blocked(now) {
             InboundPolicy::Ignore
-        } else if now < self.collapse.refusing_until {
+        } else if self.is_downlink_collapse_recent(now) {
             InboundPolicy::Refuse
         } else {
             InboundPolicy::Accept
         };
         self.sessions.set_inbound_policy(policy);
+    }
+
+    /// Returns whether the downlink has just collapsed, and no prompt pong has arrived since.
+    fn is_downlink_collapse_recent(&self, now: Instant) -> bool {
+        now < self.collapse.refusing_until && self.downlink_queue.is_suspected()
+    }
+
+    /// Returns the first chunk that the downlink's queue has room for.
+    pub(super) fn get_resume_chunk(&self, now: Instant) -> u32 {
+        if self.is_downlink_collapse_recent(now) { self.collapse.resume_chunk } else { 0 }
     }
 
     /// Returns whether the downlink's queue is so long that the viewer asks for as little as it can.
@@ -106,24 +118,35 @@ impl<S: Suite> Peer<S> {
         now < self.collapse.blocked_until
     }
 
-    /// Pauses media if this viewer has lost the base layer while its pings go unanswered, and blocks
-    /// the uplink if the reports show that it is the cause.
+    /// Returns whether this viewer sends no block, because it has lost the base layer and its pings
+    /// may be waiting behind media.
+    pub(super) fn is_media_paused(&self, now: Instant) -> bool {
+        let is_overdue =
+            |since: Instant| self.downlink_queue.get_unexplained_delay(now - since) > PONG_MARGIN;
+        self.collapse.awaiting_pong_since.is_some_and(is_overdue) && self.is_base_lost(now)
+    }
+
+    fn is_base_lost(&self, now: Instant) -> bool {
+        self.is_viewer()
+            && self.subscriptions[0].had_parent
+            && now - self.subscriptions[0].verified_at > BLOCKED_UPLINK_DELAY
+            && !self.origins.is_feed_stalled
+    }
+
+    /// Blocks the uplink if this viewer has lost the base layer while its own requests do not get
+    /// through.
     fn detect_blocked_uplink(&mut self, now: Instant) {
         let has_collapsed = self.link.was_uplink_silent(now)
             || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY;
-        let is_base_lost = self.is_viewer()
-            && self.subscriptions[0].had_parent
-            && now - self.subscriptions[0].verified_at > BLOCKED_UPLINK_DELAY
-            && !self.origins.is_feed_stalled;
-        self.collapse.is_media_paused = is_base_lost && self.origins.is_pong_overdue(now);
         let is_unanswered = has_collapsed && self.origins.primary.is_none();
-        if is_base_lost && (is_unanswered || self.is_uplink_blocked(now)) {
+        if self.is_base_lost(now) && (is_unanswered || self.is_uplink_blocked(now)) {
             self.collapse.blocked_until = now + BLOCKED_UPLINK_HOLD;
         }
     }
 
-    /// Unblocks the uplink if `round_trip`, to an origin, shows that its queue has drained.
+    /// Resumes media at a pong, and unblocks the uplink if `round_trip` shows a drained queue.
     pub(super) fn unblock_drained_uplink(&mut self, round_trip: Duration) {
+        self.collapse.awaiting_pong_since = None;
         if self.downlink_queue.get_unexplained_delay(round_trip) < BLOCKED_QUEUE_DELAY {
             self.collapse.blocked_until = Instant::ZERO;
         }

@@ -25,7 +25,8 @@ impl<S: Suite> Peer<S> {
             }
             other => {
                 // A block of a closed session has its full size on a link, even if `S` elides it.
-                self.downlink_queue.record_arrival(now, MAX_DATAGRAM_BYTES);
+                let wire_bytes = (packet_bytes * S::PAYLOAD_SCALE).min(MAX_DATAGRAM_BYTES);
+                self.downlink_queue.record_arrival(now, wire_bytes);
                 !other.is_err_and(|reason| reason.is_malformed())
             }
         };
@@ -53,12 +54,12 @@ impl<S: Suite> Peer<S> {
             };
         tracing::trace!(source = ?self.get_address(id), wire_bytes, first = ?message, "packet");
         self.counters.received_bytes += wire_bytes as u64;
-        let is_bulk = matches!(message, Some(Message::Block(_) | Message::Padding(_)));
+        let is_media = matches!(message, Some(Message::Block(_)));
         let neighbour = &mut self.neighbours[id];
         neighbour.received_at = now;
         self.downlink_queue.record_arrival(now, wire_bytes);
         let stamp = Stamp::from_bytes(*stamp);
-        self.link.handle_packet(now, &mut neighbour.path, stamp, wire_bytes, is_bulk);
+        self.link.handle_packet(now, &mut neighbour.path, stamp, wire_bytes, is_media);
         if let Some(deadline) = neighbour.path.get_report_deadline() {
             self.neighbours.schedule_flush(deadline, id);
         }
@@ -68,9 +69,7 @@ impl<S: Suite> Peer<S> {
                 message = Some(Message::decode(&mut rest)?);
             }
         }
-        if is_bulk {
-            self.enforce_downlink_limit(now);
-        }
+        self.enforce_downlink_limit(now);
         Some(())
     }
 
@@ -173,13 +172,10 @@ impl<S: Suite> Peer<S> {
                     self.remove_neighbour_state(now, id);
                     self.handle_established(now, id, false);
                 }
-                SessionEvent::Unauthorized { id } => {
-                    self.origins.is_unauthorized |=
-                        self.neighbours.get(id).is_some_and(|n| n.kind == NeighbourKind::Origin);
-                    self.handle_failed_handshake(now, id);
+                SessionEvent::Unauthorized { id } => self.handle_refused_handshake(now, id),
+                SessionEvent::ConnectFailed { id } | SessionEvent::Closed { id, .. } => {
+                    self.remove_neighbour(now, id)
                 }
-                SessionEvent::ConnectFailed { id } => self.handle_failed_handshake(now, id),
-                SessionEvent::Closed { id, .. } => self.remove_neighbour(now, id),
             }
         }
     }
@@ -210,9 +206,10 @@ impl<S: Suite> Peer<S> {
         }
     }
 
-    /// The remaining offers of a peer that refuses or ignores a handshake are not used.
-    fn handle_failed_handshake(&mut self, now: Instant, id: SessionId) {
-        if self.neighbours.get(id).is_some() {
+    /// The remaining offers of a viewer that refuses a handshake are not used.
+    fn handle_refused_handshake(&mut self, now: Instant, id: SessionId) {
+        if let Some(neighbour) = self.neighbours.get(id) {
+            self.origins.is_unauthorized |= neighbour.kind == NeighbourKind::Origin;
             self.exclude_neighbour(now, id, View::OFFER_LIFETIME);
         }
         self.remove_neighbour(now, id);

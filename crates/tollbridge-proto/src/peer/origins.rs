@@ -88,12 +88,6 @@ impl OriginState {
         self.is_feed_stalled || now < self.outage_due_until
     }
 
-    /// Returns whether a viewer that has lost the base layer should have had an answer by now.
-    pub fn is_pong_overdue(&self, now: Instant) -> bool {
-        self.primary.is_none()
-            || self.unanswered_since.is_some_and(|since| now - since > RESCUE_PRIMARY_TIMEOUT)
-    }
-
     pub fn remove_neighbour(&mut self, id: SessionId) {
         self.primary.take_if(|primary| *primary == id);
     }
@@ -226,6 +220,7 @@ impl<S: Suite> Peer<S> {
     fn send_ping(&mut self, now: Instant, id: SessionId) {
         self.neighbours.send_message(now, id, &Message::Ping { sent_at: now - Instant::ZERO });
         if self.is_viewer() {
+            self.collapse.awaiting_pong_since.get_or_insert(now);
             self.send_advertisement(now, id);
         }
     }

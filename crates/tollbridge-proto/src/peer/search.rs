@@ -185,7 +185,7 @@ impl<S: Suite> Peer<S> {
             reachability: self.get_reachability(),
             first_chunk: (subscription.newest_chunk + 1)
                 .max(live_chunk.saturating_sub(MAX_PUSH_AGE_CHUNK_COUNT))
-                .max(self.collapse.resume_chunk),
+                .max(self.get_resume_chunk(now)),
         };
         let mut demand = self
             .layout

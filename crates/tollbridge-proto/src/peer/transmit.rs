@@ -45,7 +45,7 @@ impl<S: Suite> Peer<S> {
     fn is_block_due(&mut self, now: Instant) -> bool {
         self.transmit_at = match self.send_queue.peek_transfer() {
             None => Instant::NEVER,
-            Some(_) if self.collapse.is_media_paused => Instant::NEVER,
+            Some(_) if self.is_media_paused(now) => Instant::NEVER,
             // The feed has a fixed rate, and the staggering of stripes spreads it.
             Some(_) if self.is_publisher() => now,
             Some(transfer) => {

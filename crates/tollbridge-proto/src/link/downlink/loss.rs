@@ -38,7 +38,7 @@ impl LossDetector {
             return;
         }
         self.bytes += u64::from(arrival.wire_bytes);
-        if arrival.is_bulk {
+        if arrival.is_media {
             let (total, lost) = &mut self.counts[usize::from(arrival.path_id) % BUCKET_COUNT];
             *total = total.saturating_add(1 + u16::from(arrival.lost_count));
             *lost = lost

@@ -34,10 +34,10 @@ pub struct OverloadDetector {
     /// The longest gap since the last checkpoint, with the bytes of the packet that ended it.
     longest_gap: (Duration, u32),
     path_id: u16,
-    /// The delay of the last bulk packet, and of a recent packet on another path.
+    /// The delay of the last media packet, and of a recent packet on another path.
     delay: Duration,
     other_delay: Option<Duration>,
-    /// The path of the last bulk packet, in a run or not, and when it last differed.
+    /// The path of the last media packet, in a run or not, and when it last differed.
     last_path_id: u16,
     path_switch_time: Instant,
     /// The delay of one path counts alone: it is the only parent, or its burst has kept every
@@ -64,7 +64,7 @@ impl OverloadDetector {
         timing: Timing,
         subscribed: Bitrate,
     ) -> Option<Bitrate> {
-        if arrival.is_bulk
+        if arrival.is_media
             && std::mem::replace(&mut self.last_path_id, arrival.path_id) != arrival.path_id
         {
             self.path_switch_time = now;
@@ -91,7 +91,8 @@ impl OverloadDetector {
             return None;
         }
         self.bytes += u64::from(arrival.wire_bytes);
-        if arrival.is_bulk {
+        // A child's padding can fill a collapsed link before any further block arrives.
+        if arrival.is_media || (is_run_long && timing.excess > self.delay) {
             if self.path_id != 0 && self.path_id != arrival.path_id {
                 self.other_delay = Some(self.delay);
             }
