@@ -5,6 +5,9 @@ use crate::{Bitrate, Duration, Instant};
 
 /// A longer queue delays and drops packets enough to resemble a failing parent.
 const BUSY_DELAY: Duration = Duration::from_millis(250);
+/// A queue stands if it stays above this delay for this duration.
+const STANDING_DELAY: Duration = Duration::from_millis(200);
+const STANDING_DURATION: Duration = Duration::from_millis(1_500);
 /// A link with a queue delivers packets at least this often.
 const MAX_ARRIVAL_GAP: Duration = Duration::from_millis(150);
 /// A link was idle if a packet follows the last by its time at this rate, and the margin.
@@ -36,6 +39,8 @@ pub struct DownlinkQueue {
     min_round_trip: Duration,
     refuted_until: Instant,
     collapse_end: Instant,
+    /// When the queue was last shorter than [`STANDING_DELAY`].
+    short_at: Instant,
     /// Whether the last evidence showed a long queue.
     is_suspected: bool,
 }
@@ -49,6 +54,7 @@ impl Default for DownlinkQueue {
             min_round_trip: Duration::MAX,
             refuted_until: Instant::ZERO,
             collapse_end: Instant::ZERO,
+            short_at: Instant::ZERO,
             is_suspected: false,
         }
     }
@@ -102,6 +108,14 @@ impl DownlinkQueue {
         if now < self.collapse_end {
             self.delay = self.delay.max(COLLAPSE_DELAY);
         }
+        if self.delay < STANDING_DELAY {
+            self.short_at = now;
+        }
+    }
+
+    /// Returns whether the queue does not drain between keyframes, so that every repair is slow.
+    pub fn is_standing(&self, now: Instant) -> bool {
+        now - self.short_at > STANDING_DURATION
     }
 
     /// Returns the time that a packet waits in the queue.

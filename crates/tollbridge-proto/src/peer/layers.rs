@@ -24,6 +24,9 @@ const JOIN_LEAD: Duration = Duration::from_millis(450);
 const SWITCH_POINT_LOOKBACK: Duration = Duration::from_millis(800);
 /// A keyframe builds a shorter queue than this on a downlink that holds its layers.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(450);
+/// A longer queue slows the repair of a segment that is missing for over this many chunks.
+const MAX_REPAIR_QUEUE_DELAY: Duration = Duration::from_millis(150);
+const OVERDUE_CHUNK_COUNT: u32 = 7;
 /// Losses from before a release are still being found for this long after it.
 const RELEASE_SETTLING: Duration = Duration::from_millis(2_000);
 /// A layer that overflowed the downlink is left for this long at least, unless the estimate
@@ -246,7 +249,7 @@ impl<S: Suite> Peer<S> {
         let is_settled = now - self.target.released_at > RELEASE_SETTLING;
         // A downlink that is a percent too slow shows no clear deficit, only a growing queue.
         let is_overloaded =
-            self.loss_meter.detect_overflow() || self.downlink_queue.get_delay() > MAX_QUEUE_DELAY;
+            self.loss_meter.detect_overflow() || self.is_downlink_queue_excessive(now);
         if is_overloaded && is_settled && self.target.get_layer_count() > 1 {
             self.release_overflowing_layer(now);
         } else if let Some(layer) = self.find_unsupplied_layer(now) {
@@ -263,6 +266,18 @@ impl<S: Suite> Peer<S> {
             }
             self.consider_upgrade(now);
         }
+    }
+
+    /// Returns whether the downlink's queue could cost more than the top layer.
+    fn is_downlink_queue_excessive(&self, now: Instant) -> bool {
+        let delay = self.downlink_queue.get_delay();
+        let lower_stripes = self.get_layer_stripes(self.target.playing_count.saturating_sub(2));
+        let overdue_chunk = self.get_live_chunk(now).saturating_sub(OVERDUE_CHUNK_COUNT);
+        let is_overdue =
+            |stripe: usize| self.subscriptions[stripe].first_missing_chunk < overdue_chunk;
+        delay > MAX_QUEUE_DELAY
+            || self.downlink_queue.is_standing(now)
+            || (delay > MAX_REPAIR_QUEUE_DELAY && lower_stripes.iter().any(is_overdue))
     }
 
     fn release_overflowing_layer(&mut self, now: Instant) {
