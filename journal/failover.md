@@ -138,9 +138,69 @@ of ten seeds, separated the rules:
 | Above 520 kbit/s, a collapse must also show a long queue | 0.911 | 1.11 | Yes |
 | That, and a new path cannot refute a queue of 70 ms or more | 0.904 | 1.29 | No |
 
-So the padding case is open. Counting padding as media in the overload detector is the next thing to try; by the trace it
-would detect that collapse 0.4 s sooner. Any change gives every seed a new trajectory, so a clean rerun of one seed proves
-little. Each cause needs a small scenario in which it is common.
+Any change gives every seed a new trajectory, so a clean rerun of one seed proves little. Each cause needs a small scenario
+in which it is common.
+
+## What else fills a collapsed link
+Our traces had shown only packets within a session. With the others included, and summed per 100 ms, most remaining
+violators had one of three causes:
+
+- **Padding.** A child's train filled the queue for 1.5 s. The detector saw no block in that time, and the viewer bid for
+  all 16 stripes again. Now any packet counts once no punctual one has arrived for 220 ms.
+- **Handshakes.** Offers of a large relay circulate for 3 s. Their initiations took over 100 kbit/s of a 400 kbit/s downlink,
+  and the responses filled a 100 kbit/s uplink. The two need opposite reactions: a refusal stops the retransmissions, and
+  silence spares the uplink.
+- **Several base parents.** Bids timed out in the viewer's own queue, and all were granted. Three copies shared the link,
+  and no segment arrived whole.
+
+Violators in 64 runs of 200 viewers. Differences below about twice the square root of a count are noise, so several rules
+were kept for their traces and their joint effect.
+
+| `downlink-collapse` | Violators | Kept |
+|---|---|---|
+| Before | 29 | |
+| Alone: padding counts; withdraw the base bids and prefer an origin | 21; 35 | Yes |
+| Alone: ignore handshakes; fetch no old chunk | 22; 34 | No |
+| The kept rules, and no padding from a thin downlink | 19 | Yes |
+| That, and refuse handshakes | 13 | Yes |
+| That, and one of: a new parent omits three chunks too; offers do not override an unanswered bid or handshake | 5; 5 | Yes, but not for handshakes |
+| That, and request no whole segment behind the queue | 11, with 14 % more skips | No |
+| All kept rules, on other seeds | 7 | |
+| That, and large relays omit up to six chunks | 5, with more gaps above 2.5 s | No |
+| That, and relieve a link that proves thin only later; count a base layer without a parent as load | 3 | Yes |
+| Commit `72448ba`, on a third set of seeds | 9 | |
+
+| `uplink-collapse` | Violators | Kept |
+|---|---|---|
+| Before | 12 | |
+| Alone: ignore handshakes; prefer an origin after 900 ms; pause media while a pong is overdue | 1; 7; 10 | Yes |
+| Alone: one burst per 250 ms, not 100 ms, while no report arrives | 17 | No |
+| The kept rules, and no padding while blocked | 4, with twice the skips | No |
+| Commit `72448ba`, on other seeds | 0 | |
+
+With random collapses in the `home-networks` audience, 15,360 collapses had two gaps of about 3.5 s before, and none above
+2.8 s after. `scarce` and `herd` moved by 0.001 at most (32 seeds of 300 viewers).
+
+A review by a model that had not written the first version, `14d4ee3`, found that two slow children's padding marked an
+origin's downlink as congested, that a forged offer could exclude an honest peer through a failed handshake, and that a
+distant relay paused its media during any outage. `72448ba` corrects these.
+
+## A queue that stands below the limit
+At `72448ba`, `herd` with seed 102 had one steady violator, a 4G viewer with 4,825 kbit/s. `marginal-downlinks` has 160 such
+viewers in 200. They kept five layers behind a queue just below the limit of 450 ms, where a repair takes 400 to 800 ms. One
+lost repair or parent then cost a low layer. The table counts viewers that fell three layers below the marginal one for
+four chunks in a row, in 32 runs.
+
+| Rule that releases the top layer | Viewers | Switches per minute | Kept |
+|---|---|---|---|
+| Before | 67 | 7.9 | |
+| The queue stays above 200 ms for 1.5 s | 7 | 8.0 | Yes |
+| The same at 130 ms | 1 | 9.5 | No |
+| A lower layer is 1.4 s behind, and the queue is above 150 ms | 0 | 7.8 | Yes |
+| Both kept rules, on other seeds | 1 | 8.4 | |
+
+`scarce` and `herd` did not change. One of these runs showed another fault, which is open and not traced: a fiber viewer
+stayed at three layers for 40 s after it joined. The delay matches that of a trial against a confirmed estimate.
 
 ## Random fault schedules
 `tollbridge search` found what the named scenarios did not. The first 1,000 schedules had 38 failures, then
@@ -154,7 +214,8 @@ faults came from reading them:
 - **A slow search stayed slow** after the viewer had reached an origin again, and spent its one bid at a time on
   stale offers. Reaching an origin now restarts the rescue.
 
-With these and the collapse rules, 14 to 19 of the 3,000 failed, depending on the commit. Nearly all that remain
+With these and the first collapse rules, 14 to 19 of the 3,000 failed, depending on the commit. Two drafts of the rules for
+padding, handshakes and bids had 11 and 8, against 17 just before. Nearly all that remain
 have the viewer's own link collapse while its parent fails too. A bid then waits 1.5 s in the queue, which
 leaves no time for a second attempt. Releasing further layers while the base layer is starved changed nothing
 (17 against 16).

@@ -37,6 +37,18 @@ reported itself as limited by its hosts. The violators were on 17 of the 250 hos
 The gate allows 5 % of a 15 s window, so one freeze is enough. That the freezes explain every violator was not shown.
 Steady parent changes were 1.5 a minute, against 0.1 in the simulator.
 
+The simulator shows how short a freeze is enough. We paused 3 % of 200 viewers once, in 32 runs, and counted those that then
+played two layers less for four chunks or more, which is the gate's limit:
+
+| Pause | Of 192 paused viewers | Of 6,208 others, whose links kept changing |
+|---|---|---|
+| 0.3 s | 97 | 36 |
+| 0.6 s | 187 | 38 |
+| 1.0 s | 191 | 45 |
+
+A chunk that is over 300 ms late counts as a skip, and the layers count again from the next keyframe. So no protocol keeps
+the gate on a host that freezes for 0.6 s in that window. A repeat needs hosts that do not.
+
 The run was not repeated, so whether 40,000 real processes keep promise 4 is open.
 
 ## 200,000 viewers
