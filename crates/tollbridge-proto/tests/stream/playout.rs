@@ -91,6 +91,17 @@ fn raised_layer_limit_takes_effect_at_the_next_keyframe() {
 }
 
 #[test]
+fn released_layer_plays_from_the_buffer_but_is_not_added_again() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("55525555555");
+    assert_eq!(viewer.play_on_time(1), "5");
+    viewer.playout.set_subscribed_layer_count(3);
+    assert_eq!(viewer.play_on_time(9), "552233333");
+    viewer.playout.set_subscribed_layer_count(5);
+    assert_eq!(viewer.play_on_time(1), "5");
+}
+
+#[test]
 fn base_arrival_is_reported_on_both_clocks() {
     let mut viewer = Viewer::new();
     viewer.receive_layers("1");
