@@ -7,7 +7,7 @@ use crate::allocation::path_cost::Supplier;
 use crate::allocation::{Demand, PendingBid};
 use crate::membership::{Neighbour, NeighbourKind};
 use crate::session::{PublicKey, SessionId};
-use crate::wire::{Bid, Message};
+use crate::wire::{Bid, Message, Reachability};
 use crate::{Duration, Instant, Suite};
 
 /// Time for the answer to a bid, beyond the queueing delay of this peer's own link.
@@ -316,6 +316,12 @@ impl<S: Suite> Peer<S> {
         };
         let queue_delay = self.get_own_queue_delay();
         let neighbour = &mut self.neighbours[id];
+        // No NAT shields an open relay. If its downlink has collapsed, the retransmissions of all
+        // who hold its offer would crowd out its base layer.
+        let is_open = neighbour.advertisement.reachability == Reachability::Open;
+        if !neighbour.is_connected && is_open && demand.layer > 0 {
+            self.sessions.cancel_retransmissions(id);
+        }
         let connect_delay = if neighbour.is_connected { Duration::ZERO } else { CONNECT_TIMEOUT };
         let expires_at = now + BID_TIMEOUT + connect_delay + queue_delay;
         neighbour.bidding.insert(demand.get_stripe());

@@ -47,10 +47,19 @@ impl<S: Suite> Sessions<S> {
             prefix,
             cookie: None,
             started_at: now,
+            is_retransmitted: true,
             deadline: get_handshake_deadline(now, now),
         }));
         self.send_initiation(id);
         Some(())
+    }
+
+    /// Keeps the timer from repeating the pending initiation of `id`. A response or a cookie is
+    /// still handled, and the handshake fails at the usual time.
+    pub fn cancel_retransmissions(&mut self, id: SessionId) {
+        if let Some(handshake) = self.table.get_mut(id).and_then(|s| s.state.outgoing.as_mut()) {
+            handshake.is_retransmitted = false;
+        }
     }
 
     /// Every transmission has the same Noise message, so the response to any of them is valid.

@@ -101,6 +101,7 @@ pub(super) struct OutgoingHandshake<S: SessionCrypto> {
     pub prefix: Vec<u8>,
     pub cookie: Option<Mac>,
     pub started_at: Instant,
+    pub is_retransmitted: bool,
     /// The time of the next retransmission, or of the failure.
     pub deadline: Instant,
 }

@@ -145,7 +145,9 @@ impl<S: Suite> Sessions<S> {
             }
             Some(handshake) if now >= handshake.deadline => {
                 handshake.deadline = get_handshake_deadline(handshake.started_at, now);
-                self.send_initiation(id);
+                if handshake.is_retransmitted {
+                    self.send_initiation(id);
+                }
             }
             None if now >= state.rekey_at => {
                 state.rekey_at = now + REKEY_RETRY_DELAY;

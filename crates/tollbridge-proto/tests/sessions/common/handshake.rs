@@ -56,6 +56,17 @@ fn connect_retransmits_and_then_fails() {
 }
 
 #[test]
+fn connect_without_retransmissions_sends_one_initiation_and_then_fails() {
+    let mut network = Network::create_pair();
+    network.loss_ratio = 1.0;
+    let id = network.connect(0, 1);
+    network.nodes[0].sessions.cancel_retransmissions(id);
+    network.run_for_millis(1_500);
+    assert_eq!(network.log.len(), 1);
+    assert_eq!(network.nodes[0].events, [SessionEvent::ConnectFailed { id }]);
+}
+
+#[test]
 fn id_is_reused_only_after_close() {
     let mut network = Network::create_pair();
     network.loss_ratio = 1.0;
