@@ -100,8 +100,12 @@ impl DownlinkQueue {
 
     /// Follows the estimator. Call it every [`Link::UPDATE_INTERVAL`].
     pub fn update(&mut self, now: Instant, link: &Link) {
+        // A partition can cut a burst so that it resembles a collapse, but silence follows it.
+        if now - self.arrived_at > MAX_ARRIVAL_GAP {
+            self.refute_queue(now, IDLE_REFUTATION_DURATION);
+        }
         let drained = self.delay - Link::UPDATE_INTERVAL.scale_by(DRAIN_SHARE);
-        let is_empty = now < self.refuted_until || now - self.arrived_at > MAX_ARRIVAL_GAP;
+        let is_empty = now < self.refuted_until;
         self.delay =
             if is_empty { Duration::ZERO } else { drained.max(link.get_downlink_queue_delay(now)) };
         self.delay = self.delay.min(now - self.published_at);

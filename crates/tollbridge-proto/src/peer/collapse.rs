@@ -24,6 +24,8 @@ const BLOCKED_QUEUE_DELAY: Duration = Duration::from_millis(400);
 const BLOCKED_UPLINK_HOLD: Duration = Duration::from_secs(3);
 /// Behind a longer downlink queue, every answer adds to the problem.
 const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
+/// A thin downlink with a queue delivers blocks at least this often.
+const MAX_QUEUED_BLOCK_GAP: Duration = Duration::from_millis(80);
 
 #[derive(Debug, Default)]
 pub(super) struct CollapseState {
@@ -35,6 +37,8 @@ pub(super) struct CollapseState {
     pub awaiting_pong_since: Option<Instant>,
     /// Until when the uplink is kept for this viewer's own rescue.
     blocked_until: Instant,
+    /// When the last block of the base layer arrived, useful or not.
+    pub base_block_at: Instant,
 }
 
 impl<S: Suite> Peer<S> {
@@ -79,10 +83,20 @@ impl<S: Suite> Peer<S> {
 
     /// Returns whether this viewer's downlink barely holds the base layer.
     pub(super) fn is_downlink_thin(&self) -> bool {
+        self.downlink_queue.is_suspected() && self.is_downlink_estimate_thin()
+    }
+
+    fn is_downlink_estimate_thin(&self) -> bool {
         let base_rate = self.layout.map_or(Bitrate::ZERO, |l| get_layers_wire_rate(&l, 1));
-        self.is_viewer()
-            && self.downlink_queue.is_suspected()
-            && self.link.get_downlink_capacity() < base_rate * 3 / 2
+        self.is_viewer() && self.link.get_downlink_capacity() < base_rate * 3 / 2
+    }
+
+    /// Returns whether base blocks occupy a thin downlink, so that an answer may wait behind them.
+    /// Asking elsewhere would add a second copy to that queue.
+    pub(super) fn are_answers_queued(&self, now: Instant) -> bool {
+        self.target.playing_count <= 1
+            && now - self.collapse.base_block_at < MAX_QUEUED_BLOCK_GAP
+            && self.is_downlink_estimate_thin()
     }
 
     /// Ends every session to a viewer other than a parent or a standby, withdraws the
@@ -121,9 +135,20 @@ impl<S: Suite> Peer<S> {
     /// Returns whether this viewer sends no block, because it has lost the base layer and its pings
     /// may be waiting behind media.
     pub(super) fn is_media_paused(&self, now: Instant) -> bool {
+        self.is_pong_overdue(now, PONG_MARGIN) && self.is_base_lost(now)
+    }
+
+    fn is_pong_overdue(&self, now: Instant, margin: Duration) -> bool {
         let is_overdue =
-            |since: Instant| self.downlink_queue.get_unexplained_delay(now - since) > PONG_MARGIN;
-        self.collapse.awaiting_pong_since.is_some_and(is_overdue) && self.is_base_lost(now)
+            |since: Instant| self.downlink_queue.get_unexplained_delay(now - since) > margin;
+        self.collapse.awaiting_pong_since.is_some_and(is_overdue)
+    }
+
+    /// Returns whether pushed segments arrive but pongs do not. This shows a full uplink even at a
+    /// leaf, which gets few reports.
+    fn is_only_receiving(&self, now: Instant) -> bool {
+        self.is_pong_overdue(now, BLOCKED_QUEUE_DELAY)
+            && self.subscriptions.iter().any(|s| now - s.verified_at < BLOCKED_QUEUE_DELAY)
     }
 
     fn is_base_lost(&self, now: Instant) -> bool {
@@ -137,7 +162,8 @@ impl<S: Suite> Peer<S> {
     /// through.
     fn detect_blocked_uplink(&mut self, now: Instant) {
         let has_collapsed = self.link.was_uplink_silent(now)
-            || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY;
+            || self.link.get_uplink_queue_delay() > BLOCKED_QUEUE_DELAY
+            || self.is_only_receiving(now);
         let is_unanswered = has_collapsed && self.origins.primary.is_none();
         if self.is_base_lost(now) && (is_unanswered || self.is_uplink_blocked(now)) {
             self.collapse.blocked_until = now + BLOCKED_UPLINK_HOLD;

@@ -51,6 +51,9 @@ impl<S: Suite> Peer<S> {
 
     pub(super) fn handle_block(&mut self, now: Instant, id: SessionId, block: &Block<'_>) {
         let stripe = usize::from(block.stripe);
+        if stripe == 0 {
+            self.collapse.base_block_at = now;
+        }
         let neighbour = &self.neighbours[id];
         let is_parent = neighbour.subscribed.contains(stripe);
         if !is_parent && !self.is_block_expected(now, id, stripe, block.chunk) {

@@ -322,7 +322,11 @@ impl<S: Suite> Peer<S> {
     /// Tells `id` by `deadline` all that this peer holds or bids for there.
     pub(super) fn send_renewal(&mut self, deadline: Instant, id: SessionId) {
         let neighbour = &self.neighbours[id];
-        let stripes = neighbour.subscribed | neighbour.bidding;
+        let mut stripes = neighbour.subscribed | neighbour.bidding;
+        // A late grant of the base layer would be accepted, so the renewal must not release it.
+        if neighbour.has_expired_bid && self.subscriptions[0].searching_since.is_some() {
+            stripes.insert(0);
+        }
         let claims = stripes.iter().map(|stripe| self.get_claim(stripe)).collect();
         self.neighbours.send_message(deadline, id, &Message::Renew(claims));
     }

@@ -19,6 +19,8 @@ const BLOCK_TIMEOUT: Duration = Duration::from_millis(160);
 const SEGMENT_TIMEOUT: Duration = Duration::from_millis(1_000);
 /// Time for the answer to a request, beyond the queueing delay of this peer's own link.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+/// Interval between the checks whether a late answer can still be waiting on a thin downlink.
+const QUEUED_ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(60);
 /// Without a base segment for this long, a viewer turns to its other neighbours.
 const BASE_STALL_LIMIT: Duration = Duration::from_millis(500);
 /// A neighbour that has sent nothing for this long is unlikely to answer.
@@ -156,8 +158,8 @@ impl<S: Suite> Peer<S> {
             {
                 continue;
             }
-            if self.is_repair_deferred(now, repair.stripe) {
-                repair.deadline = now + REQUEST_TIMEOUT / 2;
+            if let Some(delay) = self.get_request_delay(now, &repair) {
+                repair.deadline = now + delay;
                 self.repairs.restore_repair(repair);
                 continue;
             }
@@ -175,6 +177,17 @@ impl<S: Suite> Peer<S> {
             }
             self.repairs.restore_repair(repair);
         }
+    }
+
+    /// Returns the time until `repair` is considered again, if no request is to leave now.
+    fn get_request_delay(&self, now: Instant, repair: &Repair) -> Option<Duration> {
+        if self.is_repair_deferred(now, repair.stripe) {
+            return Some(REQUEST_TIMEOUT / 2);
+        }
+        let is_unanswered = repair.source.is_some()
+            && !repair.has_progress
+            && now - repair.source_changed_at < SEGMENT_TIMEOUT;
+        (is_unanswered && self.are_answers_queued(now)).then_some(QUEUED_ANSWER_POLL_INTERVAL)
     }
 
     /// On a congested downlink, the top layer's repairs wait for those of the layers below it.

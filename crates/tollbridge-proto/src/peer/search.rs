@@ -14,6 +14,8 @@ use crate::{Duration, Instant, Suite};
 const BID_TIMEOUT: Duration = Duration::from_millis(300);
 /// Further time if the session is still to be opened, through a NAT.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(350);
+/// Further time while the answer may be waiting on a thin downlink.
+const QUEUED_ANSWER_GRACE: Duration = Duration::from_millis(500);
 /// Interval between the queries of a search.
 const QUERY_INTERVAL: Duration = Duration::from_millis(90);
 /// The same after [`RESCUE_DURATION`], or while the feed is stalled.
@@ -82,8 +84,9 @@ impl<S: Suite> Peer<S> {
     }
 
     fn expire_bids(&mut self, now: Instant, stripe: usize) {
+        let grace = if self.are_answers_queued(now) { QUEUED_ANSWER_GRACE } else { Duration::ZERO };
         while let Some(&PendingBid { id, .. }) =
-            self.subscriptions[stripe].bids.iter().find(|bid| bid.expires_at <= now)
+            self.subscriptions[stripe].bids.iter().find(|bid| bid.expires_at + grace <= now)
         {
             tracing::debug!(stripe, supplier = ?self.get_address(id), "bid timed out");
             self.remove_bid(id, stripe);
@@ -118,7 +121,7 @@ impl<S: Suite> Peer<S> {
         self.target.is_base_refused |=
             is_rescue && is_slow && self.is_primary_origin_full(now, &demand);
         // Answers would add to the queue that is the problem.
-        let is_constrained = self.is_downlink_constrained();
+        let is_constrained = self.is_downlink_constrained() || self.are_answers_queued(now);
         let is_lower_layer = !is_base && demand.layer + 1 < self.target.playing_count;
         let max_bid_count = match is_constrained {
             false if is_rescue && !is_slow => RESCUE_BID_COUNT,
