@@ -113,12 +113,17 @@ impl Demand {
         own_rank > rank.saturating_add(PREEMPTION_MARGIN)
     }
 
+    /// Returns whether this demand gains enough to make a child of `weight` look for a parent. Of
+    /// the voluntary moves, only one that lifts a much larger base subtree does.
+    pub fn justifies_preemption(&self, weight: u32) -> bool {
+        !self.bid.is_voluntary || (self.layer == 0 && self.get_weight() > 2 * weight)
+    }
+
     /// Returns whether this demand may take the uplink of `other`, which then looks elsewhere.
     pub fn can_preempt(&self, other: &Self) -> bool {
-        let is_heavier = self.get_weight() > 2 * other.get_weight();
         let is_base_exchange = self.layer == 0 && other.layer == 0;
         self.can_outbid(other.get_rank())
-            && (is_heavier || !self.bid.is_voluntary)
+            && self.justifies_preemption(other.get_weight())
             && (self.bid.claim.is_playing || !is_base_exchange)
     }
 

@@ -94,8 +94,8 @@ impl Supplier<'_> {
     /// Estimates from the advertisement whether the supplier would revoke a child for `demand`.
     fn get_preemption_cost(&self, demand: &Demand, mechanisms: &Mechanisms) -> Option<f32> {
         let advertisement = self.advertisement;
-        let outbids = demand.can_outbid(advertisement.lowest_rank?)
-            && (!demand.bid.is_voluntary || demand.get_weight() > 2);
+        let outbids =
+            demand.can_outbid(advertisement.lowest_rank?) && demand.justifies_preemption(1);
         let adopts_leaf = demand.bid.spare_slot_count > u8::from(demand.bid.is_voluntary)
             && advertisement.preferred.contains(demand.get_stripe())
             && mechanisms.insertion;

@@ -8,6 +8,8 @@ use crate::{Duration, Instant, Suite};
 /// A voluntary move must gain this much, per root of the subtree size, and [`MOVE_MARGIN`] more.
 const MOVE_MARGIN_PER_WEIGHT: f32 = 150.0;
 const MOVE_MARGIN: f32 = 350.0;
+/// The margin is this many times larger if the move neither lifts a base subtree nor frees an origin.
+const MINOR_MOVE_MARGIN_FACTOR: f32 = 1.25;
 /// Chance per tick that a leaf considers a move. It grows with the logarithm of the subtree.
 const MOVE_PROBABILITY: f32 = 0.02;
 /// The same when the stripe arrives late.
@@ -55,6 +57,8 @@ impl<S: Suite> Peer<S> {
         let weight = (demand.get_expected_subtree_size() as f32).sqrt();
         let margin = if has_damping { MOVE_MARGIN + MOVE_MARGIN_PER_WEIGHT * weight } else { 0.0 };
         let is_origin_child = self.neighbours[parent_id].kind == NeighbourKind::Origin;
+        let is_minor = demand.layer > 0 && !is_origin_child;
+        let margin = if is_minor { margin * MINOR_MOVE_MARGIN_FACTOR } else { margin };
         // A supplier that is nearer to the origins cannot be a descendant.
         let max_distance = if is_late { distance - LATE_MOVE_MIN_GAIN } else { distance };
         let max_distance = (!is_origin_child).then_some(max_distance);
