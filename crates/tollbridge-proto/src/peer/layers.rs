@@ -109,6 +109,16 @@ impl<S: Suite> Peer<S> {
         self.get_layer_stripes(self.target.playing_count)
     }
 
+    /// Returns the number of subscribed layers, without the top one if it is about to run out.
+    pub(super) fn count_sustained_layers(&self, stream_time: Duration) -> usize {
+        let lower_count = self.target.playing_count.saturating_sub(1);
+        let top_stripes = self.get_playing_stripes() - self.get_layer_stripes(lower_count);
+        let last_urgent_chunk = self.get_last_urgent_chunk(stream_time);
+        let is_buffered =
+            |stripe: usize| self.subscriptions[stripe].first_missing_chunk > last_urgent_chunk;
+        lower_count + usize::from(top_stripes.iter().all(is_buffered))
+    }
+
     /// Returns the stripes that this viewer expects to keep, and can therefore relay well.
     pub(super) fn get_dependable_stripes(&self, now: Instant) -> StripeSet {
         let Some(layout) = self.layout else { return StripeSet::EMPTY };

@@ -205,7 +205,7 @@ impl<S: Suite> Peer<S> {
             return;
         };
         let skip_reason = self.get_skip_reason(now);
-        self.playout.set_subscribed_layer_count(self.target.playing_count);
+        self.playout.set_sustained_layer_count(self.count_sustained_layers(stream_time));
         while self.events.len() < EVENT_CAPACITY
             && let Some(event) = self.playout.poll_event(&self.store, now, stream_time, skip_reason)
         {

@@ -72,7 +72,7 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Returns the newest chunk whose playout is so close that any source will do.
-    fn get_last_urgent_chunk(&self, stream_time: Duration) -> u32 {
+    pub(super) fn get_last_urgent_chunk(&self, stream_time: Duration) -> u32 {
         get_chunk_at(stream_time - self.config.descriptor.playout_delay * 2 / 3)
     }
 

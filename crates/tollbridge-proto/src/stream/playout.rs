@@ -16,7 +16,7 @@ const MAX_LATENESS: Duration = Duration::from_millis(250);
 pub struct Playout {
     playout_delay: Duration,
     max_layer_count: usize,
-    subscribed_layer_count: usize,
+    sustained_layer_count: usize,
     state: State,
     /// The next chunk to report; while waiting, the oldest chunk that is still playable.
     next_chunk: u32,
@@ -41,7 +41,7 @@ impl Playout {
         Self {
             playout_delay,
             max_layer_count: LAYER_COUNT,
-            subscribed_layer_count: LAYER_COUNT,
+            sustained_layer_count: LAYER_COUNT,
             state: State::WaitingForKeyframe,
             next_chunk: 0,
             decodable_layer_count: 0,
@@ -54,10 +54,10 @@ impl Playout {
         self.max_layer_count = max_layer_count.clamp(1, LAYER_COUNT);
     }
 
-    /// Sets the number of layers that still arrive. A higher layer plays on while its buffered
-    /// chunks last, but is not added: that would cost two switches for about a second of it.
-    pub fn set_subscribed_layer_count(&mut self, subscribed_layer_count: usize) {
-        self.subscribed_layer_count = subscribed_layer_count.max(1);
+    /// Sets the number of layers that are expected to last. A higher layer plays on from the
+    /// buffer, but is not added: that would cost two switches for about a second of it.
+    pub fn set_sustained_layer_count(&mut self, sustained_layer_count: usize) {
+        self.sustained_layer_count = sustained_layer_count.max(1);
     }
 
     /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk.
@@ -185,7 +185,7 @@ impl Playout {
     fn select_layer_count(&mut self, header: &ChunkHeader, received_count: usize) -> usize {
         let available_count = received_count.min(self.max_layer_count);
         let mut layer_count = self.decodable_layer_count.min(available_count);
-        let addable_count = available_count.min(self.subscribed_layer_count);
+        let addable_count = available_count.min(self.sustained_layer_count);
         while layer_count < addable_count && header.is_switch_point(layer_count) {
             layer_count += 1;
         }

@@ -95,9 +95,9 @@ fn released_layer_plays_from_the_buffer_but_is_not_added_again() {
     let mut viewer = Viewer::new();
     viewer.receive_layers("55525555555");
     assert_eq!(viewer.play_on_time(1), "5");
-    viewer.playout.set_subscribed_layer_count(3);
+    viewer.playout.set_sustained_layer_count(3);
     assert_eq!(viewer.play_on_time(9), "552233333");
-    viewer.playout.set_subscribed_layer_count(5);
+    viewer.playout.set_sustained_layer_count(5);
     assert_eq!(viewer.play_on_time(1), "5");
 }
 
