@@ -64,8 +64,8 @@ pub struct Neighbour {
     refusal_expires_at: Instant,
     /// Times that a renewal is still to be repeated, one tick apart.
     pub release_repeat_count: u8,
-    /// Whether a bid has timed out there, so that a grant may still arrive.
-    pub has_expired_bid: bool,
+    /// The stripes whose bids have timed out there, so that a grant may still arrive.
+    pub expired_bids: StripeSet,
     /// The neighbour is not to become a parent before this time.
     pub excluded_until: Instant,
     /// Until when the neighbour gets no request: for the base layer, and for higher layers.
@@ -101,7 +101,7 @@ impl Neighbour {
             refused: StripeSet::EMPTY,
             refusal_expires_at: now,
             release_repeat_count: 0,
-            has_expired_bid: false,
+            expired_bids: StripeSet::EMPTY,
             excluded_until: Instant::ZERO,
             declined_until: [Instant::ZERO; 2],
             has_reported_address: false,

@@ -26,6 +26,8 @@ const BLOCKED_UPLINK_HOLD: Duration = Duration::from_secs(3);
 const CONSTRAINED_QUEUE_DELAY: Duration = Duration::from_millis(600);
 /// A thin downlink with a queue delivers blocks at least this often.
 const MAX_QUEUED_BLOCK_GAP: Duration = Duration::from_millis(80);
+/// Blocks that complete no base segment for this long are no reason to wait: anyone can send them.
+const MAX_QUEUED_SEGMENT_GAP: Duration = Duration::from_millis(1_300);
 
 #[derive(Debug, Default)]
 pub(super) struct CollapseState {
@@ -39,6 +41,8 @@ pub(super) struct CollapseState {
     blocked_until: Instant,
     /// When the last block of the base layer arrived, useful or not.
     pub base_block_at: Instant,
+    /// When a neighbour last answered a bid or a request before its timeout.
+    pub answered_at: Instant,
 }
 
 impl<S: Suite> Peer<S> {
@@ -96,6 +100,7 @@ impl<S: Suite> Peer<S> {
     pub(super) fn are_answers_queued(&self, now: Instant) -> bool {
         self.target.playing_count <= 1
             && now - self.collapse.base_block_at < MAX_QUEUED_BLOCK_GAP
+            && now - self.subscriptions[0].verified_at < MAX_QUEUED_SEGMENT_GAP
             && self.is_downlink_estimate_thin()
     }
 
@@ -144,10 +149,11 @@ impl<S: Suite> Peer<S> {
         self.collapse.awaiting_pong_since.is_some_and(is_overdue)
     }
 
-    /// Returns whether pushed segments arrive but pongs do not. This shows a full uplink even at a
-    /// leaf, which gets few reports.
+    /// Returns whether pushed segments arrive but no answer does. This shows a full uplink even at
+    /// a leaf, which gets few reports.
     fn is_only_receiving(&self, now: Instant) -> bool {
         self.is_pong_overdue(now, BLOCKED_QUEUE_DELAY)
+            && now - self.collapse.answered_at > BLOCKED_UPLINK_DELAY
             && self.subscriptions.iter().any(|s| now - s.verified_at < BLOCKED_QUEUE_DELAY)
     }
 

@@ -268,7 +268,7 @@ impl<S: Suite> Peer<S> {
             Some(neighbour)
                 if neighbour.advertisement_expires_at - now > View::OFFER_LIFETIME / 2 => {}
             Some(neighbour)
-                if neighbour.has_expired_bid
+                if !neighbour.expired_bids.is_empty()
                     && (!neighbour.is_connected
                         || now < neighbour.advertisement_expires_at + REFUSAL_BACKOFF) => {}
             Some(neighbour) => {

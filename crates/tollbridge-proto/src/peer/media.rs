@@ -51,7 +51,7 @@ impl<S: Suite> Peer<S> {
 
     pub(super) fn handle_block(&mut self, now: Instant, id: SessionId, block: &Block<'_>) {
         let stripe = usize::from(block.stripe);
-        if stripe == 0 {
+        if self.get_layer(stripe) == 0 {
             self.collapse.base_block_at = now;
         }
         let neighbour = &self.neighbours[id];
@@ -59,6 +59,9 @@ impl<S: Suite> Peer<S> {
         if !is_parent && !self.is_block_expected(now, id, stripe, block.chunk) {
             self.counters.unused_block_count += 1;
             return;
+        }
+        if !is_parent && self.is_requested(id, stripe, block.chunk) {
+            self.collapse.answered_at = now;
         }
         if is_parent && block.index == 0 && self.is_viewer() {
             self.update_path(now, stripe, &block.path);

@@ -5,7 +5,7 @@ use super::dispatch::IDLE_TIMEOUT;
 use crate::allocation::Parent;
 use crate::membership::NeighbourKind;
 use crate::session::SessionId;
-use crate::wire::{Claim, Message, TreePath};
+use crate::wire::{Claim, Message, StripeSet, TreePath};
 use crate::{Duration, Fault, Instant, Suite};
 
 /// A base parent sends a block or a heartbeat at least twice in this time.
@@ -142,6 +142,18 @@ impl<S: Suite> Peer<S> {
         }
     }
 
+    /// Returns the stripes for which a grant from `id` is accepted: those of the open bids, and
+    /// those of the expired base bids while the search lasts.
+    fn get_awaited_stripes(&self, id: SessionId) -> StripeSet {
+        let neighbour = &self.neighbours[id];
+        let is_late_rescue = |&stripe: &usize| {
+            self.get_layer(stripe) == 0
+                && self.subscriptions[stripe].searching_since.is_some()
+                && self.ticked_at >= neighbour.excluded_until
+        };
+        neighbour.bidding | neighbour.expired_bids.iter().filter(is_late_rescue).collect()
+    }
+
     pub(super) fn handle_grant(
         &mut self,
         now: Instant,
@@ -150,15 +162,10 @@ impl<S: Suite> Peer<S> {
         path: TreePath,
         newest_chunk: u32,
     ) {
-        let neighbour = &self.neighbours[id];
-        let is_late_rescue = self.get_layer(stripe) == 0
-            && self.subscriptions[stripe].searching_since.is_some()
-            && now >= neighbour.excluded_until
-            && neighbour.has_expired_bid;
-        if !neighbour.bidding.contains(stripe) && !is_late_rescue {
+        if !self.get_awaited_stripes(id).contains(stripe) {
             return self.send_renewal(now, id);
         }
-        self.neighbours[id].has_expired_bid = false;
+        self.neighbours[id].expired_bids = StripeSet::EMPTY;
         self.remove_bid(id, stripe);
         if path.contains(self.tag) {
             self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
@@ -216,6 +223,7 @@ impl<S: Suite> Peer<S> {
         }
         tracing::debug!(stripe, supplier = ?self.get_address(id), is_full, "refused");
         self.counters.refused_bid_count += 1;
+        self.collapse.answered_at = now;
         self.remove_bid(id, stripe);
         self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);
         if self.neighbours[id].kind == NeighbourKind::Origin && is_full {
@@ -282,15 +290,16 @@ impl<S: Suite> Peer<S> {
     pub(super) fn withdraw_bids(&mut self, now: Instant, stripe: usize) {
         while let Some(id) = self.subscriptions[stripe].bids.last().map(|bid| bid.id) {
             self.remove_bid(id, stripe);
+            self.neighbours[id].expired_bids.remove(stripe);
             self.send_renewal(now, id);
         }
     }
 
     /// Withdraws the bids that have timed out, and may still be granted.
     pub(super) fn withdraw_expired_bids(&mut self, now: Instant) {
-        let expired = self.neighbours.iter().filter(|neighbour| neighbour.has_expired_bid);
+        let expired = self.neighbours.iter().filter(|neighbour| !neighbour.expired_bids.is_empty());
         for id in expired.map(|neighbour| neighbour.id).collect::<Vec<_>>() {
-            self.neighbours[id].has_expired_bid = false;
+            self.neighbours[id].expired_bids = StripeSet::EMPTY;
             self.send_renewal(now, id);
         }
     }
@@ -321,12 +330,7 @@ impl<S: Suite> Peer<S> {
 
     /// Tells `id` by `deadline` all that this peer holds or bids for there.
     pub(super) fn send_renewal(&mut self, deadline: Instant, id: SessionId) {
-        let neighbour = &self.neighbours[id];
-        let mut stripes = neighbour.subscribed | neighbour.bidding;
-        // A late grant of the base layer would be accepted, so the renewal must not release it.
-        if neighbour.has_expired_bid && self.subscriptions[0].searching_since.is_some() {
-            stripes.insert(0);
-        }
+        let stripes = self.neighbours[id].subscribed | self.get_awaited_stripes(id);
         let claims = stripes.iter().map(|stripe| self.get_claim(stripe)).collect();
         self.neighbours.send_message(deadline, id, &Message::Renew(claims));
     }

@@ -324,8 +324,11 @@ impl<S: Suite> Peer<S> {
         if let Some(repair) =
             self.repairs.get_repair(stripe, chunk).filter(|r| r.source == Some(id))
         {
+            repair.record_failure(id);
+            repair.set_source(now, None);
             repair.has_progress = false;
             repair.deadline = now;
+            self.collapse.answered_at = now;
             if self.neighbours[id].kind == NeighbourKind::Origin {
                 let index = usize::from(self.get_layer(stripe) > 0);
                 self.neighbours[id].declined_until[index] = now + ORIGIN_DECLINE_BACKOFF;

@@ -97,7 +97,7 @@ impl<S: Suite> Peer<S> {
             let neighbour = &mut self.neighbours[id];
             neighbour.record_refusal(now, stripe, REFUSAL_BACKOFF);
             neighbour.advertisement_expires_at = now;
-            neighbour.has_expired_bid = true;
+            neighbour.expired_bids.insert(stripe);
             // Any origin can be reached, and its view of this peer's port settles the NAT type.
             if !neighbour.is_connected && self.discovery.nat.record_failed_connection() {
                 self.dial_next_origin(now);
@@ -322,8 +322,9 @@ impl<S: Suite> Peer<S> {
         // No NAT shields an open relay. If its downlink has collapsed, the retransmissions of all
         // who hold its offer would crowd out its base layer.
         let is_open = neighbour.advertisement.reachability == Reachability::Open;
-        if !neighbour.is_connected && is_open && demand.layer > 0 {
-            self.sessions.cancel_retransmissions(id);
+        if !neighbour.is_connected && is_open {
+            self.sessions
+                .set_retransmission(id, demand.layer == 0 || neighbour.bidding.contains(0));
         }
         let connect_delay = if neighbour.is_connected { Duration::ZERO } else { CONNECT_TIMEOUT };
         let expires_at = now + BID_TIMEOUT + connect_delay + queue_delay;

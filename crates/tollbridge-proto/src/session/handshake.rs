@@ -54,11 +54,11 @@ impl<S: Suite> Sessions<S> {
         Some(())
     }
 
-    /// Keeps the timer from repeating the pending initiation of `id`. A response or a cookie is
-    /// still handled, and the handshake fails at the usual time.
-    pub fn cancel_retransmissions(&mut self, id: SessionId) {
+    /// Sets whether the timer repeats the pending initiation of `id`. Either way, a response or a
+    /// cookie is handled, and the handshake fails at the usual time.
+    pub fn set_retransmission(&mut self, id: SessionId, is_retransmitted: bool) {
         if let Some(handshake) = self.table.get_mut(id).and_then(|s| s.state.outgoing.as_mut()) {
-            handshake.is_retransmitted = false;
+            handshake.is_retransmitted = is_retransmitted;
         }
     }
 

@@ -60,7 +60,7 @@ fn connect_without_retransmissions_sends_one_initiation_and_then_fails() {
     let mut network = Network::create_pair();
     network.loss_ratio = 1.0;
     let id = network.connect(0, 1);
-    network.nodes[0].sessions.cancel_retransmissions(id);
+    network.nodes[0].sessions.set_retransmission(id, false);
     network.run_for_millis(1_500);
     assert_eq!(network.log.len(), 1);
     assert_eq!(network.nodes[0].events, [SessionEvent::ConnectFailed { id }]);
