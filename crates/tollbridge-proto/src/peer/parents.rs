@@ -165,7 +165,13 @@ impl<S: Suite> Peer<S> {
         if !self.get_awaited_stripes(id).contains(stripe) {
             return self.send_renewal(now, id);
         }
-        self.neighbours[id].expired_bids = StripeSet::EMPTY;
+        if self.neighbours[id].bidding.contains(stripe) {
+            self.collapse.answered_at = now;
+        }
+        // The neighbour has answered, so only the base bids that are still awaited stay on record.
+        let other_stripes = self.get_awaited_stripes(id).iter().filter(|&other| other != stripe);
+        self.neighbours[id].expired_bids =
+            self.neighbours[id].expired_bids & other_stripes.collect();
         self.remove_bid(id, stripe);
         if path.contains(self.tag) {
             self.neighbours[id].record_refusal(now, stripe, REFUSAL_BACKOFF);

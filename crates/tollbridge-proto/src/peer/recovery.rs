@@ -23,6 +23,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 const QUEUED_ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(60);
 /// Without a base segment for this long, a viewer turns to its other neighbours.
 const BASE_STALL_LIMIT: Duration = Duration::from_millis(500);
+/// A base segment counts as omitted once the parent has delivered one this many chunks newer.
+const OMISSION_CHUNK_COUNT: u32 = 3;
 /// A neighbour that has sent nothing for this long is unlikely to answer.
 const LIVENESS_LIMIT: Duration = Duration::from_millis(400);
 /// Whole segments of one stripe that may be requested at once.
@@ -51,10 +53,15 @@ impl<S: Suite> Peer<S> {
         chunk: u32,
         is_last_block: bool,
     ) {
+        if self.subscriptions[stripe].get_parent_id() == Some(id)
+            && self.is_segment_omitted(now, stripe, chunk)
+        {
+            return;
+        }
         let max_duration = SEGMENT_TIMEOUT + self.get_own_queue_delay() * 2;
         if let Some(repair) = self.repairs.track_segment(now, stripe, chunk) {
             // A source that sends one block now and then must not postpone the repair for ever.
-            if repair.source == Some(id) && now - repair.source_changed_at > max_duration {
+            if repair.record_block(now, id) > max_duration {
                 return;
             }
             repair.set_source(now, Some(id));
@@ -97,6 +104,19 @@ impl<S: Suite> Peer<S> {
         self.get_layer(stripe) == 0
             && now - self.subscriptions[stripe].verified_at > BASE_STALL_LIMIT
             && !self.is_downlink_busy(now)
+    }
+
+    /// Returns whether the parent should have pushed this base segment, and has completed newer
+    /// ones in its place although this viewer's downlink has room.
+    fn is_segment_omitted(&self, now: Instant, stripe: usize, chunk: u32) -> bool {
+        self.subscriptions[stripe].parent.as_ref().is_some_and(|parent| {
+            parent.delivered_chunk.saturating_sub(chunk) >= OMISSION_CHUNK_COUNT
+                && self.is_viewer()
+                && self.get_layer(stripe) == 0
+                && chunk >= self.get_live_chunk(parent.attached_at)
+                && !self.is_downlink_busy(now)
+                && !self.are_answers_queued(now)
+        })
     }
 
     /// Starts requests for segments that should have arrived.
@@ -243,7 +263,8 @@ impl<S: Suite> Peer<S> {
         let stream_time = self.clock.get_time(now)?;
         let is_urgent = parent.is_none()
             || repair.chunk <= self.get_last_urgent_chunk(stream_time)
-            || self.is_base_stalled(now, stripe);
+            || self.is_base_stalled(now, stripe)
+            || self.is_segment_omitted(now, stripe, repair.chunk);
         let is_base = self.get_layer(stripe) == 0;
         let is_eligible = subscription.had_parent
             && !self.target.is_base_refused

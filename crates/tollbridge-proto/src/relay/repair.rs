@@ -1,9 +1,9 @@
 //! The segments that a peer is receiving in part, or has asked for.
 
-use smallvec::SmallVec;
+use smallvec::{Array, SmallVec};
 
-use crate::Instant;
 use crate::session::SessionId;
+use crate::{Duration, Instant};
 
 /// Segments that are tracked at once: two for each possible stripe.
 const CAPACITY: usize = 64;
@@ -18,6 +18,8 @@ pub struct Repair {
     /// The neighbour that sent the last block or got the last request.
     pub source: Option<SessionId>,
     pub source_changed_at: Instant,
+    /// The last neighbours that sent blocks, each with the time of its first block.
+    senders: SmallVec<[(SessionId, Instant); 4]>,
     /// Whether `source` has sent a block since it was last asked.
     pub has_progress: bool,
     /// Whether a request for the whole segment is unanswered.
@@ -37,13 +39,26 @@ impl Repair {
         }
     }
 
+    /// Records a block from `id`, and returns the time since its first block of this segment.
+    pub fn record_block(&mut self, now: Instant, id: SessionId) -> Duration {
+        if let Some(&(_, started_at)) = self.senders.iter().find(|(other, _)| *other == id) {
+            return now - started_at;
+        }
+        push_evicting_oldest(&mut self.senders, (id, now));
+        Duration::ZERO
+    }
+
     /// Records that `id` did not deliver, and forgets the oldest such neighbour if necessary.
     pub fn record_failure(&mut self, id: SessionId) {
-        if self.failed_sources.len() == self.failed_sources.inline_size() {
-            self.failed_sources.remove(0);
-        }
-        self.failed_sources.push(id);
+        push_evicting_oldest(&mut self.failed_sources, id);
     }
+}
+
+fn push_evicting_oldest<A: Array>(items: &mut SmallVec<A>, item: A::Item) {
+    if items.len() == items.inline_size() {
+        items.remove(0);
+    }
+    items.push(item);
 }
 
 /// The incomplete segments. There are few, so a linear search is fastest.
@@ -71,6 +86,7 @@ impl Repairs {
                 deadline: now,
                 source: None,
                 source_changed_at: now,
+                senders: SmallVec::new(),
                 has_progress: false,
                 is_fetching: false,
                 was_fetched: false,

@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use tollbridge_proto::session::{Contact, PublicKey};
-use tollbridge_proto::wire::Message;
-use tollbridge_proto::{Bitrate, Counters, Duration, LAYER_COUNT, Phase, ViewerLimits};
+use tollbridge_proto::stream::MAX_BLOCK_BYTES;
+use tollbridge_proto::wire::{Block, Message, TreePath};
+use tollbridge_proto::{Bitrate, Counters, Duration, Instant, LAYER_COUNT, Phase, ViewerLimits};
 
 use crate::common::script::{Script, build_ideal_advertisement, run_script};
 use crate::common::swarm::{NODE_COUNT, ORIGIN, STEP};
@@ -46,9 +47,9 @@ fn memory_does_not_grow_under_a_lasting_attack() {
     assert!(growth_bytes < 100_000 * NODE_COUNT as i64, "the heap grew by {growth_bytes} bytes");
 }
 
-/// Sends a viewer the ideal advertisement from twenty peers that send no media, and returns its
-/// counters.
-fn offer_false_parents(origin_upload: Bitrate) -> Counters {
+/// Sends a viewer the ideal advertisement from twenty peers in turn, each of which calls
+/// `send_media` every 100 ms. Returns the viewer's counters.
+fn offer_false_parents(origin_upload: Bitrate, send_media: fn(&mut Script)) -> Counters {
     let mut script = run_script(&[]);
     let limits = ViewerLimits { max_upload: Some(origin_upload), ..ViewerLimits::default() };
     script.swarm.nodes[ORIGIN].peer.set_limits(script.swarm.now, limits);
@@ -56,22 +57,60 @@ fn offer_false_parents(origin_upload: Bitrate) -> Counters {
         script.swarm.restart_hostile_node(key_number);
         for _ in 0..30 {
             script.send_message(VIEWER, &build_ideal_advertisement());
+            send_media(&mut script);
             run_for(&mut script, Duration::from_millis(100));
         }
     }
     script.swarm.nodes[VIEWER].peer.get_status(script.swarm.now).counters
 }
 
-#[test]
-fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
+fn assert_false_parents_cost_no_skip(send_media: fn(&mut Script)) {
     // A nearly full origin is costly, so the false advertisement is worth a move.
     let mut change_count = 0;
     for origin_kbps in [430, 500, 650, 900] {
-        let counters = offer_false_parents(Bitrate::from_kbps(origin_kbps));
+        let counters = offer_false_parents(Bitrate::from_kbps(origin_kbps), send_media);
         assert_eq!(counters.skipped_chunk_count, 0, "with an origin of {origin_kbps} kbit/s");
         change_count += counters.base_parent_change_count;
     }
     assert!(change_count >= 20, "the viewer changed its base parent only {change_count} times");
+}
+
+fn send_base_block(script: &mut Script, chunk: u32, index: u8, block_count: u8, body: &[u8]) {
+    let block = Block { stripe: 0, chunk, index, block_count, path: TreePath::default(), body };
+    script.send_message(VIEWER, &Message::Block(block));
+}
+
+/// Sends the newest base segment if its chunk is odd, and one false block of each recent even one.
+fn send_every_second_segment(script: &mut Script, claims_unavailable: bool) {
+    let newest_chunk = script.swarm.next_chunk - 1;
+    if newest_chunk % 2 == 1 {
+        for block in script.swarm.generate_segments(newest_chunk)[0].iterate_blocks() {
+            let (index, block_count) = (block.index as u8, block.block_count as u8);
+            send_base_block(script, newest_chunk, index, block_count, block.bytes);
+        }
+    }
+    let index = ((script.swarm.now - Instant::ZERO).as_millis() / 100 % 62 + 1) as u8;
+    for chunk in (newest_chunk.saturating_sub(15)..=newest_chunk).filter(|chunk| chunk % 2 == 0) {
+        if claims_unavailable {
+            script.send_message(VIEWER, &Message::Unavailable { stripe: 0, chunk });
+        }
+        send_base_block(script, chunk, index, 64, &[0; MAX_BLOCK_BYTES]);
+    }
+}
+
+#[test]
+fn parent_that_promises_everything_and_sends_nothing_costs_no_skip() {
+    assert_false_parents_cost_no_skip(|_| {});
+}
+
+#[test]
+fn parent_that_never_completes_every_second_segment_costs_no_skip() {
+    assert_false_parents_cost_no_skip(|script| send_every_second_segment(script, false));
+}
+
+#[test]
+fn parent_that_alternates_blocks_with_unavailable_costs_no_skip() {
+    assert_false_parents_cost_no_skip(|script| send_every_second_segment(script, true));
 }
 
 #[test]

@@ -2,13 +2,14 @@
 //! that has valid sessions with them. Every datagram and every played chunk is checked.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 
 use tollbridge_proto::session::{
     Contact, HEADER_BYTES, PublicKey, SecretKey, SessionConfig, SessionCrypto, SessionEvent,
     Sessions,
 };
 use tollbridge_proto::stream::{
-    Layout, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time, join_layer,
+    Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time, join_layer,
 };
 use tollbridge_proto::{
     Duration, Event, Instant, MAX_DATAGRAM_BYTES, Mechanisms, Peer, PeerConfig, Role,
@@ -91,15 +92,20 @@ impl Swarm {
         }
     }
 
+    /// Returns the signed segments of `chunk`, in stripe order.
+    pub fn generate_segments(&self, chunk: u32) -> Vec<Arc<Segment>> {
+        let header = self.source.build_header(chunk, self.layout);
+        self.source.generate_segments(&SIGNING_KEY, &header).expect("the chunk fits")
+    }
+
     /// Advances the time by [`STEP`]. Returns the plaintexts that reached the hostile node, each
     /// with the index of its sender.
     pub fn run_step(&mut self) -> Vec<(usize, Vec<u8>)> {
         self.now += STEP;
         self.foreign_destinations.clear();
         if self.now - Instant::ZERO >= get_chunk_time(self.next_chunk) {
-            let header = self.source.build_header(self.next_chunk, self.layout);
-            let segments = self.source.generate_segments(&SIGNING_KEY, &header);
-            self.nodes[PUBLISHER].peer.publish_chunk(self.now, segments.expect("the chunk fits"));
+            let segments = self.generate_segments(self.next_chunk);
+            self.nodes[PUBLISHER].peer.publish_chunk(self.now, segments);
             self.next_chunk += 1;
         }
         let mut plaintexts = Vec::new();
