@@ -99,3 +99,23 @@ times a minute, and viewers that follow it make five switches against a target o
 
 No policy reaches two switches before it breaks the efficiency target and a promise, so we keep the efficiency.
 [Faster recovery](side-by-side-mesh-pull.md#adopting-what-makes-it-win) later removed a tenth of the switches.
+
+## Switches and parent changes in `relay-loss`
+At `797b8d3`, `relay-loss` missed both targets at 40,000 viewers, with 2.28 switches and 20.6 parent changes a minute.
+
+Some switches came from playout, not from allocation. It added a layer whose segments were still buffered after the
+viewer had released it, and dropped it again within seconds. Without those (`71a80ae`), 400 viewers made 1.74 switches,
+not 2.21. `8b69b5f` also adds the top layer only once a third of the playout delay is buffered.
+
+Of the parent changes, 29 % were preemptions, 24 % sheddings, 20 % voluntary moves and 11 % silent parents. A voluntary
+move that preempts a child causes a second change. With 8,000 viewers and seed 7:
+
+| Rules | Switches | Parent changes | Kept |
+|---|---|---|---|
+| The playout rule | 1.90 | 19.97 | Yes |
+| That, and a voluntary enhancement move preempts nobody | 1.86 | 19.18 | Yes |
+| That, and 1.3 times the margin for such a move | 1.96 | 18.52 | Yes, as 1.25 |
+| That, and a shorter lifetime of candidates | 2.03 | 18.61 | No: more origin traffic |
+
+Together the kept rules cost up to 0.4 points of `quality_efficiency` in `scarce`, `herd` and `relay-loss`. `herd` fell
+from 4.9 to 4.2 switches, and `marginal-downlinks` from 8.4 to 4.5.

@@ -219,3 +219,56 @@ padding, handshakes and bids had 11 and 8, against 17 just before. Nearly all th
 have the viewer's own link collapse while its parent fails too. A bid then waits 1.5 s in the queue, which
 leaves no time for a second attempt. Releasing further layers while the base layer is starved changed nothing
 (17 against 16).
+
+## Large relays whose downlink collapses
+At 1,000 viewers, `downlink-collapse` still broke promise 3 for about seven viewers a run. They were large relays without
+a NAT. Their offers kept circulating, and each bidder sent four handshake initiations, which together filled 400 kbit/s.
+The relay cannot stop inbound traffic, so the rule had to be at the bidders.
+
+| Initiations per enhancement bid at an open relay | Violators | Kept |
+|---|---|---|
+| Four, as before | 54 in 8 runs | |
+| Four, and a shorter lifetime of offers | 22 to 26 | No |
+| Two | 16 | No |
+| One (`8a44878`) | 0 in 6 runs | Yes |
+| One, at `44a4f18` on ten other seeds | 1, with 3.7 s | |
+
+## A parent that fails behind a collapsed link
+`uplink-double-fault` and `downlink-double-fault` make the search's commonest failure frequent. In 32 runs of 200 viewers,
+their violators fell from 56 to 9 and from 7 to 1 between `797b8d3` and `3950c60`. The rules were measured together:
+
+- A leaf gets few reports, so it did not notice a full uplink. Pushed stripes without any answer now show it.
+- On a thin downlink, answers waited behind base blocks, and each retry added another copy to that queue. The viewer
+  now waits while blocks arrive.
+- A renewal released a base grant that was still in the queue. It now keeps the expired base bids.
+
+One fetch at a time on a thin link, slower dialling of origins, blocking on the uplink's queue delay or an overdue pong
+alone, and a cost for old offers gained nothing.
+
+**The search did not improve**: 9 of 3,000 schedules failed before, 4 on a draft and 10 at `3950c60`. We took the draft's 4
+for a gain, but it is within the noise. The gaps last 3.1 to 4.3 s. In these schedules both of a viewer's links collapse,
+or a large relay's uplink collapses behind a slow parent, or a partition leaves one full origin and stale offers. In
+schedule 947, no origin runs on the viewer's side of a partition, yet the reference scorer counts the viewer as eligible.
+
+## A parent that omits every second base segment
+A model that reviewed `3950c60` built a parent that delivers the odd base chunks, and one false block of each even chunk
+every 100 ms. The odd chunks kept it from counting as failing. Its time limit for a segment restarted whenever it became
+the repair's source again, so no other neighbour was ever asked. The table counts skipped chunks in three runs of
+300 viewers, where the 2 % with the most descendants do this for 24 s.
+
+| | Blocks only | `Unavailable` before each block |
+|---|---|---|
+| `3950c60` | 3,717 to 4,722 | 3,829 to 4,959 |
+| `44a4f18`: the limit counts from a sender's first block, and an omitted segment is urgent | 5 to 10 | 0 to 6 |
+
+Omitting only keyframes or three chunks in four, or starting the false blocks late, costs 0 to 14. A first draft timed
+only a segment's first sender, and the new test in `hostile_neighbour.rs` showed 27 skips through a second one. We did not
+make the child leave such a parent: an honest relay below it has the same gaps, so its whole subtree would move.
+
+On ten seeds of `origin-loss`, the draft seemed to cost 2 points of `quality_efficiency` (0.893 against 0.913), and so did
+each of its two rules alone. On 16 new seeds the means were 0.903 and 0.907, with a standard deviation of 0.017 per run.
+A cost of up to a point there is not excluded.
+
+The same review found that the loss of nine origins can look like a collapse of a viewer's own uplink: 6 viewers in six
+runs of 300 dropped their children and their higher layers, without a base skip. A grant now counts as an answer, which
+covers one of the six. The others remain.
