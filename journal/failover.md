@@ -272,3 +272,20 @@ A cost of up to a point there is not excluded.
 The same review found that the loss of nine origins can look like a collapse of a viewer's own uplink: 6 viewers in six
 runs of 300 dropped their children and their higher layers, without a base skip. A grant now counts as an answer, which
 covers one of the six. The others remain.
+
+## The base gap p99 in `herd`: missed by 0.1 ms
+At `44a4f18`, seed 101 has 1.5001 s against a target of 1.5; `3950c60` had 1.489 on that seed. About 820 of its gaps above
+1.4 s belong to relays whose own uplink has just fallen from 50 to 2 Mbit/s. That turns a queue of 40 ms into one of 1 s,
+which any request or bid has to pass. These gaps cluster at 1.5 s and affect over 1 % of the viewers, so the percentile lies
+inside the cluster. Four runs of the first 64 s, with 1,500 viewers:
+
+| Change | Gaps above 1.3 s | Above 1.5 s |
+|---|---|---|
+| None | 263 | 229 |
+| A base segment's sender gets 500 ms | 244 | 224 |
+| Base requests are repeated without waiting for the uplink's queue | 245 | 220 |
+| No grace for a parent whose segment is arriving | 260 | 220 |
+| Media pauses at a silent or queued uplink, not only at an overdue pong | 264 | 233 |
+| Neighbours are asked after 400 ms, not 500 | 255 | 210 |
+
+None moves the cluster, so none is kept.
