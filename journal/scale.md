@@ -5,7 +5,7 @@ The simulator runs the real protocol but has no CPU, no kernel and no cryptograp
 processes, at the full audience, and for a whole match? [Benchmarks](../docs/benchmarks.md) has the current figures.
 
 ## The baseline
-The tag `baseline` is commit `39d2494dacc7e52c126565362a77c88f46051b6f`, the first version that carried a match end to
+The baseline is commit `39d2494dacc7e52c126565362a77c88f46051b6f`, the first version that carried a match end to
 end. On real processes it scored 0.990 on `smoke` with all promises kept, and 0.994 on `matchday` at 500 viewers with
 promises 1 to 3 kept and one steady violator. `tollbridge check` and the reference scorer agreed on both.
 
