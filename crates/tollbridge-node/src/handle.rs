@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{mpsc, oneshot, watch};
+use tollbridge_proto::session::Contact;
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{Duration, PeerConfig, Role, Status, ViewerLimits};
 
@@ -15,6 +16,7 @@ pub(crate) enum Command {
     GetStatus(oneshot::Sender<(Status, ViewerLimits)>),
     UpdateLimits(Box<dyn FnOnce(&mut ViewerLimits) + Send>, oneshot::Sender<ViewerLimits>),
     PublishChunk(Vec<Arc<Segment>>),
+    SetOrigins(Vec<Contact>),
     Drain,
 }
 
@@ -94,6 +96,11 @@ impl NodeHandle {
         update: impl FnOnce(&mut ViewerLimits) + Send + 'static,
     ) -> Result<ViewerLimits, NodeStopped> {
         self.send_request(|reply| Command::UpdateLimits(Box::new(update), reply)).await
+    }
+
+    /// Replaces the origins' addresses, for example after their host names are resolved again.
+    pub async fn set_origins(&self, origins: Vec<Contact>) -> Result<(), NodeStopped> {
+        self.send_command(Command::SetOrigins(origins)).await
     }
 
     /// At the publisher, sends the signed segments of one chunk to the origins.

@@ -214,6 +214,7 @@ impl<S: DatagramSocket> Node<S> {
                 let _ = reply.send(self.limits);
             }
             Command::PublishChunk(segments) => self.peer.publish_chunk(self.now, segments),
+            Command::SetOrigins(origins) => self.peer.set_origins(self.now, origins),
             Command::Drain => self.start_drain(),
         }
     }

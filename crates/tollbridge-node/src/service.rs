@@ -85,6 +85,9 @@ async fn log_phase_changes(node: NodeHandle) {
         }
         match phase {
             Phase::Joining | Phase::Draining => {}
+            Phase::Unreachable => tracing::warn!("no origin answers"),
+            Phase::Waiting => tracing::info!("the broadcast has not started yet"),
+            Phase::Standby => tracing::info!("standing by: the origins follow another publisher"),
             Phase::Live => tracing::info!("the stream is live"),
             Phase::Ended => tracing::info!("the broadcast has ended"),
             Phase::Stalled => tracing::warn!("no media is arriving"),

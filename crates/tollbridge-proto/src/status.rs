@@ -57,6 +57,12 @@ pub enum Phase {
     /// No chunk has been played, received or published yet.
     #[default]
     Joining,
+    /// No origin answers this viewer or publisher.
+    Unreachable,
+    /// An origin answers, and the broadcast has not started.
+    Waiting,
+    /// The origins follow another publisher. This one takes over if that one fails.
+    Standby,
     /// An origin refused the viewer's token.
     Unauthorized,
     /// The origins and relays have no uplink left for this viewer's base layer.

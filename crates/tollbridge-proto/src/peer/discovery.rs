@@ -69,6 +69,10 @@ impl Discovery {
         }
     }
 
+    pub fn set_origins(&mut self, origins: &[Contact]) {
+        self.address_policy = AddressPolicy::new(origins);
+    }
+
     pub fn remove_neighbour(&mut self, id: SessionId) {
         self.standbys.retain(|standby| *standby != id);
         self.directory.remove_supplier(id);

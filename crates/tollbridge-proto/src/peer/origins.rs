@@ -4,7 +4,7 @@ use super::Peer;
 use super::tick::CHILD_TIMEOUT;
 use crate::allocation::Parent;
 use crate::membership::NeighbourKind;
-use crate::session::SessionId;
+use crate::session::{Contact, SessionConfig, SessionId};
 use crate::stream::MAX_STRIPE_COUNT;
 use crate::wire::{Message, Pong, TreePath};
 use crate::{Duration, Instant, Suite};
@@ -94,6 +94,21 @@ impl OriginState {
 }
 
 impl<S: Suite> Peer<S> {
+    /// Replaces the origins of the descriptor. A handshake with a removed address is abandoned; an
+    /// established session stays for as long as its origin answers.
+    pub fn set_origins(&mut self, now: Instant, origins: Vec<Contact>) {
+        self.discovery.set_origins(&origins);
+        for previous in std::mem::replace(&mut self.config.descriptor.origins, origins) {
+            if let Some(id) = self.sessions.find(&previous.key)
+                && !self.sessions.is_established(id)
+                && !self.config.descriptor.origins.contains(&previous)
+            {
+                self.remove_neighbour(now, id);
+            }
+        }
+        self.sessions.set_exempt_keys(SessionConfig::from(&self.config).exempt_keys);
+    }
+
     pub(super) fn maintain_origins(&mut self, now: Instant) {
         if self.is_publisher() {
             return self.maintain_feeds(now);

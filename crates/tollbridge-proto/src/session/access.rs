@@ -39,6 +39,10 @@ impl AccessControl {
         }
     }
 
+    pub fn set_exempt_keys(&mut self, exempt_keys: Vec<PublicKey>) {
+        self.exempt_keys = exempt_keys;
+    }
+
     pub fn get_local_credential(&self) -> &[u8] {
         &self.local_credential
     }

@@ -86,6 +86,11 @@ impl<S: Suite> Sessions<S> {
         }
     }
 
+    /// Replaces [`SessionConfig::exempt_keys`] for later handshakes.
+    pub fn set_exempt_keys(&mut self, exempt_keys: Vec<PublicKey>) {
+        self.access.set_exempt_keys(exempt_keys);
+    }
+
     /// Sets how initiations are answered from now on.
     pub fn set_inbound_policy(&mut self, policy: InboundPolicy) {
         self.inbound_policy = policy;
