@@ -5,14 +5,12 @@ use std::{array, mem};
 
 use tollbridge_proto::LAYER_COUNT;
 
+use super::audio::{AUDIO_KBPS, AudioEncoder};
 use super::config::{DEFAULT_LAYER_KBPS, validate_layer_kbps};
-use super::raw::SAMPLES_PER_MS;
 use super::video::{EncodedPicture, PicturePosition, VideoEncoder};
 use super::{EncoderError, RawChunk, ladder};
-use crate::payload::{AUDIO_PACKET_MS, AUDIO_SAMPLE_RATE, CHUNK_MS, Frame, LayerPayload};
+use crate::payload::{CHUNK_MS, Frame, LayerPayload};
 
-const AUDIO_KBPS: usize = 24;
-const AUDIO_PACKET_BYTES: usize = AUDIO_KBPS * AUDIO_PACKET_MS as usize / 8;
 /// An upper bound of the bytes in a payload that are neither VP9 nor Opus data.
 const FRAMING_BYTES: usize = 48;
 
@@ -59,7 +57,7 @@ pub(super) struct ChunkReport {
 /// each other layer within 1.25 times theirs.
 pub struct ChunkEncoder {
     keyframe_interval_chunks: u32,
-    audio: opus::Encoder,
+    audio: AudioEncoder,
     video: VideoEncoder,
     layer_kbps: [u32; LAYER_COUNT],
     next_chunk: Option<u32>,
@@ -71,13 +69,9 @@ impl ChunkEncoder {
     /// Creates an encoder that uses up to `core_count` cores, and starts each chunk whose number is
     /// a multiple of `keyframe_interval_chunks` with a keyframe.
     pub fn new(core_count: usize, keyframe_interval_chunks: u32) -> Result<Self, EncoderError> {
-        let mut audio =
-            opus::Encoder::new(AUDIO_SAMPLE_RATE, opus::Channels::Mono, opus::Application::Audio)?;
-        audio.set_bitrate(opus::Bitrate::Bits(AUDIO_KBPS as i32 * 1000))?;
-        audio.set_vbr(false)?;
         Ok(Self {
             keyframe_interval_chunks,
-            audio,
+            audio: AudioEncoder::new()?,
             video: VideoEncoder::new(core_count),
             layer_kbps: DEFAULT_LAYER_KBPS,
             next_chunk: None,
@@ -107,9 +101,7 @@ impl ChunkEncoder {
         self.video.start_chunk(array::from_fn(|layer| get_video_budget(self.layer_kbps, layer)));
 
         let pictures = self.encode_pictures(raw, plan)?;
-        let audio_packets = (raw.samples.chunks(usize::from(AUDIO_PACKET_MS) * SAMPLES_PER_MS))
-            .map(|samples| self.audio.encode_vec(samples, AUDIO_PACKET_BYTES))
-            .collect::<Result<Vec<_>, _>>()?;
+        let audio_packets = self.audio.encode_samples(&raw.samples[..])?;
         let keyframe = pictures.first().filter(|picture| picture.is_keyframe);
         Ok(EncodedChunk {
             chunk: plan.chunk,

@@ -5,6 +5,7 @@
 //! [`Encoder`] is that whole pipeline; [`ChunkEncoder`] is its codec stage, which reads no feed.
 
 mod activity;
+mod audio;
 mod chunk;
 mod config;
 mod error;
@@ -42,7 +43,7 @@ pub enum Output {
     Chunk(EncodedChunk),
     /// Publish nothing, because the feed has not started or has stalled.
     NoFeed,
-    /// The source file has ended.
+    /// The source file has ended, or the feed is exhausted after [`Encoder::end_feed`].
     End,
 }
 
@@ -67,6 +68,7 @@ pub struct EncoderStatus {
 struct Controls {
     layer_kbps: [u32; LAYER_COUNT],
     is_keyframe_requested: bool,
+    is_end_requested: bool,
     status: EncoderStatus,
 }
 
@@ -95,6 +97,7 @@ impl Encoder {
         let controls = Arc::new(Mutex::new(Controls {
             layer_kbps: config.layer_kbps,
             is_keyframe_requested: false,
+            is_end_requested: false,
             status: EncoderStatus::default(),
         }));
         let clock = ChunkClock { first_chunk, first_chunk_time };
@@ -124,6 +127,12 @@ impl Encoder {
     /// Starts the next chunk that is encoded with a keyframe.
     pub fn request_keyframe(&self) {
         lock_mutex(&self.controls).is_keyframe_requested = true;
+    }
+
+    /// Closes the source without blocking. [`Self::wait_for_output`] then returns the chunks of all
+    /// input that was sent before this call, followed by [`Output::End`]. Later calls do nothing.
+    pub fn end_feed(&self) {
+        lock_mutex(&self.controls).is_end_requested = true;
     }
 
     /// Returns a snapshot of the encoder.

@@ -76,6 +76,9 @@ impl Worker {
     }
 
     fn produce_output(&mut self, chunk: u32, due_time: Instant) -> Result<Output, EncoderError> {
+        if lock_mutex(&self.controls).is_end_requested {
+            self.ingest.close_source();
+        }
         let output = match self.ingest.read_chunk()? {
             FeedRead::Chunk(raw) => Output::Chunk(self.encode_chunk(&raw, chunk, due_time)?),
             FeedRead::Underrun => Output::NoFeed,

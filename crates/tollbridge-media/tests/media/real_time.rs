@@ -251,3 +251,22 @@ fn udp_feed_survives_a_reconnection() {
     let output = format!("-f mpegts {}?pkt_size=1316", encoder.get_source());
     assert_reconnection(&mut encoder, &output);
 }
+
+#[test]
+fn end_of_feed_follows_all_input_that_was_sent() {
+    for (source, format) in [("rtmp://:0", "flv"), ("udp://:0", "mpegts")] {
+        let mut encoder = start_encoder(source, None).unwrap();
+        let suffix = if format == "flv" { "/live/key" } else { "?pkt_size=1316" };
+        let mut sender =
+            Sender::start(&format!("-t 4 -f {format} {}{suffix}", encoder.get_source()));
+        let mut chunks = Vec::new();
+        while sender.0.try_wait().unwrap().is_none() {
+            if let Output::Chunk(encoded) = encoder.wait_for_output().unwrap() {
+                chunks.push(encoded);
+            }
+        }
+        encoder.end_feed();
+        let remaining_count = read_chunks(&mut encoder, 100).len();
+        assert!((5..20).contains(&remaining_count), "{source}: {remaining_count} chunks");
+    }
+}

@@ -68,7 +68,7 @@ impl Decoder {
     pub(super) fn wait_for_exit(mut self, feed: &Feed) -> Result<DecoderExit, EncoderError> {
         drop(self.child.stdin.take());
         while self.media_reader.as_ref().is_some_and(|reader| !reader.is_finished()) {
-            if feed.is_stopping() {
+            if feed.is_aborted() {
                 self.child.kill().map_err(EncoderError::StartFfmpeg)?;
             }
             thread::sleep(POLL_INTERVAL);

@@ -17,8 +17,8 @@ mod udp;
 use std::fs::File;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use super::{EncoderConfig, EncoderError, RawChunk, ScopedThread, Source, ladder, lock_mutex};
 use buffer::FeedBuffer;
@@ -29,6 +29,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least time between two starts of ffmpeg after a failure.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+/// A closed listener still reads for this long, because sent data may be in transit.
+const CLOSE_DELAY: Duration = Duration::from_millis(300);
 
 /// The result of reading one chunk interval from the feed.
 pub(super) enum FeedRead {
@@ -45,12 +47,22 @@ struct Feed {
     height_limit: AtomicU32,
     buffer: Mutex<FeedBuffer>,
     fatal_error: Mutex<Option<EncoderError>>,
-    is_stopping: AtomicBool,
+    /// When the source stops reading. The decoder still drains the input that it has.
+    close_time: OnceLock<Instant>,
+    /// Whether the reader is gone, so that buffered input is discarded.
+    is_aborted: AtomicBool,
 }
 
 impl Feed {
+    /// Returns whether the source must stop reading.
     fn is_stopping(&self) -> bool {
-        self.is_stopping.load(Ordering::Relaxed)
+        self.is_aborted() || self.close_time.get().is_some_and(|&time| Instant::now() >= time)
+    }
+
+    /// Returns whether the decoder must stop without draining its input.
+    fn is_aborted(&self) -> bool {
+        let is_file = matches!(self.source, Source::File(_) | Source::TestPattern);
+        self.is_aborted.load(Ordering::Relaxed) || (is_file && self.close_time.get().is_some())
     }
 }
 
@@ -80,7 +92,8 @@ impl Ingest {
             height_limit: AtomicU32::new(u32::MAX),
             buffer: Mutex::new(FeedBuffer::new(is_live)),
             fatal_error: Mutex::default(),
-            is_stopping: AtomicBool::new(false),
+            close_time: OnceLock::new(),
+            is_aborted: AtomicBool::new(false),
         });
         let thread_feed = Arc::clone(&feed);
         let _thread = ScopedThread::spawn(move || match task(&thread_feed) {
@@ -99,6 +112,11 @@ impl Ingest {
         self.feed.height_limit.store(height, Ordering::Relaxed);
     }
 
+    /// Ends the feed after the input that has been sent so far.
+    pub(super) fn close_source(&self) {
+        self.feed.close_time.get_or_init(|| Instant::now() + CLOSE_DELAY);
+    }
+
     /// Takes the next 200 ms of the feed, without blocking.
     pub(super) fn read_chunk(&self) -> Result<FeedRead, EncoderError> {
         match lock_mutex(&self.feed.fatal_error).take() {
@@ -110,7 +128,7 @@ impl Ingest {
 
 impl Drop for Ingest {
     fn drop(&mut self) {
-        self.feed.is_stopping.store(true, Ordering::Relaxed);
+        self.feed.is_aborted.store(true, Ordering::Relaxed);
     }
 }
 
