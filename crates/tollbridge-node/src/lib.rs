@@ -4,6 +4,7 @@
 //! - [`NodeHandle`] controls it from other threads, and creates a [`ChunkReader`] for each player.
 //! - [`Service`] adds the HTTP interface and the drain on SIGTERM, on a second thread.
 //! - [`files`] reads descriptors and keys, and [`publisher`] signs a feed.
+//! - [`limits`] keeps a viewer's limits across restarts, and [`quantity`] parses typed ones.
 //!
 //! No native library is needed unless the `encoder` feature is on.
 //!
@@ -18,9 +19,11 @@ mod clock;
 pub mod files;
 mod handle;
 mod http;
+pub mod limits;
 mod node;
 mod playout;
 pub mod publisher;
+pub mod quantity;
 mod service;
 mod socket;
 

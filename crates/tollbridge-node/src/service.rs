@@ -9,17 +9,20 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tollbridge_proto::Phase;
 
+use crate::limits::LimitsStore;
 use crate::{NodeHandle, http};
 
 const PHASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a [`Service`] does.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Default)]
 pub struct ServiceConfig {
     /// Where to serve the HTTP interface, if anywhere. Port 0 selects a free port.
     pub http_address: Option<SocketAddr>,
     /// Host names that HTTP requests may use, besides `localhost` and IP addresses.
     pub http_host_names: Vec<String>,
+    /// Where a viewer saves the limits that `PATCH /limits` sets, if anywhere.
+    pub limits_store: Option<LimitsStore>,
     /// Whether SIGTERM and SIGINT drain the node. The handlers stay for the life of the process.
     pub drain_on_signal: bool,
 }
@@ -51,11 +54,7 @@ impl Service {
         let thread = std::thread::Builder::new().name("service".into()).spawn(move || {
             runtime.spawn(log_phase_changes(node.clone()));
             match listener {
-                Some(listener) => runtime.block_on(http::serve_connections(
-                    listener,
-                    node,
-                    config.http_host_names,
-                )),
+                Some(listener) => runtime.block_on(http::serve_connections(listener, node, config)),
                 None => runtime.block_on(node.wait_until_stopped()),
             }
         })?;

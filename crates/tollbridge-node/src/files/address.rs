@@ -6,16 +6,12 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
-/// RFC 1035, section 2.3.4, less the length octets at both ends.
-const MAX_HOST_NAME_LENGTH: usize = 253;
+use super::HostPort;
 
-/// `HOST:PORT`, where the host is a DNS name, an IPv4 address, or an IPv6 address in brackets.
+/// A [`HostPort`] that a datagram can be sent to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct OriginAddress {
-    host: String,
-    port: u16,
-}
+pub struct OriginAddress(HostPort);
 
 /// Text that is not an [`OriginAddress`].
 #[derive(Debug, thiserror::Error)]
@@ -25,7 +21,7 @@ pub struct InvalidAddress(String);
 impl OriginAddress {
     /// Returns the UDP port.
     pub fn get_port(&self) -> u16 {
-        self.port
+        self.0.get_port()
     }
 
     /// Returns the host's first IPv4 address and its first IPv6 address, where it has them.
@@ -41,26 +37,22 @@ impl FromStr for OriginAddress {
 
     fn from_str(text: &str) -> Result<Self, InvalidAddress> {
         let create_error = || InvalidAddress(text.to_owned());
-        let (host, port) = text.trim().rsplit_once(':').ok_or_else(create_error)?;
-        let port = port.parse().ok().filter(|&port| port != 0).ok_or_else(create_error)?;
-        let is_valid = match text.trim().parse::<SocketAddr>() {
-            Ok(address) => !address.ip().is_unspecified() && !address.ip().is_multicast(),
-            Err(_) => is_host_name(host),
+        let host_port: HostPort = text.parse().map_err(|_| create_error())?;
+        let is_unicast = match host_port {
+            HostPort::Literal(address) => {
+                !address.ip().is_unspecified() && !address.ip().is_multicast()
+            }
+            HostPort::Named(..) => true,
         };
-        is_valid.then(|| Self { host: host.to_owned(), port }).ok_or_else(create_error)
+        (is_unicast && host_port.get_port() != 0)
+            .then_some(Self(host_port))
+            .ok_or_else(create_error)
     }
-}
-
-/// A name needs a letter: a resolver would read `10.1` as the address 10.0.0.1.
-fn is_host_name(host: &str) -> bool {
-    host.len() <= MAX_HOST_NAME_LENGTH
-        && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
-        && host.bytes().any(|byte| byte.is_ascii_alphabetic())
 }
 
 impl fmt::Display for OriginAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}:{}", self.host, self.port)
+        self.0.fmt(formatter)
     }
 }
 

@@ -2,18 +2,22 @@
 
 mod address;
 mod descriptor;
+mod host_port;
 mod publisher_state;
+mod writing;
 
 use std::fs::File;
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 
 pub use address::{InvalidAddress, OriginAddress};
 pub use descriptor::{Descriptor, DescriptorError, KeyBytes, Origin};
+pub use host_port::{HostPort, InvalidHostPort};
 pub use publisher_state::{PublisherState, StateError};
+pub use writing::{CreatedFiles, NewFile, create_files, replace_file};
 
 /// The permissions of a file that only its owner may read.
 pub const SECRET_FILE_MODE: u32 = 0o600;
@@ -35,11 +39,11 @@ pub struct FileError {
 }
 
 impl FileError {
-    fn new(path: &Path, cause: io::Error) -> Self {
+    pub(crate) fn new(path: &Path, cause: io::Error) -> Self {
         Self { path: path.into(), cause }
     }
 
-    fn from_contents(path: &Path, message: impl ToString) -> Self {
+    pub(crate) fn from_contents(path: &Path, message: impl ToString) -> Self {
         Self::new(path, io::Error::new(io::ErrorKind::InvalidData, message.to_string()))
     }
 }
@@ -77,18 +81,6 @@ pub fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Fil
         0 => convert_error("", error.inner()),
         _ => convert_error(&format!("{}: ", error.path()), error.inner()),
     })
-}
-
-/// Creates `path` with the permissions `mode` and flushes it to disk. It never replaces a file.
-pub fn create_file(path: &Path, contents: &str, mode: u32) -> Result<(), FileError> {
-    let write_file = || {
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        file.write_all(contents.as_bytes())?;
-        file.sync_all()?;
-        let directory = std::path::absolute(path)?.with_file_name(".");
-        File::open(directory)?.sync_all()
-    };
-    write_file().map_err(|cause| FileError::new(path, cause))
 }
 
 /// Reads a secret key, stored as 64 hexadecimal digits.

@@ -1,12 +1,13 @@
-//! Status, health and the user's limits.
+//! Status, health and the end of the broadcast.
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use serde::{Deserialize, Deserializer, Serialize};
-use tollbridge_proto::{Bitrate, LAYER_COUNT, Phase, Role, SkipReason, Status, ViewerLimits};
+use serde::Serialize;
+use tollbridge_proto::{Phase, Role, SkipReason, Status};
 
 use crate::NodeHandle;
+use crate::limits::LimitSet;
 
 /// The age of the newest base segment above which the feed counts as stalled: ten chunks.
 const MAX_BASE_AGE_MS: u64 = 2_000;
@@ -17,31 +18,9 @@ pub(super) struct StatusBody {
     version: &'static str,
     playout_delay_ms: u64,
     skip_reason: Option<SkipReason>,
-    limits: LimitsBody,
+    limits: LimitSet,
     #[serde(flatten)]
     status: Status,
-}
-
-#[derive(Serialize)]
-pub(super) struct LimitsBody {
-    relay: bool,
-    max_upload_kbps: Option<u64>,
-    max_layer: usize,
-    upload_quota_bytes: Option<u64>,
-}
-
-/// A JSON merge patch: an absent field keeps its limit, and `null` removes it.
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub(super) struct LimitsPatch {
-    #[serde(deserialize_with = "deserialize_present")]
-    relay: Option<bool>,
-    #[serde(deserialize_with = "deserialize_present")]
-    max_upload_kbps: Option<Option<u64>>,
-    #[serde(deserialize_with = "deserialize_present")]
-    max_layer: Option<Option<usize>>,
-    #[serde(deserialize_with = "deserialize_present")]
-    upload_quota_bytes: Option<Option<u64>>,
 }
 
 pub(super) async fn get_status(State(node): State<NodeHandle>) -> Json<StatusBody> {
@@ -61,20 +40,6 @@ pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, S
         Ok(()) => (StatusCode::OK, "ok\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }
-}
-
-pub(super) async fn get_limits(State(node): State<NodeHandle>) -> Json<LimitsBody> {
-    Json(node.get_limits().await.into())
-}
-
-pub(super) async fn patch_limits(
-    State(node): State<NodeHandle>,
-    Json(patch): Json<LimitsPatch>,
-) -> Result<Json<LimitsBody>, (StatusCode, String)> {
-    patch.validate_fields().map_err(|reason| (StatusCode::UNPROCESSABLE_ENTITY, reason + "\n"))?;
-    let limits = (node.update_limits(move |limits| patch.apply_to(limits)).await)
-        .map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")))?;
-    Ok(Json(limits.into()))
 }
 
 pub(super) async fn post_end(State(node): State<NodeHandle>) -> (StatusCode, &'static str) {
@@ -100,45 +65,4 @@ pub(super) fn get_role_name(role: Role) -> &'static str {
         Role::Origin => "origin",
         Role::Viewer => "viewer",
     }
-}
-
-impl LimitsPatch {
-    fn validate_fields(&self) -> Result<(), String> {
-        if let Some(Some(layer @ LAYER_COUNT..)) = self.max_layer {
-            return Err(format!("max_layer: expected 0 to {}, found {layer}", LAYER_COUNT - 1));
-        }
-        if self.max_upload_kbps == Some(Some(0)) {
-            return Err("max_upload_kbps: expected at least 1; to stop relaying, set relay".into());
-        }
-        Ok(())
-    }
-
-    fn apply_to(&self, limits: &mut ViewerLimits) {
-        limits.relay = self.relay.unwrap_or(limits.relay);
-        limits.upload_quota_bytes = self.upload_quota_bytes.unwrap_or(limits.upload_quota_bytes);
-        if let Some(kbps) = self.max_upload_kbps {
-            limits.max_upload = kbps.map(Bitrate::from_kbps);
-        }
-        if let Some(layer) = self.max_layer {
-            limits.max_layer_count = layer.map_or(LAYER_COUNT, |layer| layer + 1);
-        }
-    }
-}
-
-impl From<ViewerLimits> for LimitsBody {
-    fn from(limits: ViewerLimits) -> Self {
-        Self {
-            relay: limits.relay,
-            max_upload_kbps: limits.max_upload.map(Bitrate::as_kbps),
-            max_layer: limits.max_layer_count.saturating_sub(1),
-            upload_quota_bytes: limits.upload_quota_bytes,
-        }
-    }
-}
-
-/// Distinguishes a field that is `null` from one that is absent.
-fn deserialize_present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    T::deserialize(deserializer).map(Some)
 }

@@ -3,6 +3,7 @@
 mod assets;
 mod control;
 mod guard;
+mod limits;
 mod metrics;
 mod streams;
 
@@ -23,7 +24,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tollbridge_proto::{Phase, Role};
 
-use crate::NodeHandle;
+use crate::{NodeHandle, ServiceConfig};
 
 /// Open connections. Further clients wait in the listen queue, which has the same length.
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -54,9 +55,9 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn serve_connections(
     listener: TcpListener,
     node: NodeHandle,
-    host_names: Vec<String>,
+    config: ServiceConfig,
 ) {
-    let router = build_router(node.clone(), host_names);
+    let router = build_router(node.clone(), config);
     let shutdown = GracefulShutdown::new();
     tokio::select! {
         () = accept_connections(listener, router, &shutdown) => {}
@@ -101,7 +102,8 @@ async fn accept_connections(listener: TcpListener, router: Router, shutdown: &Gr
     }
 }
 
-fn build_router(node: NodeHandle, host_names: Vec<String>) -> Router {
+fn build_router(node: NodeHandle, config: ServiceConfig) -> Router {
+    let host_names = config.http_host_names;
     let router = Router::new()
         .route("/status", get(control::get_status))
         .route("/health", get(control::get_health))
@@ -111,7 +113,8 @@ fn build_router(node: NodeHandle, host_names: Vec<String>) -> Router {
         Role::Viewer => router
             .route("/chunks", get(streams::get_chunks))
             .route("/live.webm", get(streams::get_video))
-            .route("/limits", get(control::get_limits).patch(control::patch_limits)),
+            .route("/limits", get(limits::get_limits).patch(limits::patch_limits))
+            .layer(Extension(limits::SharedStore::new(config.limits_store.into()))),
         Role::Publisher { .. } => router.route("/end", post(control::post_end)),
         Role::Origin => router,
     };

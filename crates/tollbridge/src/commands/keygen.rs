@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use tollbridge_node::files::{
-    Descriptor, Origin, OriginAddress, PUBLIC_FILE_MODE, PublisherState, SECRET_FILE_MODE,
-    create_file, format_key_file,
+    Descriptor, NewFile, Origin, OriginAddress, PUBLIC_FILE_MODE, PublisherState, SECRET_FILE_MODE,
+    create_files, format_key_file,
 };
 use tollbridge_node::generate_random_bytes;
 use tollbridge_proto::stream::VerifyingKey;
@@ -43,34 +43,30 @@ pub struct Arguments {
 
 type OriginAddresses = Vec<OriginAddress>;
 
-/// The files to write: the name, the contents and the permissions of each.
+/// The files to write.
 #[derive(Default)]
-struct FileSet(Vec<(String, String, u32)>);
+struct FileSet(Vec<NewFile>);
 
-/// Writes the files, unless any of them exists.
+/// Writes the files, unless any of them exists. After an error, none of them remains.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut files = FileSet::default();
     let descriptor = create_stream(&arguments, &mut files)?;
     let url = descriptor.format_url();
     let state = PublisherState::format_initial_file(VerifyingKey(descriptor.verifying_key.0));
-    files.0.extend([
-        (STATE_FILE.into(), state, SECRET_FILE_MODE),
-        (URL_FILE.into(), format!("{url}\n"), PUBLIC_FILE_MODE),
-        (DESCRIPTOR_FILE.into(), descriptor.format_toml(), PUBLIC_FILE_MODE),
-    ]);
+    files.add_file(STATE_FILE.into(), state, SECRET_FILE_MODE);
+    files.add_file(URL_FILE.into(), format!("{url}\n"), PUBLIC_FILE_MODE);
+    files.add_file(DESCRIPTOR_FILE.into(), descriptor.format_toml(), PUBLIC_FILE_MODE);
 
     let directory = &arguments.output;
-    for (name, ..) in &files.0 {
+    for NewFile { name, .. } in &files.0 {
         let path = directory.join(name);
         let is_absent = path.symlink_metadata().is_err();
         ensure!(is_absent, "{}: already exists; choose another --output", path.display());
     }
-    std::fs::create_dir_all(directory).with_context(|| directory.display().to_string())?;
-    for (name, contents, mode) in &files.0 {
-        create_file(&directory.join(name), contents, *mode)?;
-    }
-    tracing::info!(directory = %directory.display(), file_count = files.0.len(), "created a stream");
+    let created = create_files(directory, &files.0)?;
     print_line(url)?;
+    created.keep_files();
+    tracing::info!(directory = %directory.display(), file_count = files.0.len(), "created a stream");
     Ok(ExitCode::SUCCESS)
 }
 
@@ -98,9 +94,13 @@ fn create_stream(arguments: &Arguments, files: &mut FileSet) -> anyhow::Result<D
 }
 
 impl FileSet {
+    fn add_file(&mut self, name: String, contents: String, mode: u32) {
+        self.0.push(NewFile { name, contents, mode });
+    }
+
     fn generate_key(&mut self, name: String) -> std::io::Result<[u8; 32]> {
         let key = generate_random_bytes()?;
-        self.0.push((name, format_key_file(&key), SECRET_FILE_MODE));
+        self.add_file(name, format_key_file(&key), SECRET_FILE_MODE);
         Ok(key)
     }
 }

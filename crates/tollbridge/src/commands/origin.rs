@@ -5,10 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use tollbridge_node::files::read_key_file;
+use tollbridge_node::quantity::parse_rate;
 use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::{Bitrate, Mechanisms, PeerConfig, Role, ViewerLimits};
 
-use crate::node_options::{NodeOptions, parse_rate};
+use crate::node_options::NodeOptions;
 use crate::stream_files::derive_session_key;
 
 const EXAMPLES: &str = "\
@@ -46,6 +47,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         limits: ViewerLimits { max_upload: arguments.max_upload, ..ViewerLimits::default() },
         mechanisms: Mechanisms::default(),
     };
-    arguments.node.run_node(config, origin.address.get_port())?;
+    arguments.node.run_node(config, origin.address.get_port(), None)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use tollbridge_netem::records::RunRecords;
+use tollbridge_node::files::{PUBLIC_FILE_MODE, replace_file};
 use tollbridge_testbed::check::check_run;
 use tollbridge_testbed::report::render_report;
 
@@ -31,8 +32,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let records = RunRecords::read(&arguments.directory)?;
     let result = check_run(&records).with_context(|| arguments.directory.display().to_string())?;
     let path = arguments.output.unwrap_or_else(|| arguments.directory.join("report.html"));
-    std::fs::write(&path, render_report(&records, &result))
-        .with_context(|| path.display().to_string())?;
+    replace_file(&path, &render_report(&records, &result), PUBLIC_FILE_MODE)?;
     print_line(path.display())?;
     Ok(ExitCode::SUCCESS)
 }

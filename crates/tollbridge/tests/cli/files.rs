@@ -1,5 +1,7 @@
 //! Key files, the configuration file, and errors in files and flags.
 
+mod failed_writes;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -37,7 +39,7 @@ fn bad_flags_and_files_are_named() {
         ("view stream.toml", &["requires a viewer token"]),
         ("view stream.toml --token-file short.key", &["short.key", "viewer token"]),
         ("view stream.toml --max-layer 5", &["--max-layer", "0..=4"]),
-        ("view stream.toml --max-upload 2MB", &["--max-upload", "2.5Mbit"]),
+        ("view stream.toml --max-upload 2MB", &["--max-upload", "bits or bytes", "16 Mbit/s"]),
         ("origin stream.toml --key short.key", &["short.key", "64 hexadecimal digits"]),
         ("origin stream.toml --key feed.key", &["feed.key", "does not match"]),
         ("token stream.toml --valid-for 0s", &["--valid-for", "at least 1s"]),

@@ -1,11 +1,13 @@
 //! The HTTP interface of nodes that carry no stream.
 
+mod limits;
+
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::harness::{NodeProcess, Stream, TIMEOUT};
 use crate::player::Player;
@@ -36,33 +38,6 @@ fn other_sites_can_neither_read_nor_control_a_node() {
     assert_eq!(response.headers()["cross-origin-resource-policy"], "same-origin");
     let policy = response.headers()["content-security-policy"].to_str().unwrap();
     assert!(policy.contains("frame-ancestors 'none'"));
-}
-
-#[test]
-fn patch_changes_only_the_named_limits_and_a_bad_one_changes_nothing() {
-    let stream = Stream::create(&["127.0.0.1"], "");
-    let viewer = stream.start_viewer("--max-upload 2Mbit --max-layer 3 --upload-quota 5GB");
-    let patch_limits = |body: &str| {
-        let mut response = viewer.send_request("PATCH", "/limits", &[JSON], body);
-        (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
-    };
-    assert_eq!(patch_limits(r#"{"relay": false, "max_upload_kbps": null}"#).0, 200);
-    for (body, field) in [
-        (r#"{"relay": true, "max_layer": 5}"#, "max_layer"),
-        (r#"{"max_upload_kbps": 0}"#, "max_upload_kbps"),
-        (r#"{"upload_quota_bytes": -1}"#, "upload_quota_bytes"),
-        (r#"{"relay": null}"#, "relay"),
-        (r#"{"layer": 1}"#, "layer"),
-    ] {
-        let (status, message) = patch_limits(body);
-        assert!(status == 422 && message.contains(field), "{body}: {status} {message}");
-    }
-    assert_eq!(patch_limits("{").0, 400);
-    assert_eq!(patch_limits(&format!("{:2000}", "{}")).0, 413);
-    let expected = json!({
-        "relay": false, "max_upload_kbps": null, "max_layer": 3, "upload_quota_bytes": 5e9 as u64,
-    });
-    assert_eq!(get_limits(&viewer), expected);
 }
 
 #[test]

@@ -1,17 +1,17 @@
 //! `tollbridge view`.
 
+mod limit_options;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use bytesize::ByteSize;
 use tollbridge_node::files::{normalize_pasted_text, read_text_file};
 use tollbridge_proto::session::ViewerToken;
-use tollbridge_proto::{Bitrate, LAYER_COUNT, PeerConfig, ViewerLimits};
+use tollbridge_proto::{PeerConfig, Role};
 
-use crate::node_options::{NodeOptions, parse_rate};
-
-const TOP_LAYER: u8 = LAYER_COUNT as u8 - 1;
+use crate::node_options::NodeOptions;
+use limit_options::LimitOptions;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -25,19 +25,8 @@ Examples:
 pub struct Arguments {
     #[command(flatten)]
     node: NodeOptions,
-    /// The highest rate to send at, such as 800kbit or 2Mbit [default: the measured uplink]
-    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE", value_parser = parse_rate)]
-    max_upload: Option<Bitrate>,
-    /// The highest layer to receive; 0 is the base layer
-    #[arg(long, env = "TOLLBRIDGE_MAX_LAYER", value_name = "LAYER", default_value_t = TOP_LAYER)]
-    #[arg(value_parser = clap::value_parser!(u8).range(0..=i64::from(TOP_LAYER)))]
-    max_layer: u8,
-    /// Send no media to other viewers
-    #[arg(long, env = "TOLLBRIDGE_NO_RELAY", value_parser = clap::builder::BoolishValueParser::new())]
-    no_relay: bool,
-    /// Stop relaying after this much has been sent, such as 500MB or 5GB
-    #[arg(long, env = "TOLLBRIDGE_UPLOAD_QUOTA", value_name = "SIZE")]
-    upload_quota: Option<ByteSize>,
+    #[command(flatten)]
+    limits: LimitOptions,
     /// A file that holds the viewer token
     #[arg(long, env = "TOLLBRIDGE_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -54,14 +43,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         token.is_some() || descriptor.token_key.is_none(),
         "this stream requires a viewer token; set --token-file or TOLLBRIDGE_TOKEN"
     );
-    let limits = ViewerLimits {
-        relay: !arguments.no_relay,
-        max_upload: arguments.max_upload,
-        max_layer_count: usize::from(arguments.max_layer) + 1,
-        upload_quota_bytes: arguments.upload_quota.map(|size| size.as_u64()),
-    };
+    let http_address = arguments.node.find_http_address(Role::Viewer)?;
+    let store = arguments.limits.open_store(&descriptor, http_address)?;
+    let limits = store.get_initial_limits().into();
     let defaults = tollbridge_node::create_viewer_config(descriptor.resolve_origins()?)?;
-    arguments.node.run_node(PeerConfig { token, limits, ..defaults }, 0)?;
+    arguments.node.run_node(PeerConfig { token, limits, ..defaults }, 0, Some(store))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,0 +1,97 @@
+//! Which file holds a viewer's saved limits.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::files::FileError;
+
+/// Where a viewer saves its limits. Nothing is created before the first change.
+#[derive(Debug)]
+pub struct LimitsLocation(State);
+
+#[derive(Debug)]
+enum State {
+    Selected {
+        path: PathBuf,
+        _lock: Option<File>,
+    },
+    /// Every existing file of the series belongs to a running viewer.
+    Unselected {
+        stem: PathBuf,
+    },
+}
+
+impl LimitsLocation {
+    /// Selects the file `path`.
+    pub fn select_file(path: PathBuf) -> Self {
+        Self(State::Selected { path, _lock: None })
+    }
+
+    /// Selects the first of `STEM-0.toml`, `STEM-1.toml` and so on that no running viewer holds,
+    /// for viewers that nothing else tells apart.
+    pub fn select_unused_file(stem: PathBuf) -> Self {
+        let state = lock_first_unused(&stem, |path| File::open(path));
+        Self(state.unwrap_or(State::Unselected { stem }))
+    }
+
+    /// Returns the selected file, which need not exist.
+    pub(super) fn get_path(&self) -> Option<&Path> {
+        match &self.0 {
+            State::Selected { path, .. } => Some(path),
+            State::Unselected { .. } => None,
+        }
+    }
+
+    /// Creates the directory, selects a new file if none is selected, and returns its path.
+    pub(super) fn prepare_path(&mut self) -> Result<PathBuf, FileError> {
+        let (State::Selected { path, .. } | State::Unselected { stem: path }) = &self.0;
+        let convert_error = |cause| FileError::new(path, cause);
+        path.parent().map_or(Ok(()), fs::create_dir_all).map_err(convert_error)?;
+        if self.get_path().is_some() {
+            return Ok(path.clone());
+        }
+        self.0 = lock_first_unused(path, |path| File::create_new(path)).map_err(convert_error)?;
+        self.prepare_path()
+    }
+}
+
+/// The lock is on a separate file, because saving replaces the file of limits.
+fn lock_first_unused(stem: &Path, open: fn(&Path) -> io::Result<File>) -> io::Result<State> {
+    for index in 0..u32::MAX {
+        let build_path = |extension| {
+            let mut path = stem.as_os_str().to_owned();
+            path.push(format!("-{index}.{extension}"));
+            PathBuf::from(path)
+        };
+        let lock = match open(&build_path("lock")) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => continue,
+            result => result?,
+        };
+        match lock.try_lock() {
+            Ok(()) => return Ok(State::Selected { path: build_path("toml"), _lock: Some(lock) }),
+            Err(TryLockError::WouldBlock) => {}
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    Err(io::ErrorKind::ResourceBusy.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_viewers_get_different_files_and_a_restarted_one_gets_its_own() {
+        let directory = tempfile::tempdir().unwrap();
+        let stem = directory.path().join("state/viewer-127.0.0.1");
+        let select = || LimitsLocation::select_unused_file(stem.clone());
+        let (mut first, mut second) = (select(), select());
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+        let paths = [first.prepare_path().unwrap(), second.prepare_path().unwrap()];
+        assert_ne!(paths[0], paths[1]);
+        assert_eq!(select().get_path(), None);
+        drop(second);
+        assert_eq!(select().get_path(), Some(&*paths[1]));
+    }
+}

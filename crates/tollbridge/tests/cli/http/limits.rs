@@ -1,0 +1,141 @@
+//! A viewer's limits: patches, typed text, and restarts.
+
+use std::fs;
+use std::net::TcpListener;
+
+use serde_json::{Value, json};
+
+use super::{JSON, get_limits};
+use crate::harness::{NodeProcess, Stream};
+
+#[test]
+fn patch_changes_only_the_named_limits_and_a_bad_one_changes_nothing() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let viewer = start_viewer(&stream, "--max-upload 2Mbit --max-layer 3 --upload-quota 5GB");
+    assert_eq!(patch_limits(&viewer, r#"{"relay": false, "max_upload_kbps": null}"#).0, 200);
+    for (body, expected) in [
+        (r#"{"relay": true, "max_layer": 5}"#, "max_layer"),
+        (r#"{"max_upload_kbps": 0}"#, "max_upload_kbps"),
+        (r#"{"max_upload_kbps": 1.5}"#, "max_upload_kbps"),
+        (r#"{"max_upload_kbps": "2000"}"#, "max_upload_kbps"),
+        (r#"{"upload_quota_bytes": -1}"#, "upload_quota_bytes"),
+        (r#"{"relay": null}"#, "relay"),
+        (r#"{"relay": "true"}"#, "relay"),
+        (r#"{"relay": false, "relay": true}"#, "duplicate field `relay`"),
+        (r#"{"layer": 1}"#, "layer"),
+        (r#"{"relay": true, "upload_quota": "abc"}"#, r#"upload_quota: "abc" is not a size"#),
+        (r#"{"upload_quota": ""}"#, "upload_quota"),
+        (r#"{"max_upload": "1,5"}"#, "has no unit"),
+        (r#"{"max_upload": "2Mbit", "max_upload_kbps": 5}"#, "same limit"),
+        ("[true]", "a JSON object"),
+        ("[]", "a JSON object"),
+        ("null", "a JSON object"),
+        ("true", "a JSON object"),
+    ] {
+        let (status, message) = patch_limits(&viewer, body);
+        assert!(status == 422 && message.contains(expected), "{body}: {status} {message}");
+    }
+    for body in ["", "{", r#"{"relay": true} x"#] {
+        assert_eq!(patch_limits(&viewer, body).0, 400, "{body}");
+    }
+    assert_eq!(patch_limits(&viewer, &format!("{:2000}", "{}")).0, 413);
+    assert_eq!(get_limits(&viewer), build_limits(false, None, 3, Some(5_000_000_000)));
+}
+
+#[test]
+fn flags_configuration_and_patches_read_typed_text_alike() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let expected = build_limits(true, Some(1500), 4, Some(2_500_000_000));
+    let config = "[view]\nmax_upload = '1,5 Mb/s'\nupload_quota = '2,5 GB'\n";
+    fs::write(stream.get_path("node.toml"), config).unwrap();
+    for flags in ["--max-upload 1,5Mb/s --upload-quota 2,5GB", "--config node.toml"] {
+        assert_eq!(get_limits(&start_viewer(&stream, flags)), expected, "{flags}");
+    }
+    let patch = r#"{"max_upload": "1,5 Mb/s", "upload_quota": "2,5 GB"}"#;
+    let (_, body) = patch_limits(&start_viewer(&stream, ""), patch);
+    assert_eq!(serde_json::from_str::<Value>(&body).unwrap(), expected);
+}
+
+#[test]
+fn limits_survive_a_crash_and_yield_only_to_a_changed_flag() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let viewer = start_viewer(&stream, "--max-upload 2Mbit");
+    std::thread::scope(|scope| {
+        for patch in [
+            r#"{"relay": false}"#,
+            r#"{"max_upload_kbps": 500}"#,
+            r#"{"max_layer": 1}"#,
+            r#"{"upload_quota_bytes": 7}"#,
+        ] {
+            scope.spawn(|| assert_eq!(patch_limits(&viewer, patch).0, 200));
+        }
+    });
+    drop(viewer);
+    for (flags, expected) in [
+        ("--max-upload 2Mbit", build_limits(false, Some(500), 1, Some(7))),
+        ("--max-upload 3Mbit --max-layer 4", build_limits(false, Some(3000), 4, Some(7))),
+        ("", build_limits(false, Some(500), 1, Some(7))),
+    ] {
+        assert_eq!(get_limits(&start_viewer(&stream, flags)), expected, "{flags}");
+    }
+    patch_limits(&start_viewer(&stream, ""), r#"{"relay": true, "max_upload": null}"#);
+    assert_eq!(get_limits(&start_viewer(&stream, "")), build_limits(true, None, 1, Some(7)));
+}
+
+#[test]
+fn viewers_on_one_machine_keep_separate_limits() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let flags = [format!("--http localhost:{port}"), String::new(), String::new()];
+    let viewers: Vec<_> = (flags.iter().enumerate())
+        .map(|(layer, flags)| {
+            let viewer = start_viewer(&stream, flags);
+            assert_eq!(get_limits(&viewer)["max_layer"], 4);
+            patch_limits(&viewer, &json!({ "max_layer": layer }).to_string());
+            viewer
+        })
+        .collect();
+    drop(viewers);
+    let viewers = flags.map(|flags| start_viewer(&stream, &flags));
+    assert_eq!(viewers.each_ref().map(|viewer| get_limits(viewer)["max_layer"].take()), [0, 1, 2]);
+}
+
+#[test]
+fn limit_that_cannot_be_saved_applies_and_is_saved_with_the_next_patch() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    fs::write(stream.get_path("state"), "not a directory").unwrap();
+    let viewer = start_viewer(&stream, "");
+    let (status, body) = patch_limits(&viewer, r#"{"relay": false}"#);
+    assert!(status == 200 && body.contains("save_error"), "{status} {body}");
+    assert_eq!(get_limits(&viewer)["relay"], false);
+    fs::remove_file(stream.get_path("state")).unwrap();
+    assert!(!patch_limits(&viewer, "{}").1.contains("save_error"));
+    drop(viewer);
+    assert_eq!(get_limits(&start_viewer(&stream, ""))["relay"], false);
+}
+
+#[test]
+fn damaged_limits_file_stops_the_viewer() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    fs::write(stream.get_path("limits.toml"), "[saved]\nrelay = fals").unwrap();
+    let output = stream.run_command("view stream.toml --limits-file limits.toml");
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("limits.toml: line 2"), "{output:?}");
+}
+
+fn start_viewer(stream: &Stream, flags: &str) -> NodeProcess {
+    let mut command = stream.build_command(&format!("view stream.toml {flags}"));
+    command.env("XDG_STATE_HOME", stream.get_path("state"));
+    NodeProcess::start(command)
+}
+
+fn patch_limits(viewer: &NodeProcess, body: &str) -> (u16, String) {
+    let mut response = viewer.send_request("PATCH", "/limits", &[JSON], body);
+    (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+}
+
+fn build_limits(relay: bool, kbps: Option<u64>, layer: usize, quota: Option<u64>) -> Value {
+    json!({
+        "relay": relay, "max_upload_kbps": kbps, "max_layer": layer, "upload_quota_bytes": quota,
+    })
+}
