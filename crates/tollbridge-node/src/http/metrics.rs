@@ -95,19 +95,30 @@ fn add_counters(metrics: &Metrics, counters: &Counters) -> Result<()> {
 fn add_audience_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
     let audience = &status.audience;
     for (layer_count, viewer_count) in audience.layer_counts.into_iter().enumerate() {
-        let help = "Viewers of the whole stream, by the number of layers that they play.";
+        let help = "Viewers by the number of layers that they play; 0 is no picture.";
         let labels = [("layers", &*layer_count.to_string())];
         metrics.add_sample("audience_viewers", help, &labels, viewer_count.into())?;
     }
-    let help = "Chunks that viewers skipped in the last 10 s.";
-    metrics.add_sample("audience_recent_skips", help, &[], audience.recent_skip_count.into())?;
-    for (peers, budget_kbps, granted_kbps) in [
-        ("viewers", audience.viewer_budget_kbps, audience.viewer_granted_kbps),
-        ("origins", audience.origin_budget_kbps, audience.origin_granted_kbps),
-    ] {
+    #[rustfmt::skip]
+    let totals = [
+        ("audience_recent_skips", "Chunks that viewers skipped in the last 10 s.", audience.recent_skip_count.into()),
+        ("audience_origins", "Origins that the audience metrics cover.", audience.origin_count.into()),
+        ("audience_missing_origins", "Origins that the audience metrics lack, with their viewers.", audience.missing_origin_count.into()),
+        ("audience_origin_sent_bytes_per_second", "Measured rate of all that origins send.", convert_rate(audience.origin_sent_kbps)),
+    ];
+    for (name, help, value) in totals {
+        metrics.add_sample(name, help, &[], value)?;
+    }
+    #[rustfmt::skip]
+    let uplinks = [
+        ("viewers", audience.viewer_budget_kbps, audience.viewer_granted_kbps, audience.viewer_media_kbps),
+        ("origins", audience.origin_budget_kbps, audience.origin_granted_kbps, audience.origin_media_kbps),
+    ];
+    for (peers, budget_kbps, granted_kbps, media_kbps) in uplinks {
         for (name, help, kbps) in [
             ("audience_budget_bytes_per_second", "Uplink that all peers may grant.", budget_kbps),
             ("audience_granted_bytes_per_second", "Uplink that all peers grant.", granted_kbps),
+            ("audience_media_bytes_per_second", "Measured rate of media and repairs.", media_kbps),
         ] {
             metrics.add_sample(name, help, &[("peers", peers)], convert_rate(kbps))?;
         }

@@ -9,7 +9,7 @@ use crate::LAYER_COUNT;
 
 const FIRST_BUCKET_INDEX: usize = LAYER_COUNT + 1;
 const FIRST_TOTAL_INDEX: usize = FIRST_BUCKET_INDEX + RATE_BUCKET_COUNT;
-const FIELD_COUNT: usize = FIRST_TOTAL_INDEX + 5;
+const FIELD_COUNT: usize = FIRST_TOTAL_INDEX + 10;
 
 /// The index and the value of each non-zero field.
 type SparseFields = SmallVec<[(u8, u64); FIELD_COUNT]>;
@@ -26,6 +26,11 @@ impl AudienceSummary {
             self.viewer_granted_kbps,
             self.origin_budget_kbps,
             self.origin_granted_kbps,
+            self.viewer_media_kbps,
+            self.origin_media_kbps,
+            self.origin_sent_kbps,
+            self.origin_count.into(),
+            self.missing_origin_count.into(),
         ]);
         fields
     }
@@ -33,16 +38,19 @@ impl AudienceSummary {
     /// The inverse of [`to_fields`](Self::to_fields). Counts saturate.
     pub(super) fn from_fields(fields: [u64; FIELD_COUNT]) -> Self {
         let get_count = |index: usize| u32::try_from(fields[index]).unwrap_or(u32::MAX);
-        let [.., viewer_budget_kbps, viewer_granted_kbps, origin_budget_kbps, origin_granted_kbps] =
-            fields;
         Self {
             layer_counts: std::array::from_fn(get_count),
             downlink_counts: std::array::from_fn(|bucket| get_count(FIRST_BUCKET_INDEX + bucket)),
             recent_skip_count: get_count(FIRST_TOTAL_INDEX),
-            viewer_budget_kbps,
-            viewer_granted_kbps,
-            origin_budget_kbps,
-            origin_granted_kbps,
+            viewer_budget_kbps: fields[FIRST_TOTAL_INDEX + 1],
+            viewer_granted_kbps: fields[FIRST_TOTAL_INDEX + 2],
+            origin_budget_kbps: fields[FIRST_TOTAL_INDEX + 3],
+            origin_granted_kbps: fields[FIRST_TOTAL_INDEX + 4],
+            viewer_media_kbps: fields[FIRST_TOTAL_INDEX + 5],
+            origin_media_kbps: fields[FIRST_TOTAL_INDEX + 6],
+            origin_sent_kbps: fields[FIRST_TOTAL_INDEX + 7],
+            origin_count: get_count(FIRST_TOTAL_INDEX + 8),
+            missing_origin_count: get_count(FIRST_TOTAL_INDEX + 9),
         }
     }
 }

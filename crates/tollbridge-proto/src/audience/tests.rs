@@ -11,8 +11,9 @@ const AMPLE_BUDGET_KBPS: u64 = 50_000;
 fn summarize_viewers(downlinks_kbps: &[u32], budget_kbps: u64) -> AudienceSummary {
     let mut summary = AudienceSummary::default();
     for &kbps in downlinks_kbps {
-        let (downlink, budget) = (Bitrate::from_kbps(kbps.into()), Bitrate::from_kbps(budget_kbps));
-        summary += AudienceSummary::for_viewer(1, downlink, 0, budget, Bitrate::ZERO);
+        summary.layer_counts[1] += 1;
+        summary.downlink_counts[get_bucket(kbps.into())] += 1;
+        summary.viewer_budget_kbps += budget_kbps;
     }
     summary
 }
@@ -31,22 +32,10 @@ fn run_controller(
 }
 
 #[test]
-fn one_viewer_takes_few_bytes() {
-    let encode_viewer = |skip_count, granted_kbps| {
-        let (budget, granted) = (Bitrate::from_kbps(9_000), Bitrate::from_kbps(granted_kbps));
-        let summary = AudienceSummary::for_viewer(5, Bitrate::MAX, skip_count, budget, granted);
-        postcard::to_stdvec(&summary).unwrap()
-    };
-    assert_eq!(encode_viewer(0, 0), [3, 5, 1, 37, 1, 39, 0xa8, 0x46]);
-    assert_eq!(encode_viewer(50, 8_000).len(), 13);
-    assert!(postcard::from_bytes::<AudienceSummary>(&[1, 43, 1]).is_err());
-}
-
-#[test]
-fn clamp_keeps_proportions_and_leaves_a_true_summary_unchanged() {
-    let summary = summarize_viewers(&[[500; 10], [500; 10], [5_000; 10]].concat(), 1_000);
-    assert_eq!(summary.clamp_to(30), summary);
-    assert_eq!(summary.clamp_to(3), summarize_viewers(&[500, 500, 5_000], 1_000));
+fn wire_encoding_holds_only_the_non_zero_fields() {
+    let summary = summarize_viewers(&[10_000], 9_000);
+    assert_eq!(postcard::to_stdvec(&summary).unwrap(), [3, 1, 1, 37, 1, 39, 0xa8, 0x46]);
+    assert!(postcard::from_bytes::<AudienceSummary>(&[1, 48, 1]).is_err());
 }
 
 #[test]
@@ -185,7 +174,7 @@ fn greedy_choice_is_close_to_exhaustive_search() {
     assert!(ratios[1][0] > 0.94 && ratios[1][25] > 0.99, "chosen / exhaustive is too low");
 }
 
-fn generate_summary() -> impl Strategy<Value = AudienceSummary> {
+pub(super) fn generate_summary() -> impl Strategy<Value = AudienceSummary> {
     let field = prop_oneof![Just(0), 0..1_000_u64, any::<u64>(), Just(u64::MAX)];
     prop::array::uniform(field).prop_map(AudienceSummary::from_fields)
 }
@@ -197,17 +186,6 @@ proptest! {
         let json = serde_json::to_value(summary)?;
         prop_assert_eq!(&json["recent_skip_count"], summary.recent_skip_count);
         prop_assert_eq!(serde_json::from_value::<AudienceSummary>(json)?, summary);
-    }
-
-    #[test]
-    fn any_clamped_summary_is_bounded(mut summary in generate_summary(), other in generate_summary(), limit in 0..1_000_u32) {
-        summary += other;
-        let clamped = summary.clamp_to(limit);
-        let viewer_count = clamped.get_viewer_count();
-        prop_assert_eq!(viewer_count, summary.get_viewer_count().min(limit.into()));
-        prop_assert!(sum_counts(&clamped.downlink_counts) <= viewer_count);
-        prop_assert!(clamped.viewer_budget_kbps <= viewer_count * MAX_VIEWER_UPLINK_KBPS);
-        prop_assert_eq!(clamped.origin_budget_kbps, 0);
     }
 
     #[test]

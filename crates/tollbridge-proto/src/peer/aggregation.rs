@@ -1,93 +1,91 @@
-//! Sums the audience up the base tree to the publisher, which returns the total to the origins.
+//! Connects [`audience::aggregation`](crate::audience::aggregation) to the peer.
+
+use std::collections::BTreeSet;
 
 use super::Peer;
 use crate::audience::AudienceSummary;
+use crate::audience::aggregation::{
+    OriginAggregator, PublisherAggregator, UplinkSample, ViewerReporter, ViewerSample,
+};
 use crate::membership::NeighbourKind;
 use crate::session::SessionId;
 use crate::wire::Message;
-use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
-
-const SUMMARY_INTERVAL: Duration = Duration::from_secs(2);
-/// Summaries that span the 10 s of [`AudienceSummary::recent_skip_count`].
-const SKIP_HISTORY_LENGTH: usize = 5;
-/// A viewer's summary counts for at most this many viewers, which bounds a false one.
-const MAX_SUBTREE_SIZE: u32 = 2_048;
-/// The share of a downlink that is left for payload.
-const PAYLOAD_SHARE: f64 = 0.9;
+use crate::{Instant, LAYER_COUNT, Suite};
 
 #[derive(Debug, Default)]
 pub(super) struct Aggregation {
     pub played_layer_count: usize,
-    /// The sum over this peer's base subtree, or at an origin, the publisher's total.
+    /// The summary that this peer's role shows.
     pub summary: Box<AudienceSummary>,
-    summarize_at: Instant,
-    /// The skip counter at each of the last summaries.
-    skip_history: [u64; SKIP_HISTORY_LENGTH],
+    viewer: Box<ViewerReporter>,
+    origin: Box<OriginAggregator>,
+    publisher: Box<PublisherAggregator>,
 }
 
 impl<S: Suite> Peer<S> {
     pub(super) fn update_audience(&mut self, now: Instant) {
-        if now < self.aggregation.summarize_at {
-            return;
-        }
-        self.aggregation.summarize_at = now + SUMMARY_INTERVAL;
-        let mut summary = Box::new(self.summarize_self());
-        for neighbour in self.neighbours.iter() {
-            let is_counted = neighbour.granted.contains(0) || self.is_publisher();
-            if let Some(reported) = neighbour.audience.as_deref().filter(|_| is_counted) {
-                *summary += *reported;
-            }
-        }
-        let receivers: Vec<SessionId> = if self.is_publisher() {
-            self.neighbours.iter().map(|neighbour| neighbour.id).collect()
-        } else {
-            self.subscriptions[0].get_parent_id().into_iter().collect()
+        let uplink = UplinkSample {
+            budget: self.supply.budget.admission_limit,
+            granted: self.supply.auction.get_granted(),
         };
-        if !self.is_origin() || receivers.is_empty() {
-            self.aggregation.summary.clone_from(&summary);
+        if self.is_viewer() {
+            return self.report_viewer(now, uplink);
         }
-        let message = Message::Audience(summary);
-        for id in receivers {
-            self.neighbours.send_message(now + SUMMARY_INTERVAL / 2, id, &message);
-        }
-    }
-
-    fn summarize_self(&mut self) -> AudienceSummary {
-        let (budget, granted) =
-            (self.supply.budget.admission_limit, self.supply.auction.get_granted());
-        if self.is_publisher() {
-            return AudienceSummary::default();
-        } else if self.is_origin() {
-            return AudienceSummary::for_origin(budget, granted);
-        }
-        let history = &mut self.aggregation.skip_history;
-        let recent_skip_count = self.counters.skipped_chunk_count - history[0];
-        history.rotate_left(1);
-        history[SKIP_HISTORY_LENGTH - 1] = self.counters.skipped_chunk_count;
-        let max_layer_count = self.config.limits.max_layer_count.clamp(1, LAYER_COUNT);
-        let user_limit = self
-            .layout
-            .filter(|_| max_layer_count < LAYER_COUNT)
-            .map_or(Bitrate::MAX, |l| l.get_cumulative_rate(max_layer_count));
-        let payload_downlink =
-            self.link.get_downlink_capacity().scale_by(PAYLOAD_SHARE).min(user_limit);
-        AudienceSummary::for_viewer(
-            self.aggregation.played_layer_count,
-            payload_downlink,
-            recent_skip_count as u32,
-            budget,
-            granted,
-        )
-    }
-
-    pub(super) fn handle_audience(&mut self, id: SessionId, mut summary: Box<AudienceSummary>) {
-        match self.neighbours[id].kind {
-            NeighbourKind::Publisher => self.aggregation.summary = summary,
-            NeighbourKind::Origin => self.neighbours[id].audience = Some(summary),
-            NeighbourKind::Viewer => {
-                *summary = summary.clamp_to(MAX_SUBTREE_SIZE);
-                self.neighbours[id].audience = Some(summary);
+        let keys = self.config.descriptor.origins.iter().map(|origin| origin.key);
+        let origin_count = keys.collect::<BTreeSet<_>>().len() as u32;
+        let is_open = |id| self.neighbours.get(id).is_some();
+        if self.is_origin() {
+            let origin = &mut self.aggregation.origin;
+            origin.update_summary(now, uplink, &self.counters, origin_count, is_open);
+            *self.aggregation.summary = *origin.get_summary();
+        } else if let Some(total) =
+            self.aggregation.publisher.poll_total(now, origin_count, is_open)
+        {
+            *self.aggregation.summary = total;
+            for id in self.neighbours.iter().map(|origin| origin.id).collect::<Vec<_>>() {
+                self.send_audience(now, id, Box::new(total));
             }
+        }
+    }
+
+    fn report_viewer(&mut self, now: Instant, uplink: UplinkSample) {
+        let max_layer_count = self.config.limits.max_layer_count.max(1);
+        let sample = ViewerSample {
+            decodable_layer_count: self.playout.get_decodable_layer_count(),
+            downlink_capacity: self.link.get_downlink_capacity(),
+            max_payload_rate: (self.layout.filter(|_| max_layer_count < LAYER_COUNT))
+                .map(|layout| layout.get_cumulative_rate(max_layer_count)),
+            uplink,
+        };
+        self.aggregation.viewer.update_summary(now, &sample, &self.counters);
+        *self.aggregation.summary = *self.aggregation.viewer.get_summary();
+        let Some(primary) = self.origins.primary else { return };
+        let has_pending_packet = self.neighbours[primary].has_pending_control();
+        for (id, report) in self.aggregation.viewer.poll_reports(now, primary, has_pending_packet) {
+            self.send_audience(now, id, report);
+        }
+    }
+
+    pub(super) fn handle_audience(&mut self, id: SessionId, summary: Box<AudienceSummary>) {
+        let now = self.neighbours[id].received_at;
+        match self.neighbours[id].kind {
+            NeighbourKind::Viewer if self.is_origin() => {
+                self.aggregation.origin.handle_report(now, id, &summary);
+            }
+            NeighbourKind::Publisher if self.is_origin() => {
+                let share = self.aggregation.origin.handle_total(now, id, &summary);
+                self.send_audience(now, id, Box::new(share));
+            }
+            NeighbourKind::Origin if self.is_publisher() => {
+                self.aggregation.publisher.handle_share(now, id, &summary);
+            }
+            NeighbourKind::Viewer | NeighbourKind::Publisher | NeighbourKind::Origin => {}
+        }
+    }
+
+    fn send_audience(&mut self, now: Instant, id: SessionId, summary: Box<AudienceSummary>) {
+        if self.neighbours.get(id).is_some_and(|neighbour| neighbour.is_connected) {
+            self.neighbours.send_message(now, id, &Message::Audience(summary));
         }
     }
 }

@@ -1,0 +1,45 @@
+//! The summary of exactly one viewer, in the 16 bytes that its origin keeps.
+
+use crate::audience::AudienceSummary;
+
+/// Highest uplink rate that a viewer's report counts for.
+pub(super) const MAX_UPLINK_KBPS: u64 = 100_000;
+/// Number of chunks in the 10 s of [`AudienceSummary::recent_skip_count`].
+pub(super) const MAX_SKIP_COUNT: u32 = 50;
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct ViewerReport {
+    layer_count: u8,
+    downlink_bucket: u8,
+    skip_count: u8,
+    budget_kbps: u32,
+    granted_kbps: u32,
+    media_kbps: u32,
+}
+
+impl ViewerReport {
+    /// Limits the unverifiable `summary` to what one viewer can report. Returns `None` if it has no
+    /// viewer.
+    pub fn from_summary(summary: &AudienceSummary) -> Option<Self> {
+        let find_index = |counts: &[u32]| counts.iter().position(|&count| count > 0);
+        let limit_rate = |kbps: u64| kbps.min(MAX_UPLINK_KBPS) as u32;
+        Some(Self {
+            layer_count: find_index(&summary.layer_counts)? as u8,
+            downlink_bucket: find_index(&summary.downlink_counts)? as u8,
+            skip_count: summary.recent_skip_count.min(MAX_SKIP_COUNT) as u8,
+            budget_kbps: limit_rate(summary.viewer_budget_kbps),
+            granted_kbps: limit_rate(summary.viewer_granted_kbps),
+            media_kbps: limit_rate(summary.viewer_media_kbps),
+        })
+    }
+
+    /// No field can overflow, because a peer has at most 65,536 sessions.
+    pub fn add_to(&self, sum: &mut AudienceSummary) {
+        sum.layer_counts[usize::from(self.layer_count)] += 1;
+        sum.downlink_counts[usize::from(self.downlink_bucket)] += 1;
+        sum.recent_skip_count += u32::from(self.skip_count);
+        sum.viewer_budget_kbps += u64::from(self.budget_kbps);
+        sum.viewer_granted_kbps += u64::from(self.granted_kbps);
+        sum.viewer_media_kbps += u64::from(self.media_kbps);
+    }
+}
