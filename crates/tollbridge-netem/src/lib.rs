@@ -6,6 +6,7 @@
 
 mod address;
 mod driver;
+pub mod generator;
 mod link;
 mod nat;
 mod placement;

@@ -71,8 +71,11 @@ fn filter_kind(actions: &[Action], kind: ActionKind) -> Vec<&Action> {
 #[test]
 fn every_committed_scenario_runs_at_a_small_size() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-    for entry in std::fs::read_dir(directory).unwrap() {
-        let mut scenario = Scenario::load_file(&entry.unwrap().path()).unwrap();
+    let entries = [directory.join("regressions"), directory].map(std::fs::read_dir);
+    let paths = entries.into_iter().flat_map(Result::unwrap).map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.is_file()) {
+        let mut scenario = Scenario::load_file(&path).unwrap();
+        assert_eq!(Scenario::parse_text(&scenario.format_text().unwrap()).unwrap(), scenario);
         scenario.rescale_viewers(100).unwrap();
         scenario.validate_values().unwrap();
         let mut driver = Driver::new(&scenario, Host::SINGLE);
@@ -143,6 +146,15 @@ fn rescaling_changes_viewer_counts_and_never_grows_origins() {
             .collect();
         assert_eq!(amounts, [Amount::Count(count), Amount::Count(5)]);
         assert_eq!(scenario.origins.uplink_kbps, origin_kbps);
+    }
+}
+
+#[test]
+fn rescaling_without_the_floor_keeps_the_origin_uplink_per_viewer() {
+    for (viewers, origin_kbps) in [(5000, 1e5), (500, 5e4), (10, 1e3)] {
+        let mut scenario = Scenario::parse_text(AUDIENCE).unwrap();
+        scenario.rescale_without_origin_floor(viewers).unwrap();
+        assert_eq!((scenario.viewers, scenario.origins.uplink_kbps), (viewers, origin_kbps));
     }
 }
 

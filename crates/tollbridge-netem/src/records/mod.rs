@@ -5,6 +5,7 @@
 //! its own `RunRecords`; [`RunRecords::merge`] joins them. Times are seconds from the publication
 //! of chunk 0. `docs/metrics.md` describes the files.
 
+mod allowance;
 mod delivery;
 mod histogram;
 mod recorder;
@@ -17,6 +18,7 @@ use std::path::{Path, PathBuf};
 
 use tollbridge_proto::LAYER_COUNT;
 
+pub use allowance::{convert_to_link_kbps, convert_to_payload_kbps, count_layers_within};
 pub use delivery::{DeliveryRow, DeliveryRun, LayerChecksum, LayerDigest, Outcome, PublishedRow};
 pub use histogram::Histogram;
 pub use recorder::{PlayerRecorder, PlayerRecords};
@@ -25,10 +27,7 @@ pub use rows::{
     TimelineRow, TraceRow, TrafficRow,
 };
 pub use run::{EventMarker, MAX_CHUNK_COUNT, RunInfo, Runner};
-pub use status::{
-    ClassSample, LayerState, ProcessUsage, StatusSampler, StatusSeries, UplinkSums,
-    count_layers_within,
-};
+pub use status::{ClassSample, LayerState, ProcessUsage, StatusSampler, StatusSeries, UplinkSums};
 pub use table::{RecordError, Table, TableWriter};
 
 use table::{read_optional_table, read_table, write_table};

@@ -1,14 +1,14 @@
 //! The `[[class]]` table.
 
 use fastrand::Rng;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::validation::{
     FACTOR_BOUNDS, KeyError, MAX_KBPS, MAX_SECONDS, check_between, check_condition, check_unit_sum,
 };
 
 /// A kind of access link, and its share of the audience.
-#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkClass {
     /// The name in selectors and records.
@@ -43,7 +43,7 @@ pub struct LinkClass {
 }
 
 /// The shares of the NAT types in a class.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NatShares {
     /// No NAT.
@@ -55,8 +55,8 @@ pub struct NatShares {
 }
 
 /// A closed interval, written `[minimum, maximum]`.
-#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
-#[serde(try_from = "Vec<f64>")]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<f64>", into = "[f64; 2]")]
 pub struct Range {
     /// The lower bound.
     pub minimum: f64,
@@ -72,6 +72,18 @@ impl TryFrom<Vec<f64>> for Range {
             [minimum, maximum] => Ok(Self { minimum, maximum }),
             _ => Err(format!("expected [minimum, maximum], but found {values:?}")),
         }
+    }
+}
+
+impl From<[f64; 2]> for Range {
+    fn from([minimum, maximum]: [f64; 2]) -> Self {
+        Self { minimum, maximum }
+    }
+}
+
+impl From<Range> for [f64; 2] {
+    fn from(range: Range) -> Self {
+        [range.minimum, range.maximum]
     }
 }
 

@@ -1,13 +1,23 @@
 //! The `[[event]]` table.
 
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tollbridge_proto::Fault;
 
 use super::Scenario;
 use super::validation::{
     FACTOR_BOUNDS, KeyError, MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition,
 };
+
+/// The values of the key `mode` of a `misbehave` event.
+pub const MISBEHAVIOUR_MODES: [(&str, Fault); 6] = [
+    ("withhold", Fault::Withhold),
+    ("replay", Fault::Replay),
+    ("false_capacity", Fault::FalseCapacity),
+    ("false_subtree", Fault::FalseSubtree),
+    ("false_feedback", Fault::FalseFeedback),
+    ("false_clock", Fault::FalseClock),
+];
 
 /// Something that happens at one time.
 #[derive(Debug, Clone, PartialEq, Deserialize)]
@@ -95,7 +105,7 @@ pub struct Selector {
 }
 
 /// The order in which a selector picks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Select {
     /// Viewers, uniformly.
@@ -211,18 +221,12 @@ impl EventKeys {
     }
 
     fn take_mode(&mut self) -> Result<Fault, String> {
-        match self.take_required::<String>("mode")?.as_str() {
-            "withhold" => Ok(Fault::Withhold),
-            "replay" => Ok(Fault::Replay),
-            "false_capacity" => Ok(Fault::FalseCapacity),
-            "false_subtree" => Ok(Fault::FalseSubtree),
-            "false_feedback" => Ok(Fault::FalseFeedback),
-            "false_clock" => Ok(Fault::FalseClock),
-            mode => Err(format!(
-                "key `mode`: unknown value `{mode}`, expected withhold, replay, false_capacity, \
-                 false_subtree, false_feedback or false_clock"
-            )),
-        }
+        let mode: String = self.take_required("mode")?;
+        let entry = MISBEHAVIOUR_MODES.into_iter().find(|&(name, _)| name == mode);
+        entry.map(|(_, fault)| fault).ok_or_else(|| {
+            let names = MISBEHAVIOUR_MODES.map(|(name, _)| name).join(", ");
+            format!("key `mode`: unknown value `{mode}`, expected one of {names}")
+        })
     }
 
     fn take_selector(&mut self) -> Result<Selector, String> {

@@ -3,6 +3,7 @@
 mod class;
 mod event;
 mod run_info;
+mod serialization;
 mod validation;
 
 use std::fs::File;
@@ -10,11 +11,11 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use serde::de::Error;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use tollbridge_proto::{CHUNK_DURATION, Instant, LAYER_COUNT};
 
 pub use class::{LinkClass, NatShares, Range};
-pub use event::{Amount, Event, EventKind, Operation, Select, Selector};
+pub use event::{Amount, Event, EventKind, MISBEHAVIOUR_MODES, Operation, Select, Selector};
 pub use validation::KeyError;
 use validation::{
     MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition, check_unit_sum,
@@ -27,7 +28,7 @@ const MIN_SCALED_ORIGIN_KBPS: f64 = 10_000.0;
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
 /// A validated scenario. `docs/scenarios.md` describes the format.
-#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
     /// The name in records and reports.
@@ -64,7 +65,7 @@ pub struct Scenario {
 }
 
 /// The `[origins]` table.
-#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Origins {
     /// Number of origins.
@@ -134,15 +135,29 @@ impl Scenario {
         Ok(scenario)
     }
 
+    /// Returns the TOML that [`parse_text`](Self::parse_text) reads as this scenario.
+    pub fn format_text(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
     /// Changes the audience to `viewer_count`, with event counts and origin uplinks in proportion.
-    /// Origin uplinks never grow.
+    /// Origin uplinks never grow, and shrink to no less than 10,000 kbit/s.
     pub fn rescale_viewers(&mut self, viewer_count: u32) -> Result<(), KeyError> {
+        self.rescale_with_floor(viewer_count, MIN_SCALED_ORIGIN_KBPS)
+    }
+
+    /// Like [`rescale_viewers`](Self::rescale_viewers), but an audience of any smaller size keeps
+    /// the origin uplink per viewer.
+    pub fn rescale_without_origin_floor(&mut self, viewer_count: u32) -> Result<(), KeyError> {
+        self.rescale_with_floor(viewer_count, 1.0)
+    }
+
+    fn rescale_with_floor(&mut self, viewer_count: u32, floor_kbps: f64) -> Result<(), KeyError> {
         check_between("viewers", viewer_count.into(), 1.0, MAX_VIEWER_COUNT.into())?;
         let factor = f64::from(viewer_count) / f64::from(self.viewers);
         self.viewers = viewer_count;
         let uplink_kbps = self.origins.uplink_kbps;
-        self.origins.uplink_kbps =
-            (uplink_kbps * factor).max(MIN_SCALED_ORIGIN_KBPS).min(uplink_kbps);
+        self.origins.uplink_kbps = (uplink_kbps * factor).max(floor_kbps).min(uplink_kbps);
         for event in &mut self.events {
             if let EventKind::Apply { selector, .. } = &mut event.kind
                 && selector.select != Select::Origins

@@ -24,7 +24,7 @@ impl Scenario {
     }
 }
 
-fn build_marker(event: &Event) -> EventMarker {
+pub(super) fn build_marker(event: &Event) -> EventMarker {
     let (action, duration_s) = match &event.kind {
         EventKind::Join { over_s, .. } => ("join", *over_s),
         EventKind::Churn { duration_s, .. } => ("churn", *duration_s),

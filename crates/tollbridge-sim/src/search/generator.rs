@@ -1,6 +1,7 @@
 //! Draws a scenario from a seed. It is text, so that a failure can be saved, edited and rerun.
 
 use fastrand::Rng;
+use tollbridge_netem::scenario::MISBEHAVIOUR_MODES;
 
 const DURATION_S: u32 = 60;
 /// The last fault ends by 52 s, which leaves time to see whether the overlay recovers.
@@ -8,8 +9,6 @@ const FAULT_STARTS_S: std::ops::Range<u32> = 8..40;
 const MAX_FAULT_DURATION_S: f64 = 10.0;
 const LAYER_RATES: [[u32; 5]; 3] =
     [[300, 700, 1400, 2600, 4500], [250, 500, 900, 1500, 2400], [300, 600, 900, 1200, 1500]];
-const MISBEHAVIOUR_MODES: [&str; 6] =
-    ["withhold", "replay", "false_capacity", "false_subtree", "false_feedback", "false_clock"];
 const SELECTS: [&str; 4] = ["random", "largest_uplink", "busiest", "most_descendants"];
 
 /// Returns the scenario file of schedule `seed`: 20 to 80 viewers on mixed links, and 3 to 8
@@ -142,7 +141,9 @@ impl FaultGenerator {
             5 if self.honest_margin > 0 => {
                 let count = std::mem::take(&mut self.honest_margin);
                 match MISBEHAVIOUR_MODES.get(self.rng.usize(..=MISBEHAVIOUR_MODES.len())) {
-                    Some(mode) => ("misbehave", count, format!("{duration}\nmode = \"{mode}\"")),
+                    Some((mode, _)) => {
+                        ("misbehave", count, format!("{duration}\nmode = \"{mode}\""))
+                    }
                     None => ("corrupt", count, duration),
                 }
             }

@@ -3,14 +3,13 @@
 use std::iter::Peekable;
 use std::slice;
 
-use tollbridge_netem::records::{RunRecords, TimelineRow, count_layers_within};
+use tollbridge_netem::records::{
+    RunRecords, TimelineRow, convert_to_payload_kbps, count_layers_within,
+};
 use tollbridge_proto::LAYER_COUNT;
 
 use super::roster::Roster;
 
-/// A payload rate `r` costs `WIRE_FACTOR * r + CONTROL_KBPS` on a link.
-pub(super) const WIRE_FACTOR: f64 = 1.10;
-pub(super) const CONTROL_KBPS: f64 = 20.0;
 const MIN_DOWNLINK_KBPS: f64 = 400.0;
 const NAT_KIND_COUNT: usize = 3;
 
@@ -59,7 +58,7 @@ impl<'a> Network<'a> {
 
     pub fn advance_to(&mut self, time_s: f64) {
         while let Some(&(index, row)) = self.changes.next_if(|(_, row)| row.time_s <= time_s) {
-            let supply_kbps = (row.uplink_kbps - CONTROL_KBPS).max(0.0) / WIRE_FACTOR;
+            let supply_kbps = convert_to_payload_kbps(row.uplink_kbps);
             self.last_change_s = row.time_s;
             self.states[index] = TrueState {
                 is_running: row.is_running(),

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use tollbridge_netem::records::{PlaybackRow, RunRecords};
+use tollbridge_netem::records::{PlaybackRow, RunRecords, convert_to_link_kbps};
 use tollbridge_proto::LAYER_COUNT;
 
-use super::fair_share::{CONTROL_KBPS, Network, Rates, WIRE_FACTOR, get_rates};
+use super::fair_share::{Network, Rates, get_rates};
 use super::roster::Roster;
 use super::series::sum_all;
 use super::steady::{self, Miss, SteadyWindow};
@@ -158,7 +158,7 @@ impl Replay {
             }
             if fair_rates[index] > 0.0 {
                 flags[index] |= ELIGIBLE;
-                sums.fair_cost_kbit += (fair_rates[index] * WIRE_FACTOR + CONTROL_KBPS) * chunk_s;
+                sums.fair_cost_kbit += convert_to_link_kbps(fair_rates[index]) * chunk_s;
                 self.eligible_count += 1;
                 viewer.eligible_s += chunk_s;
             } else {

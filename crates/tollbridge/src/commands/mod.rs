@@ -6,12 +6,15 @@ mod check;
 mod completions;
 #[cfg(feature = "encoder")]
 mod demo;
+mod evaluate;
+mod generate;
 mod keygen;
 mod origin;
 mod publish;
 mod report;
 mod search;
 mod simulate;
+mod simulation_options;
 mod swarm;
 mod swarm_peer;
 mod token;
@@ -32,6 +35,8 @@ pub enum Command {
     Swarm(swarm::Arguments),
     SwarmPeer(swarm_peer::Arguments),
     Simulate(simulate::Arguments),
+    Generate(generate::Arguments),
+    Evaluate(evaluate::Arguments),
     Search(search::Arguments),
     Check(check::Arguments),
     Report(report::Arguments),
@@ -53,6 +58,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Check(arguments) => check::run_command(arguments),
         Command::Report(arguments) => report::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
+        Command::Generate(arguments) => generate::run_command(arguments),
+        Command::Evaluate(arguments) => evaluate::run_command(arguments),
         Command::Search(arguments) => search::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),
     }

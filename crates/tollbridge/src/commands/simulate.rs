@@ -10,8 +10,9 @@ use anstream::eprintln;
 use anyhow::Context;
 use tollbridge_netem::{Scenario, convert_seconds};
 use tollbridge_node::files::Descriptor;
-use tollbridge_proto::Mechanisms;
-use tollbridge_sim::{Options, Simulation};
+use tollbridge_sim::Simulation;
+
+use super::simulation_options::{ProtocolArguments, get_thread_count};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -31,15 +32,8 @@ pub struct Arguments {
     /// Number of threads; the records do not depend on it [default: all cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
-    /// Mechanisms to turn off in every peer, to measure what they gain
-    #[arg(long, value_name = "MECHANISMS", value_delimiter = ',')]
-    disable: Vec<Mechanism>,
-    /// Number of stripes in the base layer
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
-    base_stripes: Option<u8>,
-    /// Let the publisher fit the three middle layer rates to the audience
-    #[arg(long)]
-    adapt_layer_rates: bool,
+    #[command(flatten)]
+    protocol: ProtocolArguments,
 }
 
 /// A scenario file and the values that replace some of its keys.
@@ -47,25 +41,26 @@ pub struct Arguments {
 pub struct ScenarioArguments {
     /// The scenario file
     scenario: PathBuf,
-    /// Rescale the scenario to this many viewers
-    #[arg(long, value_name = "N")]
-    viewers: Option<u32>,
     /// Replace the scenario's seed
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
+    #[command(flatten)]
+    overrides: ScenarioOverrides,
+}
+
+/// The replacements that apply to scenario files and to generated scenarios.
+#[derive(Debug, clap::Args)]
+pub struct ScenarioOverrides {
+    /// Rescale the scenario to this many viewers
+    #[arg(long, value_name = "N")]
+    viewers: Option<u32>,
+    /// Let --viewers shrink each origin's uplink below 10,000 kbit/s, so that a small audience
+    /// keeps the origin uplink per viewer
+    #[arg(long, requires = "viewers")]
+    no_origin_floor: bool,
     /// Replace the scenario's playout delay
     #[arg(long, value_name = "N")]
     playout_delay_ms: Option<u64>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum Mechanism {
-    Prices,
-    Admission,
-    Damping,
-    Insertion,
-    Standby,
-    NeighbourRepair,
 }
 
 impl ScenarioArguments {
@@ -73,33 +68,23 @@ impl ScenarioArguments {
     pub fn load_scenario(&self) -> anyhow::Result<Scenario> {
         let mut scenario = read_scenario_file(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
-        scenario.playout_delay_ms = self.playout_delay_ms.unwrap_or(scenario.playout_delay_ms);
-        Descriptor::validate_playout_delay(scenario.playout_delay_ms)
-            .context("invalid --playout-delay-ms")?;
-        if let Some(viewer_count) = self.viewers {
-            scenario.rescale_viewers(viewer_count).context("invalid --viewers")?;
-        }
-        Ok(scenario)
+        self.overrides.apply_to(scenario)
     }
 }
 
-impl Arguments {
-    fn build_options(&self) -> Options {
-        let defaults = Options::default();
-        let is_enabled = |mechanism| !self.disable.contains(&mechanism);
-        Options {
-            thread_count: self.threads.map_or(defaults.thread_count, NonZero::get),
-            mechanisms: Mechanisms {
-                prices: is_enabled(Mechanism::Prices),
-                admission: is_enabled(Mechanism::Admission),
-                damping: is_enabled(Mechanism::Damping),
-                insertion: is_enabled(Mechanism::Insertion),
-                standby: is_enabled(Mechanism::Standby),
-                neighbour_repair: is_enabled(Mechanism::NeighbourRepair),
-            },
-            base_stripe_count: self.base_stripes.map_or(defaults.base_stripe_count, usize::from),
-            adapt_layer_rates: self.adapt_layer_rates,
-        }
+impl ScenarioOverrides {
+    /// Returns `scenario` with the replacements.
+    pub fn apply_to(&self, mut scenario: Scenario) -> anyhow::Result<Scenario> {
+        scenario.playout_delay_ms = self.playout_delay_ms.unwrap_or(scenario.playout_delay_ms);
+        Descriptor::validate_playout_delay(scenario.playout_delay_ms)
+            .context("invalid --playout-delay-ms")?;
+        let result = match self.viewers {
+            Some(count) if self.no_origin_floor => scenario.rescale_without_origin_floor(count),
+            Some(count) => scenario.rescale_viewers(count),
+            None => Ok(()),
+        };
+        result.context("invalid --viewers")?;
+        Ok(scenario)
     }
 }
 
@@ -115,8 +100,8 @@ pub fn read_scenario_file(path: &Path) -> anyhow::Result<Scenario> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let scenario = arguments.scenario.load_scenario()?;
     let describe_failure = || format!("cannot simulate {}", arguments.scenario.scenario.display());
-    let mut simulation =
-        Simulation::new(&scenario, arguments.build_options()).with_context(describe_failure)?;
+    let options = arguments.protocol.build_options(get_thread_count(arguments.threads));
+    let mut simulation = Simulation::new(&scenario, options).with_context(describe_failure)?;
     // An unusable directory must fail before the run, not after it.
     std::fs::create_dir_all(&arguments.output)
         .with_context(|| format!("cannot create --output {}", arguments.output.display()))?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 pub use sampler::{ProcessUsage, StatusSampler};
-pub use sums::{ClassSample, LayerState, UplinkSums, count_layers_within};
+pub use sums::{ClassSample, LayerState, UplinkSums};
 
 use super::table::{read_optional_table, read_text, write_table};
 use super::{RecordError, RunInfo, TraceRow};

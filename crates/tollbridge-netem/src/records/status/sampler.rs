@@ -2,8 +2,8 @@
 
 use tollbridge_proto::{Counters, LAYER_COUNT, Status, TrafficBytes};
 
-use super::{ClassSample, LayerState, StatusSeries, count_layers_within};
-use crate::records::{CountersRow, PeerRole, TimelineRow, TraceRow};
+use super::{ClassSample, LayerState, StatusSeries};
+use crate::records::{CountersRow, PeerRole, TimelineRow, TraceRow, count_layers_within};
 
 /// Estimates are compared with the truth from this long after a change of capacity.
 const SETTLING_TIME_S: f64 = 2.0;

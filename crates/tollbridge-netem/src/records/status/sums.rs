@@ -113,9 +113,3 @@ impl LayerState {
         Self { downlink, estimate, target, played }
     }
 }
-
-/// Returns the number of layers that fit in `link_kbps`, where a payload rate `r` costs
-/// `1.10 r + 20` kbit/s.
-pub fn count_layers_within(layer_kbps: &[f64; LAYER_COUNT], link_kbps: f64) -> usize {
-    layer_kbps.iter().filter(|&&kbps| kbps * 1.10 + 20.0 <= link_kbps).count()
-}

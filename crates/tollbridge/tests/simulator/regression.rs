@@ -3,41 +3,18 @@
 //! The simulator is deterministic, so a failure comes from a change to the code. Each bound is a
 //! little below what the scenario reaches at this size.
 
-use std::path::Path;
-use std::process::Command;
+use crate::support::{run_to_json, run_to_text};
 
-use serde_json::Value;
-
-const VIEWER_COUNT: &str = "200";
-
-fn run_tollbridge(arguments: &[&str]) -> Vec<u8> {
-    let output = Command::new(env!("CARGO_BIN_EXE_tollbridge"))
-        .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))
-        .args(arguments)
-        .output()
-        .expect("the binary starts");
-    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|s| String::from_utf8_lossy(s));
-    assert!(output.status.success(), "{arguments:?}: {stdout}{stderr}");
-    output.stdout
-}
+const VIEWER_COUNT: u32 = 200;
 
 /// `check` fails if a promise is broken.
 fn assert_scenario(name: &str, min_efficiency: f64, min_steady_efficiency: f64) {
     let directory = tempfile::tempdir().expect("a temporary directory can be created");
-    let output = directory.path().to_str().expect("the path is UTF-8");
-    let scenario = format!("scenarios/{name}.toml");
-    run_tollbridge(&[
-        "simulate",
-        &scenario,
-        "--viewers",
-        VIEWER_COUNT,
-        "--threads",
-        "2",
-        "--output",
-        output,
-    ]);
-    let metrics: Value = serde_json::from_slice(&run_tollbridge(&["check", output, "--json"]))
-        .expect("check prints JSON");
+    let output = directory.path().display();
+    run_to_text(&format!(
+        "simulate scenarios/{name}.toml --viewers {VIEWER_COUNT} --threads 2 --output {output}"
+    ));
+    let metrics = run_to_json(&format!("check {output} --json"));
     for (key, bounds) in [
         ("quality_efficiency", min_efficiency..=1.05),
         ("steady_efficiency", min_steady_efficiency..=1.05),

@@ -1,0 +1,173 @@
+//! The distribution of generated scenarios.
+
+use std::collections::BTreeMap;
+
+use tollbridge_netem::generator::{Variants, generate_scenario};
+use tollbridge_netem::records::{PeerRole, convert_to_payload_kbps};
+use tollbridge_netem::scenario::{Amount, EventKind, LinkClass, Operation};
+use tollbridge_netem::{Driver, Host, LinkProfile, Scenario, convert_seconds};
+use tollbridge_proto::Instant;
+
+const SAMPLE_COUNT: u32 = 4000;
+/// Four standard deviations of a share of one half in `SAMPLE_COUNT` samples.
+const SHARE_TOLERANCE: f64 = 0.032;
+const STANDARD: Variants = Variants {
+    has_distant_viewers: false,
+    has_misbehaving_peers: false,
+    has_near_base_scarcity: false,
+};
+const ALL_VARIANTS: Variants = Variants {
+    has_distant_viewers: true,
+    has_misbehaving_peers: true,
+    has_near_base_scarcity: true,
+};
+
+fn generate_samples(variants: Variants) -> Vec<Scenario> {
+    (0..SAMPLE_COUNT).map(|seed| generate_scenario(seed, variants)).collect()
+}
+
+/// Checks that `values` reach both ends of `expected`, within 2 % of its width, and are centred.
+#[track_caller]
+fn assert_uniform(values: impl Iterator<Item = f64>, expected: [f64; 2]) {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let mean = values.iter().sum::<f64>() / values.len() as f64;
+    let ([minimum, maximum], [lowest, highest]) = (expected, [values[0], values[values.len() - 1]]);
+    let tolerance = 0.02 * (maximum - minimum);
+    let errors = [lowest - minimum, highest - maximum, mean - minimum.midpoint(maximum)];
+    assert!(
+        errors.iter().all(|error| error.abs() <= tolerance),
+        "values span {lowest} to {highest} with mean {mean}, expected uniform in {expected:?}"
+    );
+}
+
+#[track_caller]
+fn assert_share(samples: &[Scenario], is_counted: impl Fn(&Scenario) -> bool, expected: f64) {
+    let share = samples.iter().filter(|s| is_counted(s)).count() as f64 / samples.len() as f64;
+    assert!((share - expected).abs() < SHARE_TOLERANCE, "share is {share}, expected {expected}");
+}
+
+/// Published figures name their seeds.
+#[test]
+fn seed_keeps_its_scenario() {
+    let expected = Scenario::parse_text(include_str!("generated-13.toml")).unwrap();
+    assert_eq!(generate_scenario(13, STANDARD), expected);
+}
+
+#[test]
+fn scenarios_are_valid_and_run_at_a_small_size() {
+    for (seed, variants) in (0..200).zip([STANDARD, ALL_VARIANTS].into_iter().cycle()) {
+        let mut scenario = generate_scenario(seed, variants);
+        assert_eq!(Scenario::parse_text(&scenario.format_text().unwrap()).unwrap(), scenario);
+        scenario.rescale_without_origin_floor(200).unwrap();
+        let result = Driver::new(&scenario, Host::SINGLE).advance_to(Instant::NEVER, |_, _| 0);
+        let last_change = result.unwrap().last().unwrap().time;
+        assert!(last_change <= convert_seconds(100.0), "seed {seed} changes in its steady period");
+    }
+}
+
+#[test]
+fn stream_settings_follow_their_distribution() {
+    let samples = generate_samples(STANDARD);
+    assert_share(&samples, |s| s.layer_kbps == [300, 700, 1400, 2600, 4500], 0.4);
+    assert_share(&samples, |s| s.keyframe_interval_s == 2.0, 0.5);
+    assert_uniform(samples.iter().map(|s| s.keyframe_factor), [1.3, 3.0]);
+    assert_uniform(samples.iter().map(|s| s.core_delay_ms.maximum), [10.0, 30.0]);
+    assert!(samples.iter().all(|s| matches!(s.layer_kbps, [300, .., 4500])));
+    let steps = samples.iter().flat_map(|s| s.layer_kbps.windows(2));
+    let ratios = steps.map(|pair| f64::from(pair[1]) / f64::from(pair[0]));
+    let extremes = [ratios.clone().fold(f64::MAX, f64::min), ratios.fold(0.0, f64::max)];
+    assert_eq!(extremes, [1.2, 3.0]);
+}
+
+#[test]
+fn classes_follow_their_distribution() {
+    let samples = generate_samples(STANDARD);
+    assert_share(&samples, |s| s.classes.iter().any(|class| !class.relay), 0.5);
+    assert_share(&samples, |s| s.classes[1].burst_bytes == 0, 1.0 / 3.0);
+    // The upper uplink, loss, queue, lowest capacity factor, open share and symmetric share.
+    let expected_ranges = [
+        [[25e3, 50e3], [1e-4, 5e-4], [20.0, 60.0], [0.8, 0.95], [0.1, 0.3], [0.03, 0.25]],
+        [[5e3, 10e3], [4e-4, 2e-3], [100.0, 300.0], [0.5, 0.8], [0.1, 0.3], [0.05, 0.15]],
+        [[1250.0, 2500.0], [1e-3, 5e-3], [150.0, 600.0], [0.7, 0.9], [0.1, 0.3], [0.05, 0.15]],
+        [[3e3, 6e3], [2e-3, 1e-2], [200.0, 400.0], [0.25, 0.5], [0.0, 0.0], [0.3, 0.6]],
+    ];
+    let getters: [fn(&LinkClass) -> f64; 6] = [
+        |class| class.uplink_kbps.maximum,
+        |class| class.loss,
+        |class| class.queue_ms,
+        |class| class.change_factor.map_or(1.0, |factor| factor.minimum),
+        |class| class.nat.open,
+        |class| class.nat.symmetric,
+    ];
+    for (index, ranges) in expected_ranges.into_iter().enumerate() {
+        for (get_value, expected) in getters.into_iter().zip(ranges) {
+            assert_uniform(samples.iter().map(|s| get_value(&s.classes[index])), expected);
+        }
+    }
+}
+
+#[test]
+fn nine_kinds_of_fault_are_equally_likely() {
+    let mut counts = BTreeMap::new();
+    for event in generate_samples(STANDARD).into_iter().flat_map(|scenario| scenario.events) {
+        if let EventKind::Apply { selector, operation } = event.kind {
+            let kind = format!("{:?} {:?}", std::mem::discriminant(&operation), selector.select);
+            *counts.entry(kind).or_insert(0.0) += 1.0 / f64::from(3 * SAMPLE_COUNT);
+        }
+    }
+    let is_uniform = counts.values().all(|share| (share - 1.0 / 9.0).abs() < 0.012);
+    assert!(counts.len() == 9 && is_uniform, "the shares are {counts:?}");
+}
+
+#[test]
+fn distant_variant_adds_one_class_and_keeps_the_events() {
+    let samples = generate_samples(Variants { has_distant_viewers: true, ..STANDARD });
+    let classes = samples.iter().map(|scenario| scenario.classes.last().unwrap());
+    assert!(classes.clone().all(|class| class.delay_ms == [100.0, 160.0].into()));
+    assert_uniform(classes.map(|class| class.share), [0.05, 0.4]);
+    for (scenario, standard) in samples.iter().zip(generate_samples(STANDARD)) {
+        assert_eq!(scenario.classes.len(), standard.classes.len() + 1);
+        assert_eq!(scenario.events, standard.events);
+    }
+}
+
+#[test]
+fn misbehaving_variant_uses_every_mode_on_at_most_five_percent() {
+    let samples = generate_samples(Variants { has_misbehaving_peers: true, ..STANDARD });
+    let mut faults = Vec::new();
+    for (scenario, standard) in samples.iter().zip(generate_samples(STANDARD)) {
+        assert_eq!(scenario.classes, standard.classes);
+        let mut share = 0.0;
+        for event in scenario.events.strip_prefix(&standard.events[..]).unwrap() {
+            if let EventKind::Apply { selector, operation: Operation::Misbehave { fault, .. } } =
+                &event.kind
+                && let Amount::Fraction(fraction) = selector.amount
+            {
+                share += fraction;
+                faults.extend((!faults.contains(fault)).then_some(*fault));
+            }
+        }
+        assert!((0.01..=0.05).contains(&share), "{}: share is {share}", scenario.name);
+    }
+    assert_eq!(faults.len(), 7, "{faults:?}");
+}
+
+#[test]
+fn near_base_variant_leaves_between_one_and_three_base_layers_per_viewer() {
+    for seed in 0..40 {
+        let mut scenario =
+            generate_scenario(seed, Variants { has_near_base_scarcity: true, ..STANDARD });
+        scenario.rescale_viewers(4000).unwrap();
+        let mut driver = Driver::new(&scenario, Host::SINGLE);
+        driver.advance_to(convert_seconds(34.0), |_, _| 0).unwrap();
+        let states: Vec<_> = driver.list_states().collect();
+        assert!(states.iter().all(|state| state.uplink.as_kbps() >= 200), "seed {seed}");
+        let relays =
+            states.iter().filter(|state| LinkProfile::derive_for_link(&scenario, state.link).relay);
+        let supplies = relays.map(|state| convert_to_payload_kbps(state.uplink.as_kbps() as f64));
+        let viewer_count = states.iter().filter(|state| state.role == PeerRole::Viewer).count();
+        let ratio = supplies.sum::<f64>() / viewer_count as f64 / 300.0;
+        assert!((1.35..2.7).contains(&ratio), "seed {seed}: supply is {ratio} base layers");
+    }
+}

@@ -1,0 +1,60 @@
+//! `tollbridge generate`.
+
+use std::process::ExitCode;
+
+use tollbridge_netem::Scenario;
+use tollbridge_netem::generator::{Variants, generate_scenario};
+
+use super::simulate::ScenarioOverrides;
+use crate::output::write_output;
+
+const EXAMPLES: &str = "\
+Examples:
+  tollbridge generate 13 > generated-13.toml
+  tollbridge generate 13 --distant --viewers 200 --no-origin-floor > small.toml";
+
+/// Print a random scenario that depends only on the seed and the options
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    /// Determines the layer rates, the link classes, the NATs and the faults
+    seed: u32,
+    #[command(flatten)]
+    variants: VariantArguments,
+    #[command(flatten)]
+    overrides: ScenarioOverrides,
+}
+
+/// The additions to the standard distribution.
+#[derive(Debug, clap::Args)]
+pub struct VariantArguments {
+    /// Add viewers with a one-way delay of 100 to 160 ms
+    #[arg(long)]
+    distant: bool,
+    /// Make up to 5 % of the viewers misbehave
+    #[arg(long)]
+    misbehaving: bool,
+    /// Lower the uplink supply to about twice the base layer's rate per viewer
+    #[arg(long)]
+    near_base: bool,
+}
+
+impl VariantArguments {
+    /// Returns the scenario of `seed` with the chosen additions.
+    pub fn generate_scenario(&self, seed: u32) -> Scenario {
+        let variants = Variants {
+            has_distant_viewers: self.distant,
+            has_misbehaving_peers: self.misbehaving,
+            has_near_base_scarcity: self.near_base,
+        };
+        generate_scenario(seed, variants)
+    }
+}
+
+/// Prints the scenario file.
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let scenario = arguments.variants.generate_scenario(arguments.seed);
+    let text = arguments.overrides.apply_to(scenario)?.format_text()?;
+    write_output(|output| output.write_all(text.as_bytes()))?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,6 @@
+//! The commands that run the simulator, and the metrics that the protocol must keep in it.
+
+mod evaluate;
+mod regression;
+mod simulate;
+mod support;
