@@ -1,12 +1,14 @@
 //! Joins a stream and prints each chunk: `cargo run --example embed_viewer -- URL`.
 
 use tollbridge_node::files::Descriptor;
-use tollbridge_node::{ChunkReport, Node, UdpSocket, create_viewer_config};
+use tollbridge_node::{ChunkReport, Node, OriginResolver, UdpSocket, create_viewer_config};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let location = std::env::args().nth(1).ok_or("usage: embed_viewer URL_OR_FILE")?;
-    let descriptor = Descriptor::load(&location)?.resolve_origins()?;
-    let node = Node::new(create_viewer_config(descriptor)?, UdpSocket::bind_any()?)?;
+    let resolver = OriginResolver::start(&Descriptor::load(&location)?);
+    let config = create_viewer_config(resolver.get_stream_descriptor())?;
+    let node = Node::new(config, UdpSocket::bind_any()?)?;
+    resolver.forward_changes(node.get_handle())?;
 
     let mut chunks = node.get_handle().read_chunks();
     let node_thread = std::thread::spawn(|| node.run());

@@ -2,6 +2,7 @@
 //!
 //! - [`Node`] is the event loop. It runs on one thread and needs no async runtime.
 //! - [`NodeHandle`] controls it from other threads, and creates a [`ChunkReader`] for each player.
+//! - [`OriginResolver`] keeps the node's addresses of the origins up to date with DNS.
 //! - [`Service`] adds the HTTP interface and the drain on SIGTERM, on a second thread.
 //! - [`files`] reads descriptors and keys, and [`publisher`] signs a feed.
 //! - [`limits`] keeps a viewer's limits across restarts, and [`quantity`] parses typed ones.
@@ -24,6 +25,7 @@ mod node;
 mod playout;
 pub mod publisher;
 pub mod quantity;
+mod resolver;
 mod service;
 mod socket;
 
@@ -31,6 +33,7 @@ pub use clock::{read_clock, read_unix_time, sleep_until};
 pub use handle::{NodeHandle, NodeStopped};
 pub use node::Node;
 pub use playout::{ChunkReader, ChunkReport};
+pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};
 pub use socket::{DatagramBatch, DatagramSocket, UdpSocket};
 pub use tollbridge_proto as proto;

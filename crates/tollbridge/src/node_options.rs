@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use tollbridge_node::files::{Descriptor, HostPort};
 use tollbridge_node::limits::LimitsStore;
-use tollbridge_node::{Node, Service, ServiceConfig, UdpSocket};
+use tollbridge_node::{Node, OriginResolver, Service, ServiceConfig, UdpSocket};
 use tollbridge_proto::{PeerConfig, Role};
 
 use crate::output::print_line;
@@ -57,10 +57,12 @@ impl NodeOptions {
     pub fn run_node(
         &self,
         config: PeerConfig,
+        resolver: OriginResolver,
         default_udp_port: u16,
         limits_store: Option<LimitsStore>,
     ) -> anyhow::Result<()> {
         let (node, service) = self.start_node_with_store(config, default_udp_port, limits_store)?;
+        resolver.forward_changes(node.get_handle())?;
         let result = node.run();
         service.wait_until_finished();
         result.context("the socket failed")

@@ -1,5 +1,6 @@
 //! An origin's address, as the broadcaster wrote it.
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 use std::{fmt, io};
@@ -7,6 +8,8 @@ use std::{fmt, io};
 use serde::{Deserialize, Serialize};
 
 use super::HostPort;
+
+const MAX_ADDRESSES_PER_FAMILY: usize = 4;
 
 /// A [`HostPort`] that a datagram can be sent to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,11 +27,23 @@ impl OriginAddress {
         self.0.get_port()
     }
 
-    /// Returns the host's first IPv4 address and its first IPv6 address, where it has them.
+    /// Returns the socket address, unless the host is a name.
+    pub fn get_literal(&self) -> Option<SocketAddr> {
+        match self.0 {
+            HostPort::Literal(address) => Some(address),
+            HostPort::Named(..) => None,
+        }
+    }
+
+    /// Returns the host's addresses, up to four of each family. They are sorted, so that a DNS
+    /// server that rotates its records causes no change.
     pub fn resolve_host(&self) -> io::Result<Vec<SocketAddr>> {
-        let addresses: Vec<_> = self.to_string().to_socket_addrs()?.collect();
-        let families = [SocketAddr::is_ipv4, SocketAddr::is_ipv6];
-        Ok(families.iter().filter_map(|test| addresses.iter().copied().find(test)).collect())
+        let addresses: BTreeSet<_> = self.to_string().to_socket_addrs()?.collect();
+        let select_family = |is_ipv4| {
+            let family = addresses.iter().filter(move |address| address.is_ipv4() == is_ipv4);
+            family.take(MAX_ADDRESSES_PER_FAMILY)
+        };
+        Ok(select_family(true).chain(select_family(false)).copied().collect())
     }
 }
 

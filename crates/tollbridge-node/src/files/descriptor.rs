@@ -12,6 +12,7 @@ use tollbridge_proto::stream::VerifyingKey;
 use tollbridge_proto::{Duration, StreamDescriptor};
 
 use super::{FileError, OriginAddress, normalize_pasted_text, parse_toml, read_text_file};
+use crate::OriginResolver;
 
 const CHECKSUM_BYTES: usize = 4;
 
@@ -132,26 +133,21 @@ impl Descriptor {
         format!("{}{}", Self::URL_PREFIX, URL_SAFE_NO_PAD.encode(bytes))
     }
 
-    /// Resolves the origins' host names, in parallel. One that fails is logged and left out.
+    /// Resolves the origins' host names once. A node needs an [`OriginResolver`] instead.
     pub fn resolve_origins(&self) -> Result<StreamDescriptor, DescriptorError> {
-        let origins: Vec<_> = std::thread::scope(|scope| {
-            let lookups: Vec<_> = self
-                .origins
-                .iter()
-                .map(|origin| scope.spawn(|| origin.resolve_contacts()))
-                .collect();
-            lookups.into_iter().flat_map(|lookup| lookup.join().unwrap_or_default()).collect()
-        });
-        if origins.is_empty() {
-            return Err(DescriptorError::Unresolved);
-        }
-        Ok(StreamDescriptor {
+        Some(OriginResolver::start(self).get_stream_descriptor())
+            .filter(|descriptor| !descriptor.origins.is_empty())
+            .ok_or(DescriptorError::Unresolved)
+    }
+
+    pub(crate) fn build_stream_descriptor(&self, origins: Vec<Contact>) -> StreamDescriptor {
+        StreamDescriptor {
             verifying_key: VerifyingKey(self.verifying_key.0),
             feed_key: PublicKey(self.feed_key.0),
             origins,
             playout_delay: Duration::from_millis(self.playout_delay_ms.into()),
             token_key: self.token_key.map(|key| VerifyingKey(key.0)),
-        })
+        }
     }
 
     fn parse_file(path: &Path, text: &str) -> Result<Self, DescriptorError> {
@@ -177,17 +173,6 @@ impl Descriptor {
         check_version(postcard::from_bytes(fields).map_err(|_| DamagedUrl)?)?;
         let descriptor: Self = postcard::from_bytes(fields).map_err(|_| DamagedUrl)?;
         descriptor.validate_fields().map(|()| descriptor)
-    }
-}
-
-impl Origin {
-    fn resolve_contacts(&self) -> Vec<Contact> {
-        let addresses = self.address.resolve_host().unwrap_or_else(|error| {
-            tracing::warn!(%error, origin = %self.address, "cannot resolve an origin");
-            Vec::new()
-        });
-        let key = PublicKey(self.key.0);
-        addresses.into_iter().map(|address| Contact { key, address }).collect()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The datagram socket beneath the event loop.
 
+mod reply_addresses;
 mod udp;
 
 use std::io;

@@ -8,6 +8,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 use tollbridge_proto::{Duration, Instant};
 
+use super::reply_addresses::ReplyAddresses;
 use super::{DatagramBatch, DatagramSocket};
 use crate::clock::{read_clock, read_unix_time};
 
@@ -21,13 +22,20 @@ const SLOT_COUNT: usize = 8;
 const SLOT_BYTES: usize = 1 << 16;
 /// `recvmmsg` calls in one [`DatagramSocket::receive`], so that a flood cannot starve sending.
 const MAX_READ_COUNT: usize = 32;
+/// How long a socket on a fixed port, whose address may be published, keeps answering a silent
+/// peer from the address that this peer sent to.
+const FIXED_PORT_REPLY_DURATION: Duration = Duration::from_secs(60);
+/// The same on any other port. It is short, so that a viewer soon follows a change of its route.
+const EPHEMERAL_PORT_REPLY_DURATION: Duration = Duration::from_secs(1);
 
-/// A non-blocking UDP socket. Bound to `[::]`, it carries IPv4 and IPv6.
+/// A non-blocking UDP socket. Bound to `[::]`, it carries IPv4 and IPv6, and sends to each peer
+/// from the address at which that peer's datagrams arrive.
 #[derive(Debug)]
 pub struct UdpSocket {
     socket: std::net::UdpSocket,
     state: UdpSocketState,
     local_address: SocketAddr,
+    reply_addresses: ReplyAddresses,
     receive_buffer: Vec<u8>,
     has_unread_datagrams: bool,
 }
@@ -52,6 +60,10 @@ impl UdpSocket {
             state: UdpSocketState::new((&socket).into())?,
             local_address: socket.local_addr()?,
             socket,
+            reply_addresses: ReplyAddresses::new(match address.port() {
+                0 => EPHEMERAL_PORT_REPLY_DURATION,
+                _ => FIXED_PORT_REPLY_DURATION,
+            }),
             receive_buffer: vec![0; SLOT_COUNT * SLOT_BYTES],
             has_unread_datagrams: false,
         })
@@ -96,11 +108,42 @@ impl UdpSocket {
             let age = message.timestamp.map_or(Duration::ZERO, |time| unix_time - time.into());
             let mut source = message.addr;
             source.set_ip(source.ip().to_canonical());
+            if let Some(local_ip) =
+                message.dst_ip.filter(|_| self.local_address.ip().is_unspecified())
+            {
+                self.reply_addresses.record_arrival(now, source, local_ip);
+            }
             for datagram in slot[..message.len].chunks_mut(message.stride.max(1)) {
                 handle_datagram(now - age, source, datagram);
             }
         }
         Ok(message_count)
+    }
+
+    fn send_batch(&self, batch: DatagramBatch<'_>, src_ip: Option<IpAddr>) -> io::Result<()> {
+        let mut destination = batch.destination;
+        match (destination.ip(), self.local_address) {
+            (IpAddr::V4(ip), SocketAddr::V6(_)) => destination.set_ip(ip.to_ipv6_mapped().into()),
+            (IpAddr::V6(_), SocketAddr::V4(_)) => return Ok(()),
+            _ => {}
+        }
+        let max_bytes = batch.datagram_bytes * self.state.max_gso_segments();
+        batch.contents.chunks(max_bytes).try_for_each(|contents| {
+            let segment_size = Some(batch.datagram_bytes);
+            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip };
+            self.state.try_send((&self.socket).into(), &transmit)
+        })
+    }
+
+    /// Sends `batch` from the address that the kernel picks, after its reply address has failed.
+    fn resend_batch(&mut self, batch: DatagramBatch<'_>, error: &io::Error) -> io::Result<()> {
+        self.reply_addresses.remove_entry(batch.destination);
+        if error.kind() == io::ErrorKind::InvalidInput {
+            // A source that has left the host gives `EINVAL`, on which `quinn_udp` turns
+            // segmentation offload off for good.
+            self.state = UdpSocketState::new((&self.socket).into())?;
+        }
+        self.send_batch(batch, None)
     }
 }
 
@@ -119,21 +162,17 @@ impl DatagramSocket for UdpSocket {
         Ok(())
     }
 
-    fn send(&mut self, _now: Instant, batch: DatagramBatch<'_>) {
-        let mut destination = batch.destination;
-        match (destination.ip(), self.local_address) {
-            (IpAddr::V4(ip), SocketAddr::V6(_)) => destination.set_ip(ip.to_ipv6_mapped().into()),
-            (IpAddr::V6(_), SocketAddr::V4(_)) => return,
-            _ => {}
-        }
-        for contents in batch.contents.chunks(batch.datagram_bytes * self.state.max_gso_segments())
-        {
-            let segment_size = Some(batch.datagram_bytes);
-            let transmit =
-                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
-                tracing::debug!(%error, destination = %batch.destination, "send failed");
+    fn send(&mut self, now: Instant, batch: DatagramBatch<'_>) {
+        use io::ErrorKind::{AddrNotAvailable, InvalidInput, NetworkUnreachable};
+        let source_ip = self.reply_addresses.get_local_ip(now, batch.destination);
+        let result = self.send_batch(batch, source_ip).or_else(|error| match error.kind() {
+            AddrNotAvailable | InvalidInput | NetworkUnreachable if source_ip.is_some() => {
+                self.resend_batch(batch, &error)
             }
+            _ => Err(error),
+        });
+        if let Err(error) = result {
+            tracing::debug!(%error, destination = %batch.destination, "send failed");
         }
     }
 
@@ -171,6 +210,41 @@ mod tests {
         std::thread::sleep(std::time::Duration::from_millis(200));
         let (arrival, _, _) = receive_datagrams(&mut receiver, 1)[0];
         assert!(read_clock() - arrival >= Duration::from_millis(100));
+    }
+
+    #[test]
+    fn reply_leaves_from_the_address_that_the_request_arrived_at() {
+        for server_ip in [IpAddr::V4(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
+            let mut server = UdpSocket::bind((server_ip, 0).into()).unwrap();
+            let mut client = bind_loopback();
+            for last_octet in [2, 3] {
+                let address = ([127, 0, 0, last_octet], server.get_local_address().port()).into();
+                send_batch(&mut client, address, &[7; 10], 10);
+                let source = receive_datagrams(&mut server, 1)[0].1;
+                send_batch(&mut server, source, &[7; 2000], 1000);
+                assert!(receive_datagrams(&mut client, 2).iter().all(|reply| reply.1 == address));
+            }
+        }
+    }
+
+    #[test]
+    fn reply_address_that_has_left_the_host_loses_no_datagram_and_no_offload() {
+        for (client_address, absent_ip) in
+            [("127.0.0.1:0", "::ffff:192.0.2.1"), ("[::1]:0", "2001:db8::1")]
+        {
+            let mut server = UdpSocket::bind_any().unwrap();
+            let mut client = UdpSocket::bind(client_address.parse().unwrap()).unwrap();
+            let (address, segment_count) =
+                (client.get_local_address(), server.state.max_gso_segments());
+            server.reply_addresses.record_arrival(
+                read_clock(),
+                address,
+                absent_ip.parse().unwrap(),
+            );
+            send_batch(&mut server, address, &[7; 2000], 1000);
+            assert_eq!(receive_datagrams(&mut client, 2)[0].1.ip(), address.ip());
+            assert_eq!(server.state.max_gso_segments(), segment_count);
+        }
     }
 
     fn bind_loopback() -> UdpSocket {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use tollbridge_node::OriginResolver;
 use tollbridge_node::files::read_key_file;
 use tollbridge_node::quantity::parse_rate;
 use tollbridge_proto::session::SecretKey;
@@ -39,14 +40,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let origin = descriptor.origins.iter().find(|origin| origin.key == key).with_context(|| {
         format!("{}: does not match any origin's key in the descriptor", arguments.key.display())
     })?;
+    let resolver = OriginResolver::start(&descriptor);
     let config = PeerConfig {
         role: Role::Origin,
-        descriptor: descriptor.resolve_origins()?,
+        descriptor: resolver.get_stream_descriptor(),
         secret_key: SecretKey(secret),
         token: None,
         limits: ViewerLimits { max_upload: arguments.max_upload, ..ViewerLimits::default() },
         mechanisms: Mechanisms::default(),
     };
-    arguments.node.run_node(config, origin.address.get_port(), None)?;
+    arguments.node.run_node(config, resolver, origin.address.get_port(), None)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use tollbridge_node::OriginResolver;
 use tollbridge_node::files::{normalize_pasted_text, read_text_file};
 use tollbridge_proto::session::ViewerToken;
 use tollbridge_proto::{PeerConfig, Role};
@@ -46,8 +47,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let http_address = arguments.node.find_http_address(Role::Viewer)?;
     let store = arguments.limits.open_store(&descriptor, http_address)?;
     let limits = store.get_initial_limits().into();
-    let defaults = tollbridge_node::create_viewer_config(descriptor.resolve_origins()?)?;
-    arguments.node.run_node(PeerConfig { token, limits, ..defaults }, 0, Some(store))?;
+    let resolver = OriginResolver::start(&descriptor);
+    let defaults = tollbridge_node::create_viewer_config(resolver.get_stream_descriptor())?;
+    arguments.node.run_node(PeerConfig { token, limits, ..defaults }, resolver, 0, Some(store))?;
     Ok(ExitCode::SUCCESS)
 }
 
