@@ -47,12 +47,16 @@ pub(super) async fn post_end(State(node): State<NodeHandle>) -> (StatusCode, &'s
     (StatusCode::ACCEPTED, "the next chunk ends the broadcast\n")
 }
 
-/// Returns why the node does not carry the stream, unless it does or the broadcast has ended.
+/// Returns why the node does not carry the stream, unless it does, stands by, or the broadcast has
+/// ended.
 pub(super) fn check_health(status: &Status) -> Result<(), String> {
     match (status.phase, status.base_age_ms) {
-        (Phase::Ended, _) => Ok(()),
+        (Phase::Ended | Phase::Standby, _) => Ok(()),
+        (Phase::Unreachable, _) => Err("no origin answers".into()),
+        (Phase::Waiting, _) => Err("the broadcast has not started yet".into()),
         (Phase::Draining, _) => Err("draining".into()),
         (Phase::Unauthorized, _) => Err("an origin refused the viewer token".into()),
+        (Phase::NoCapacity, _) => Err("the origins and relays have no uplink to spare".into()),
         (_, None) => Err("no chunk has arrived yet".into()),
         (_, Some(0..=MAX_BASE_AGE_MS)) => Ok(()),
         (_, Some(age_ms)) => Err(format!("the feed has stalled: no chunk for {age_ms} ms")),
@@ -64,5 +68,26 @@ pub(super) fn get_role_name(role: Role) -> &'static str {
         Role::Publisher { .. } => "publisher",
         Role::Origin => "origin",
         Role::Viewer => "viewer",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn health_depends_on_the_phase_before_the_age_of_the_newest_chunk() {
+        for (phase, base_age_ms, expected) in [
+            (Phase::Live, Some(2_000), Ok(())),
+            (Phase::Live, Some(2_001), Err("the feed has stalled: no chunk for 2001 ms")),
+            (Phase::Joining, None, Err("no chunk has arrived yet")),
+            (Phase::Unreachable, Some(0), Err("no origin answers")),
+            (Phase::Waiting, Some(0), Err("the broadcast has not started yet")),
+            (Phase::Standby, None, Ok(())),
+            (Phase::Ended, Some(60_000), Ok(())),
+        ] {
+            let status = Status { phase, base_age_ms, ..Status::default() };
+            assert_eq!(check_health(&status), expected.map_err(String::from), "{phase:?}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps other web sites, and other hosts, from using the interface through a browser.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -10,7 +10,7 @@ use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
-use super::REQUEST_TIMEOUT;
+use super::{Client, REQUEST_TIMEOUT};
 
 const RESPONSE_HEADERS: [(&str, &str); 6] = [
     (
@@ -28,11 +28,11 @@ const RESPONSE_HEADERS: [(&str, &str); 6] = [
 /// Refuses foreign requests, bounds the time to a response's head, and adds the security headers.
 pub(super) async fn guard_request(
     State(host_names): State<Arc<[String]>>,
-    Extension(client_address): Extension<SocketAddr>,
+    Extension(client): Extension<Client>,
     request: Request,
     next: Next,
 ) -> Response {
-    let response = match check_request(&request, client_address.ip(), &host_names) {
+    let response = match check_request(&request, client.is_on_this_host, &host_names) {
         Ok(()) => (tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await)
             .unwrap_or_else(|_| StatusCode::REQUEST_TIMEOUT.into_response()),
         Err(reason) => (StatusCode::FORBIDDEN, reason).into_response(),
@@ -42,7 +42,7 @@ pub(super) async fn guard_request(
 
 fn check_request(
     request: &Request,
-    client_ip: IpAddr,
+    is_from_this_host: bool,
     host_names: &[String],
 ) -> Result<(), &'static str> {
     let get_header = |name| request.headers().get(name).map(|value| value.to_str().unwrap_or(""));
@@ -65,8 +65,8 @@ fn check_request(
         return Err("requests from other sites are not allowed\n");
     }
 
-    if !request.method().is_safe() && !client_ip.to_canonical().is_loopback() {
-        return Err("changes are accepted only from loopback\n");
+    if !request.method().is_safe() && !is_from_this_host {
+        return Err("changes are accepted only from the node's own host\n");
     }
     Ok(())
 }
@@ -84,23 +84,24 @@ fn is_trusted_host(host: &str, host_names: &[String]) -> bool {
 mod tests {
     use super::*;
 
-    const LOOPBACK: &str = "::ffff:127.0.0.1";
+    const THIS_HOST: bool = true;
+    const OTHER_HOST: bool = false;
     const HOST: (&str, &str) = ("host", "127.0.0.1:8080");
 
     #[test]
     fn host_must_be_an_address_or_a_trusted_name() {
         for host in ["127.0.0.1:8080", "[::1]:8080", "LocalHost", "origin.example:9100"] {
-            assert!(is_allowed("GET /status", &[("host", host)], LOOPBACK), "{host}");
+            assert!(is_allowed("GET /status", &[("host", host)], THIS_HOST), "{host}");
         }
         for host in ["other.example:8080", "127.0.0.1.other.example", "localhost.example", ""] {
-            assert!(!is_allowed("GET /status", &[("host", host)], LOOPBACK), "{host}");
+            assert!(!is_allowed("GET /status", &[("host", host)], THIS_HOST), "{host}");
         }
-        assert!(!is_allowed("GET /status", &[], LOOPBACK));
+        assert!(!is_allowed("GET /status", &[], THIS_HOST));
     }
 
     #[test]
     fn origin_must_match_the_host_and_port() {
-        let check = |origin| is_allowed("PATCH /limits", &[HOST, ("origin", origin)], LOOPBACK);
+        let check = |origin| is_allowed("PATCH /limits", &[HOST, ("origin", origin)], THIS_HOST);
         assert!(check("http://127.0.0.1:8080"));
         assert!(!check("http://127.0.0.1:8081") && !check("null") && !check("https://a.example"));
     }
@@ -109,7 +110,7 @@ mod tests {
     fn another_site_can_only_link_to_the_page() {
         let check = |line, site, destination| {
             let headers = [HOST, ("sec-fetch-site", site), ("sec-fetch-dest", destination)];
-            is_allowed(line, &headers, LOOPBACK)
+            is_allowed(line, &headers, THIS_HOST)
         };
         assert!(check("GET /", "cross-site", "document"));
         assert!(check("GET /live.webm", "same-origin", "video"));
@@ -121,15 +122,15 @@ mod tests {
 
     #[test]
     fn another_host_can_read_but_not_change() {
-        assert!(is_allowed("GET /metrics", &[HOST], "192.0.2.1"));
-        assert!(!is_allowed("POST /end", &[HOST], "192.0.2.1"));
+        assert!(is_allowed("GET /metrics", &[HOST], OTHER_HOST));
+        assert!(!is_allowed("POST /end", &[HOST], OTHER_HOST));
     }
 
-    fn is_allowed(request_line: &str, headers: &[(&str, &str)], client_ip: &str) -> bool {
+    fn is_allowed(request_line: &str, headers: &[(&str, &str)], is_from_this_host: bool) -> bool {
         let (method, path) = request_line.split_once(' ').unwrap();
         let builder = Request::builder().method(method).uri(path);
         let builder = headers.iter().fold(builder, |builder, (k, v)| builder.header(*k, *v));
         let request = builder.body(axum::body::Body::empty()).unwrap();
-        check_request(&request, client_ip.parse().unwrap(), &["origin.example".into()]).is_ok()
+        check_request(&request, is_from_this_host, &["origin.example".into()]).is_ok()
     }
 }

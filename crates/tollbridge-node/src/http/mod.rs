@@ -1,10 +1,12 @@
 //! The HTTP interface. `docs/http-api.md` specifies it.
 
 mod assets;
+mod connections;
 mod control;
 mod guard;
 mod limits;
 mod metrics;
+mod readers;
 mod streams;
 
 use std::io;
@@ -12,22 +14,22 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{DefaultBodyLimit, Request};
 use axum::routing::{get, post};
 use axum::{Extension, Router, middleware};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{Instant, sleep, timeout};
 use tollbridge_proto::{Phase, Role};
 
 use crate::{NodeHandle, ServiceConfig};
+use connections::{Activity, Connection, ConnectionTable};
 
-/// Open connections. Further clients wait in the listen queue, which has the same length.
-const MAX_CONNECTION_COUNT: usize = 64;
+const LISTEN_QUEUE_LENGTH: u32 = 1024;
 /// Bounds a request's head, and what is buffered for a response beyond its current chunk.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
 const MAX_BODY_BYTES: usize = 1 << 10;
@@ -39,16 +41,29 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const END_LINGER_TIME: Duration = Duration::from_secs(3);
 /// Time for clients to read the rest of their responses after the node has stopped.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const SLOT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The other end of a connection. Every request has it as an extension.
+#[derive(Clone)]
+struct Client {
+    address: SocketAddr,
+    is_on_this_host: bool,
+    connection: Arc<Connection>,
+}
 
 /// Binds a listener inside the current runtime. Accepted connections inherit its options.
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
+    // Frees the slot of a reader whose host vanishes while there is nothing to send.
+    socket2::SockRef::from(&socket)
+        .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
     socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
     socket.bind(address)?;
-    socket.listen(MAX_CONNECTION_COUNT as u32)
+    socket.listen(LISTEN_QUEUE_LENGTH)
 }
 
 /// Serves requests until `node` has stopped and the open responses have ended.
@@ -57,10 +72,11 @@ pub(crate) async fn serve_connections(
     node: NodeHandle,
     config: ServiceConfig,
 ) {
-    let router = build_router(node.clone(), config);
+    let table = Arc::new(ConnectionTable::default());
+    let router = build_router(node.clone(), config, table.clone());
     let shutdown = GracefulShutdown::new();
     tokio::select! {
-        () = accept_connections(listener, router, &shutdown) => {}
+        () = accept_connections(listener, router, table, &shutdown) => {}
         () = wait_for_shutdown(&node) => {}
     }
     if timeout(SHUTDOWN_TIMEOUT, shutdown.shutdown()).await.is_err() {
@@ -75,15 +91,19 @@ async fn wait_for_shutdown(node: &NodeHandle) {
     }
 }
 
-async fn accept_connections(listener: TcpListener, router: Router, shutdown: &GracefulShutdown) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+async fn accept_connections(
+    listener: TcpListener,
+    router: Router,
+    table: Arc<ConnectionTable>,
+    shutdown: &GracefulShutdown,
+) {
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES);
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let (stream, client_address) = match listener.accept().await {
+    loop {
+        let (stream, client) = match accept_client(&listener, &table).await {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -91,18 +111,49 @@ async fn accept_connections(listener: TcpListener, router: Router, shutdown: &Gr
                 continue;
             }
         };
-        let service = TowerToHyperService::new(router.clone().layer(Extension(client_address)));
-        let connection = shutdown.watch(builder.serve_connection(TokioIo::new(stream), service));
+        let (client_address, connection) = (client.address, client.connection.clone());
+        let router = TowerToHyperService::new(router.clone());
+        let service = service_fn(move |mut request: Request<_>| {
+            client.connection.set_activity(Activity::Requested(Instant::now()));
+            request.extensions_mut().insert(client.clone());
+            router.call(request)
+        });
+        let serving = shutdown.watch(builder.serve_connection(TokioIo::new(stream), service));
+        let table = table.clone();
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%error, %client_address, "HTTP connection failed");
+            tokio::select! {
+                result = serving => if let Err(error) = result {
+                    tracing::debug!(%error, %client_address, "HTTP connection failed");
+                },
+                () = connection.wait_for_eviction() => {
+                    tracing::debug!(%client_address, "closed a stalled HTTP connection for a new one");
+                }
             }
-            drop(permit);
+            table.remove_connection(&connection);
         });
     }
 }
 
-fn build_router(node: NodeHandle, config: ServiceConfig) -> Router {
+async fn accept_client(
+    listener: &TcpListener,
+    table: &ConnectionTable,
+) -> io::Result<(TcpStream, Client)> {
+    let (stream, address) = listener.accept().await?;
+    // A client of one of this host's own addresses gets that address as its source.
+    let is_on_this_host =
+        address.ip().to_canonical().is_loopback() || address.ip() == stream.local_addr()?.ip();
+    loop {
+        match table.insert_connection(Instant::now()) {
+            Some(connection) => {
+                return Ok((stream, Client { address, is_on_this_host, connection }));
+            }
+            None => sleep(SLOT_RETRY_INTERVAL).await,
+        }
+    }
+}
+
+fn build_router(node: NodeHandle, config: ServiceConfig, table: Arc<ConnectionTable>) -> Router {
+    let track_reader = middleware::from_fn_with_state(table, readers::track_reader);
     let host_names = config.http_host_names;
     let router = Router::new()
         .route("/status", get(control::get_status))
@@ -111,8 +162,8 @@ fn build_router(node: NodeHandle, config: ServiceConfig) -> Router {
         .fallback(get(assets::get_asset));
     let router = match node.get_role() {
         Role::Viewer => router
-            .route("/chunks", get(streams::get_chunks))
-            .route("/live.webm", get(streams::get_video))
+            .route("/chunks", get(streams::get_chunks).route_layer(track_reader.clone()))
+            .route("/live.webm", get(streams::get_video).route_layer(track_reader))
             .route("/limits", get(limits::get_limits).patch(limits::patch_limits))
             .layer(Extension(limits::SharedStore::new(config.limits_store.into()))),
         Role::Publisher { .. } => router.route("/end", post(control::post_end)),

@@ -1,6 +1,7 @@
 //! The HTTP interface of nodes that carry no stream.
 
 mod limits;
+mod readers;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -85,10 +86,7 @@ fn idle_connections_and_oversized_requests_are_closed() {
     oversized.read_exact(&mut status_line).unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 431");
 
-    // These exceed the connection limit, so the request waits for their timeout.
-    let mut idle: Vec<_> = (0..70).map(|_| connect()).collect();
-    assert_eq!(viewer.get_text("/status").0, 200);
-    idle[0].read_to_end(&mut Vec::new()).unwrap();
+    connect().read_to_end(&mut Vec::new()).unwrap();
 }
 
 #[test]
