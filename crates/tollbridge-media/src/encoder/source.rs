@@ -12,9 +12,12 @@ use super::EncoderError;
 
 /// The lengths that libsrt accepts for a passphrase. They apply to stream keys too.
 const SECRET_LENGTHS: RangeInclusive<usize> = 10..=79;
+const DEFAULT_RTMP_PORT: u16 = 1935;
+const SENDER_OPTION: &str = "sender=";
 
 /// The origin of a feed. It parses from `test`, a file path, or `SCHEME://[ADDRESS]:PORT`, where
-/// the address defaults to 127.0.0.1.
+/// the address defaults to 127.0.0.1. The URL that the sender is given also parses, unless it holds
+/// a secret.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Source {
     /// A generated moving picture with a clock, and a flash and a beep every second.
@@ -23,7 +26,7 @@ pub enum Source {
     File(PathBuf),
     /// An SRT listener for MPEG-TS.
     Srt(SocketAddr),
-    /// An RTMP server.
+    /// An RTMP server, for any application name: `rtmp://ADDRESS[:PORT][/APPLICATION]`.
     Rtmp(SocketAddr),
     /// A listener for MPEG-TS in plain UDP datagrams: `udp://ADDRESS:PORT[?sender=ADDRESS]`.
     Udp {
@@ -77,35 +80,53 @@ impl FromStr for Source {
         let Some((scheme, location)) = text.trim().split_once("://") else {
             return Ok(if text == "test" { Self::TestPattern } else { Self::File(text.into()) });
         };
+        let (location, query) = location.split_once('?').unwrap_or((location, ""));
+        let (authority, path) = location.split_once('/').unwrap_or((location, ""));
+        let path = path.trim_end_matches('/');
         let scheme = scheme.to_ascii_lowercase();
-        let (location, sender) = match location.split_once("?sender=") {
-            Some((location, sender)) if scheme == "udp" => (location, Some(sender)),
-            _ => (location, None),
-        };
-        let address = parse_address(location.trim_end_matches('/')).ok_or_else(|| {
-            build_error(
-                "expected SCHEME://IP_ADDRESS:PORT with no path or options; the passphrase or \
-                 stream key is a separate setting",
-            )
-        });
-        match scheme.as_str() {
-            "srt" => Ok(Self::Srt(address?)),
-            "rtmp" => Ok(Self::Rtmp(address?)),
-            "udp" => Ok(Self::Udp {
-                address: address?,
-                sender: (sender.map(str::parse).transpose())
-                    .map_err(|_| build_error("the value of ?sender= must be an IP address"))?,
-            }),
+        let default_port = (scheme == "rtmp").then_some(DEFAULT_RTMP_PORT);
+        let address = parse_address(authority, default_port)
+            .ok_or_else(|| build_error("expected SCHEME://IP_ADDRESS:PORT"));
+        // The packet size is a setting of the sender, and a listener accepts any.
+        let options: Vec<_> = (query.split('&'))
+            .filter(|option| !option.is_empty() && !option.starts_with("pkt_size="))
+            .collect();
+        match (scheme.as_str(), path, options.as_slice()) {
+            // One path segment is the application name. A second one would be the stream key.
+            ("rtmp", _, []) if !path.contains('/') => Ok(Self::Rtmp(address?)),
+            ("rtmp", ..) => Err(build_error(
+                "an rtmp:// URL must end with the application name, as in /live; the stream key \
+                 belongs in the ingest secret file, since other users can read a command line",
+            )),
+            ("srt", "", [] | ["mode=listener" | "mode=caller"]) => Ok(Self::Srt(address?)),
+            ("srt", ..) => Err(build_error(
+                "an srt:// URL takes no path, and only the options mode and pkt_size; the \
+                 passphrase belongs in the ingest secret file, and other options in the sender's URL",
+            )),
+            ("udp", "", []) => Ok(Self::Udp { address: address?, sender: None }),
+            ("udp", "", [option]) if option.starts_with(SENDER_OPTION) => {
+                let sender = option[SENDER_OPTION.len()..]
+                    .parse()
+                    .map_err(|_| build_error("the value of ?sender= must be an IP address"))?;
+                Ok(Self::Udp { address: address?, sender: Some(sender) })
+            }
+            ("udp", ..) => Err(build_error(
+                "a udp:// URL takes no path, and only the options sender and pkt_size",
+            )),
             _ => Err(build_error("the URL scheme must be srt, rtmp or udp")),
         }
     }
 }
 
-fn parse_address(text: &str) -> Option<SocketAddr> {
-    match text.rsplit_once(':')? {
-        ("" | "localhost", port) => Some((Ipv4Addr::LOCALHOST, port.parse().ok()?).into()),
-        _ => text.parse().ok(),
+fn parse_address(text: &str, default_port: Option<u16>) -> Option<SocketAddr> {
+    let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
+        Some((host, port)) => (host, port.parse().ok()?),
+        None => (text, default_port?),
+    };
+    if host.is_empty() || host.eq_ignore_ascii_case("localhost") {
+        return Some((Ipv4Addr::LOCALHOST, port).into());
     }
+    format!("{host}:{port}").parse().ok()
 }
 
 impl fmt::Display for Source {
@@ -165,8 +186,28 @@ mod tests {
     }
 
     #[test]
+    fn url_of_the_sender_parses_to_the_listener() {
+        for (url, expected) in [
+            ("rtmp://127.0.0.1:1935/live", "rtmp://127.0.0.1:1935"),
+            ("RTMP://LOCALHOST/live/", "rtmp://127.0.0.1:1935"),
+            ("rtmp://[::1]/app", "rtmp://[::1]:1935"),
+            ("rtmp://:1936", "rtmp://127.0.0.1:1936"),
+            ("srt://127.0.0.1:9000?mode=caller&pkt_size=1316", "srt://127.0.0.1:9000"),
+            ("udp://127.0.0.1:5000?pkt_size=1316", "udp://127.0.0.1:5000"),
+            ("udp://:5000/?pkt_size=188&sender=10.0.0.2", "udp://127.0.0.1:5000?sender=10.0.0.2"),
+        ] {
+            assert_eq!(url.parse::<Source>().unwrap().to_string(), expected);
+        }
+        for url in
+            ["srt://127.0.0.1", "rtmp://:x/live", "udp://:5000?sender=x", "srt://:1?latency=9"]
+        {
+            assert!(url.parse::<Source>().is_err(), "{url}");
+        }
+    }
+
+    #[test]
     fn non_loopback_listener_requires_a_secret() {
-        for url in ["srt://0.0.0.0:9000", "rtmp://[::]:1935", "rtmp://192.0.2.1:1935"] {
+        for url in ["srt://0.0.0.0:9000", "rtmp://[::]:1935", "rtmp://192.0.2.1/0123456789"] {
             assert!(validate_url(url, None).is_err(), "{url}");
             assert!(validate_url(url, Some("short")).is_err(), "{url}");
             assert!(validate_url(url, Some("0123456789")).is_ok(), "{url}");
@@ -189,7 +230,12 @@ mod tests {
 
     #[test]
     fn errors_and_debug_output_omit_secrets() {
-        for url in ["srt://:9000?passphrase=0123456789", "rtmp://:1935/live/0123456789"] {
+        for url in [
+            "srt://:9000?passphrase=0123456789",
+            "rtmp://:1935/live/0123456789",
+            "rtmp://:1935/live?key=0123456789",
+            "rtmp://user:0123456789@127.0.0.1/live",
+        ] {
             let message = url.parse::<Source>().unwrap_err().to_string();
             assert!(!message.contains("0123456789"), "{message}");
         }
