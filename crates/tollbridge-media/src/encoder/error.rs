@@ -68,8 +68,8 @@ pub enum EncoderError {
     #[error("the VP9 encoder failed: {0}")]
     Video(String),
     /// libopus returned an error.
-    #[error("the Opus encoder failed")]
-    Audio(#[from] opus::Error),
+    #[error("the Opus encoder failed: {0}")]
+    Audio(&'static str),
     /// The encoder has already returned its end or an error.
     #[error("the encoder has stopped")]
     Stopped,
