@@ -14,6 +14,7 @@ mod run;
 mod status;
 mod table;
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use tollbridge_proto::LAYER_COUNT;
@@ -23,8 +24,8 @@ pub use delivery::{DeliveryRow, DeliveryRun, LayerChecksum, LayerDigest, Outcome
 pub use histogram::Histogram;
 pub use recorder::{PlayerRecorder, PlayerRecords};
 pub use rows::{
-    BaseGapRow, CountersRow, HostRow, LayoutRow, NatKind, PeerRole, PeerState, PlaybackRow,
-    TimelineRow, TraceRow, TrafficRow,
+    BaseGapRow, CountersRow, HostRow, HostStallRow, LayoutRow, NatKind, PeerRole, PeerState,
+    PlaybackRow, TimelineRow, TraceRow, TrafficRow,
 };
 pub use run::{EventMarker, MAX_CHUNK_COUNT, RunInfo, Runner};
 pub use status::{ClassSample, LayerState, ProcessUsage, StatusSampler, StatusSeries, UplinkSums};
@@ -55,6 +56,8 @@ pub struct RunRecords {
     pub counters: Vec<CountersRow>,
     /// `hosts.csv`, empty for a simulation.
     pub hosts: Vec<HostRow>,
+    /// `host_stalls.csv`, which exists only if it has rows.
+    pub host_stalls: Vec<HostStallRow>,
     /// `layouts.csv`, empty if the layers keep the rates in `run`.
     pub layouts: Vec<LayoutRow>,
 }
@@ -73,6 +76,7 @@ impl RunRecords {
             deliveries: Vec::new(),
             counters: Vec::new(),
             hosts: Vec::new(),
+            host_stalls: Vec::new(),
             layouts: Vec::new(),
         }
     }
@@ -102,15 +106,23 @@ impl RunRecords {
         self.status.merge(other.status);
         self.counters.extend(other.counters);
         self.hosts.extend(other.hosts);
+        self.host_stalls.extend(other.host_stalls);
         self.layouts.extend(other.layouts);
     }
 
     /// Sorts the rows and writes them to `directory`, which is created if it is absent.
     ///
-    /// The files do not depend on the order in which peers were added or records were merged.
+    /// The files do not depend on the order in which peers were added or records were merged. If
+    /// one cannot be written, the records of an earlier run in `directory` stay as they are.
     pub fn write(&mut self, directory: &Path) -> Result<(), RecordError> {
         self.sort_rows();
         std::fs::create_dir_all(directory).map_err(RecordError::for_io(directory))?;
+        let staging = tempfile::tempdir_in(directory).map_err(RecordError::for_io(directory))?;
+        self.write_files(staging.path())?;
+        move_files(staging.path(), directory).map_err(RecordError::for_io(directory))
+    }
+
+    fn write_files(&self, directory: &Path) -> Result<(), RecordError> {
         write_table(directory, &self.timeline)?;
         write_table(directory, &self.playback)?;
         write_table(directory, &self.base_gaps)?;
@@ -119,6 +131,9 @@ impl RunRecords {
         write_table(directory, &self.deliveries)?;
         write_table(directory, &self.counters)?;
         write_table(directory, &self.hosts)?;
+        if !self.host_stalls.is_empty() {
+            write_table(directory, &self.host_stalls)?;
+        }
         write_table(directory, &self.layouts)?;
         self.status.write(directory)?;
         self.run.write(directory)
@@ -165,6 +180,7 @@ impl RunRecords {
             status: StatusSeries::read(directory, &run)?,
             counters: read_optional_table(directory)?,
             hosts: read_optional_table(directory)?,
+            host_stalls: read_optional_table(directory)?,
             layouts: read_optional_table(directory)?,
             run,
         })
@@ -181,9 +197,25 @@ impl RunRecords {
         self.status.traces.sort_by_key(|row| row.peer);
         self.counters.sort_by_key(|row| row.peer);
         self.hosts.sort_by_key(|row| row.host);
+        self.host_stalls.sort_by_key(|row| row.peer);
         self.layouts.sort_by_key(|row| row.first_chunk);
         self.layouts.dedup();
     }
+}
+
+/// Replaces the run in `target` by the one in `source`. `run.json` is removed first and moved
+/// last, so that a mix of two runs is never readable.
+fn move_files(source: &Path, target: &Path) -> io::Result<()> {
+    for name in [RunInfo::FILE_NAME, HostStallRow::FILE_NAME] {
+        match std::fs::remove_file(target.join(name)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    let entries = std::fs::read_dir(source)?.map(|entry| Ok(entry?.file_name()));
+    let mut names = entries.collect::<io::Result<Vec<_>>>()?;
+    names.sort_by_key(|name| name == RunInfo::FILE_NAME);
+    names.iter().try_for_each(|name| std::fs::rename(source.join(name), target.join(name)))
 }
 
 fn find_host_directories(directory: &Path) -> Result<Vec<PathBuf>, RecordError> {

@@ -109,6 +109,19 @@ pub struct BaseGapRow {
     pub end_s: f64,
 }
 
+/// An interval in which a viewer's host was frozen, as a watchdog on that host measured it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostStallRow {
+    /// The viewer.
+    pub peer: u32,
+    /// The start of the freeze.
+    #[serde(serialize_with = "serialize_seconds")]
+    pub start_s: f64,
+    /// The end of the freeze.
+    #[serde(serialize_with = "serialize_seconds")]
+    pub end_s: f64,
+}
+
 /// The bytes that the link emulator counted for one peer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficRow {
@@ -253,6 +266,7 @@ implement_tables! {
     TimelineRow => "timeline.csv",
     PlaybackRow => "playback.csv",
     BaseGapRow => "base_gaps.csv",
+    HostStallRow => "host_stalls.csv",
     TrafficRow => "traffic.csv",
     super::PublishedRow => "published.csv",
     super::DeliveryRow => "deliveries.csv",

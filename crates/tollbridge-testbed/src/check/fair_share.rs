@@ -11,6 +11,7 @@ use tollbridge_proto::LAYER_COUNT;
 use super::roster::Roster;
 
 const MIN_DOWNLINK_KBPS: f64 = 400.0;
+const MIN_UPLINK_KBPS: f64 = 50.0;
 const NAT_KIND_COUNT: usize = 3;
 
 /// The payload rate of each number of layers, from 0.
@@ -32,6 +33,8 @@ pub(super) struct TrueState {
     /// The payload rate that the peer's uplink can carry, or 0 if it does not relay.
     supply_kbps: f64,
     downlink_kbps: f64,
+    /// Whether both directions of the link are fast enough for a live path.
+    has_usable_link: bool,
 }
 
 /// One side of a partition, by NAT kind.
@@ -66,6 +69,8 @@ impl<'a> Network<'a> {
                 side_index: self.roster.sides.partition_point(|&side| side < row.side),
                 supply_kbps: if row.is_relaying() { supply_kbps } else { 0.0 },
                 downlink_kbps: row.downlink_kbps,
+                has_usable_link: row.downlink_kbps >= MIN_DOWNLINK_KBPS
+                    && row.uplink_kbps >= MIN_UPLINK_KBPS,
             };
         }
     }
@@ -80,7 +85,7 @@ impl<'a> Network<'a> {
             let side = &mut sides[state.side_index];
             side.has_origin |= !peer.is_viewer;
             side.supplies[state.nat_index] += state.supply_kbps;
-            if peer.is_viewer && state.downlink_kbps >= MIN_DOWNLINK_KBPS {
+            if peer.is_viewer && state.has_usable_link {
                 let cap = count_layers_within(layer_kbps, state.downlink_kbps);
                 side.cap_counts[state.nat_index][cap] += 1.0;
                 *fair_rate = rates[cap];

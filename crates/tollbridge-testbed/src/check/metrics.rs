@@ -35,6 +35,10 @@ pub struct Metrics {
     pub steady_convergence_s: Option<f64>,
     /// Viewers more than one layer below their fair layer in over 5 % of the steady chunks.
     pub steady_violator_count: Option<usize>,
+    /// The share of the steady chunks that `steady_violator_count` leaves out for frozen hosts.
+    pub steady_stalled_share: Option<f64>,
+    /// Whether that share is at most 0.005, and every viewer has 5 s left.
+    pub is_steady_valid: bool,
     /// The 99th percentile over viewers of the longest gap in base-layer arrivals.
     pub base_gap_p99_s: Option<f64>,
     /// The longest such gap.
@@ -91,6 +95,8 @@ impl Metrics {
             steady_violator_count: windows()
                 .map(|window| window.iter_violators().count())
                 .reduce(|a, b| a + b),
+            steady_stalled_share: replay.stall_summary.stalled_share,
+            is_steady_valid: replay.stall_summary.is_valid,
             base_gap_p99_s: get_percentile(counted().map(|(_, gap)| gap.length_s), 99.0),
             base_gap_max_s: get_percentile(gaps.iter().map(|gap| gap.length_s), 100.0),
             base_gap_violation_count,

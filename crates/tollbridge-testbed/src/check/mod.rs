@@ -13,6 +13,7 @@ mod peer_metrics;
 mod replay;
 mod roster;
 mod series;
+mod stalls;
 mod steady;
 mod text;
 mod verdict;
@@ -33,6 +34,7 @@ pub(crate) use series::sum_all;
 pub(crate) use text::{PROMISE_TITLES, Table};
 
 use roster::Roster;
+use steady::SteadyWindow;
 
 /// The records contradict each other or are too large.
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +73,8 @@ pub struct CheckResult {
     /// The reference scorer's metrics.
     #[serde(flatten)]
     pub metrics: Metrics,
+    /// `steady_violator_count` with the chunks of frozen hosts counted too.
+    pub steady_violator_count_without_allowance: Option<usize>,
     /// Whether each promise holds, by its number; `None` if the records hold no evidence for it.
     pub promises: BTreeMap<u8, Option<bool>>,
     /// The reason for each entry of `promises`.
@@ -108,12 +112,15 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         (1, verdict::judge_integrity(records, integrity_violations.as_deref(), 1)),
         (2, verdict::judge_integrity(records, integrity_violations.as_deref(), 2)),
         (3, verdict::judge_base_layer(records, &base_violations)),
-        (4, verdict::judge_steady_periods(records, &roster, &replay.steady_windows)),
+        (4, verdict::judge_steady_periods(records, &roster, &replay)),
     ]);
     let series = replay.series;
     let is_steady = |second| series.is_steady(second);
     Ok(CheckResult {
         metrics,
+        steady_violator_count_without_allowance: (replay.steady_windows.iter())
+            .map(SteadyWindow::count_violators_without_allowance)
+            .reduce(|a, b| a + b),
         promises: verdicts.iter().map(|(&number, verdict)| (number, verdict.holds)).collect(),
         verdicts,
         peer_metrics: PeerMetrics::compute(records, &roster, &series),

@@ -8,7 +8,8 @@ use tollbridge_proto::LAYER_COUNT;
 use super::fair_share::{Network, Rates, get_rates};
 use super::roster::Roster;
 use super::series::sum_all;
-use super::steady::{self, Miss, SteadyWindow};
+use super::stalls::Stalls;
+use super::steady::{self, Exceptions, Miss, StallSummary, SteadyWindow};
 use super::{CheckError, QualitySeries, QualitySums};
 
 const SKIP_GRACE_S: f64 = 5.0;
@@ -46,6 +47,7 @@ pub(super) struct Replay {
     pub series: QualitySeries,
     /// The windows that are long enough to be scored.
     pub steady_windows: Vec<SteadyWindow>,
+    pub stall_summary: StallSummary,
     pub eligible_count: u64,
     pub running_viewer_count: u64,
     pub miss_count: u64,
@@ -74,6 +76,7 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
     let delay_steps = count_steps(f64::from(run.playout_delay_ms) / f64::from(run.chunk_ms));
     let keyframe_steps = count_steps(run.keyframe_interval_s / chunk_s).max(1);
     let played = load_playback(records, roster)?;
+    let stalls = Stalls::new(records, roster)?;
     let mut network = Network::new(roster);
     let mut fair_history = VecDeque::new();
     let viewers = vec![ViewerTotals::default(); roster.peers.len()];
@@ -102,10 +105,13 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
                 sums[peer.class_index].payload_kbit +=
                     due.rates[usize::from(layer_count)] * chunk_s;
             }
-            let misses = replay.score_chunk(roster, &due, &mut sums);
+            let exceptions = Exceptions {
+                misses: replay.score_chunk(roster, &due, &mut sums),
+                stalled_peers: replay.list_stalled_viewers(&stalls, step),
+            };
             replay.count_skips(roster, &due, step, &mut sums);
             let windows = &mut replay.steady_windows;
-            steady::add_chunk(windows, network.last_change_s, now_s, &sum_all(&sums), &misses);
+            steady::add_chunk(windows, network.last_change_s, now_s, &sum_all(&sums), &exceptions);
         }
         replay.add_to_series(step * run.chunk_ms as usize / 1_000, &sums);
     }
@@ -116,6 +122,7 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
             by_peer.iter().map(|&layer_count| rates[usize::from(layer_count)]).sum();
         replay.payload_after_end_kbit += total_kbps * chunk_s;
     }
+    replay.stall_summary = steady::summarize_stalls(&replay.steady_windows, chunk_s);
     replay.steady_windows.retain(|window| window.is_scored(chunk_s));
     replay.series.steady_seconds =
         replay.steady_windows.iter().map(SteadyWindow::get_scored_seconds).collect();
@@ -209,6 +216,13 @@ impl Replay {
         }
         self.miss_count += misses.len() as u64;
         misses
+    }
+
+    /// Returns the viewers whose quality counts at `step`, and whose host froze.
+    fn list_stalled_viewers(&self, stalls: &Stalls, step: usize) -> Vec<usize> {
+        let is_counted = |&index: &usize| self.viewers[index].eligible_s > QUALITY_GRACE_S;
+        let indices = (0..self.viewers.len()).filter(is_counted);
+        indices.filter(|&index| stalls.is_stalled(index, step)).collect()
     }
 
     fn count_skips(

@@ -37,6 +37,11 @@ impl Display for CheckResult {
             )?;
             verdict.offenders.iter().try_for_each(|offender| writeln!(output, "  {offender}"))?;
         }
+        if let Some(count) = self.steady_violator_count_without_allowance
+            && self.metrics.steady_stalled_share > Some(0.0)
+        {
+            writeln!(output, "Steady violators without the allowance for frozen hosts: {count}.")?;
+        }
         if self.hosts.as_ref().is_some_and(|hosts| hosts.is_host_limited) {
             writeln!(output, "The hosts, not the links, were a limit in this run.")?;
         }

@@ -6,8 +6,8 @@ use serde::Serialize;
 use tollbridge_netem::records::{RunRecords, TimelineRow};
 
 use super::metrics::round_to;
+use super::replay::Replay;
 use super::roster::Roster;
-use super::steady::SteadyWindow;
 
 const MAX_OFFENDER_COUNT: usize = 8;
 
@@ -199,8 +199,9 @@ pub(super) fn judge_base_layer(records: &RunRecords, findings: &[Finding]) -> Ve
 pub(super) fn judge_steady_periods(
     records: &RunRecords,
     roster: &Roster,
-    windows: &[SteadyWindow],
+    replay: &Replay,
 ) -> Verdict {
+    let windows = &replay.steady_windows;
     if windows.is_empty() && records.run.events.iter().any(|event| event.action == "steady") {
         let reason =
             "The scenario has a steady event, but no 35 s without a change could be scored.";
@@ -210,17 +211,21 @@ pub(super) fn judge_steady_periods(
         return Verdict::new(Some(true), "Not exercised: the run has no 35 s without a change.");
     }
     let findings = windows.iter().flat_map(|window| {
-        window.iter_violators().map(|misses| Finding {
-            peer: roster.peers[misses.first.peer_index].number,
-            time_s: misses.first.time_s,
+        window.iter_violators().map(|viewer| Finding {
+            peer: roster.peers[viewer.first_miss.peer_index].number,
+            time_s: viewer.first_miss.time_s,
             violation: Violation::BelowFairLayer {
-                layer_count: misses.first.layer_count,
-                fair_layer_count: misses.first.fair_layer_count,
-                miss_count: misses.count,
-                chunk_count: window.chunk_count,
+                layer_count: viewer.first_miss.layer_count,
+                fair_layer_count: viewer.first_miss.fair_layer_count,
+                miss_count: viewer.miss_count,
+                chunk_count: window.chunk_count - viewer.stalled_count,
             },
         })
     });
+    let findings: Vec<_> = findings.collect();
+    if findings.is_empty() && !replay.stall_summary.is_valid {
+        return Verdict::new(None, "Frozen hosts left too few steady chunks to score.");
+    }
     let reason = "After 30 steady seconds, every viewer was within one layer of its fair layer.";
-    Verdict::from_findings(records, findings.collect(), reason)
+    Verdict::from_findings(records, findings, reason)
 }

@@ -5,8 +5,11 @@ use std::path::Path;
 use std::process::Command;
 
 use fastrand::Rng;
+use serde_json::{Value, json};
 use tollbridge_netem::Scenario;
-use tollbridge_netem::records::{NatKind, PeerState, RunInfo, RunRecords, TimelineRow, TrafficRow};
+use tollbridge_netem::records::{
+    HostStallRow, NatKind, PeerState, RunInfo, RunRecords, TimelineRow, TrafficRow,
+};
 use tollbridge_sim::{Options, Simulation};
 use tollbridge_testbed::check::{Metrics, check_run};
 
@@ -20,15 +23,21 @@ pub fn assert_agreement(directory: &Path) -> Metrics {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/score_run.py");
     let output = Command::new("python3").arg(script).arg(directory).output().expect("python3 runs");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    // The reference prints some whole numbers as integers, so both sides are read as `f64`.
-    let expected: BTreeMap<String, Option<f64>> =
-        serde_json::from_slice(&output.stdout).expect("the output is JSON");
+    let expected = serde_json::from_slice(&output.stdout).expect("the output is JSON");
     let records = RunRecords::read(directory).expect("the records are valid");
     let metrics = check_run(&records).expect("the records are consistent").metrics;
-    let actual: BTreeMap<String, Option<f64>> = serde_json::from_value(serde_json::json!(metrics))
-        .expect("each metric is a number or null");
-    assert_eq!(actual, expected);
+    assert_eq!(convert_numbers(json!(metrics)), convert_numbers(expected));
     metrics
+}
+
+/// The reference prints some whole numbers as integers, so every number becomes an `f64`.
+fn convert_numbers(metrics: Value) -> BTreeMap<String, Value> {
+    let mut fields: BTreeMap<String, Value> =
+        serde_json::from_value(metrics).expect("the metrics are an object");
+    for value in fields.values_mut().filter(|value| value.is_number()) {
+        *value = json!(value.as_f64());
+    }
+    fields
 }
 
 /// Returns a run with NATs, partitions, pauses, exits, changing links and erratic playback.
@@ -110,6 +119,24 @@ fn metrics_equal_the_reference_on_generated_runs() {
         let metrics = assert_agreement(directory.path());
         assert!(metrics.steady_efficiency.is_some() && metrics.base_gap_violation_count > 0);
     }
+}
+
+#[test]
+fn metrics_equal_the_reference_with_frozen_hosts() {
+    let validities = [(1, 20, 0.5), (2, 400, 0.5), (3, 400, 8.0), (4, 3, 60.0)].map(
+        |(seed, stall_count, max_length_s)| {
+            let (mut records, mut rng) = (generate_run(seed), Rng::with_seed(seed));
+            records.host_stalls.extend((0..stall_count).map(|_| {
+                let start_s = 100.0 * rng.f64() - 5.0;
+                let end_s = start_s + max_length_s * rng.f64();
+                HostStallRow { peer: 2 * rng.u32(1..200), start_s, end_s }
+            }));
+            let directory = tempfile::tempdir().unwrap();
+            records.write(directory.path()).unwrap();
+            assert_agreement(directory.path()).is_steady_valid
+        },
+    );
+    assert!(validities.contains(&true) && validities.contains(&false), "{validities:?}");
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Each kind of fault breaks its promise and no other, and is named with its viewer.
 
-use tollbridge_netem::records::{EventMarker, LayerDigest, PeerState, RunRecords, TimelineRow};
+use tollbridge_netem::records::{
+    EventMarker, HostStallRow, LayerDigest, PeerState, RunRecords, TimelineRow,
+};
 use tollbridge_testbed::check::{Violation, check_run};
 
 use crate::fixtures::{EDITED_PEER, Line, build_run, create_viewer_row, get_digests};
@@ -184,6 +186,41 @@ fn steady_viewer_two_layers_low_breaks_promise_4() {
         chunk_count: 150,
     };
     assert_broken(&records, &[4], expected);
+}
+
+#[test]
+fn frozen_host_excuses_only_its_own_viewers_from_promise_4() {
+    // Chunks 200 to 219 are due from 43 to 46.8 s. The allowance lasts 2 s beyond a freeze.
+    for (peer, start_s, end_s, expected) in [
+        (EDITED_PEER, 43.0, 45.0, None),
+        (EDITED_PEER, 43.0, 43.2, Some(false)),
+        (EDITED_PEER + 1, 43.0, 45.0, Some(false)),
+    ] {
+        let mut records = build_run(|lines| {
+            lines[200..220].iter_mut().for_each(|line| get_layers(line).truncate(3));
+        });
+        records.host_stalls.push(HostStallRow { peer, start_s, end_s });
+        let result = check_run(&records).unwrap();
+        assert_eq!(result.promises[&4], expected, "peer {peer}, end_s {end_s}");
+        assert_eq!(result.metrics.steady_violator_count, Some(expected.is_some().into()));
+        assert_eq!(result.steady_violator_count_without_allowance, Some(1));
+    }
+}
+
+#[test]
+fn frozen_host_does_not_excuse_promise_3() {
+    let mut records = build_run(|lines| skip_lines(&mut lines[50..67]));
+    records.host_stalls.push(HostStallRow { peer: EDITED_PEER, start_s: 9.0, end_s: 17.0 });
+    assert_broken(&records, &[3], Violation::BaseGap { length_s: 3.6 });
+}
+
+#[test]
+fn viewer_needs_50_kbps_of_uplink_to_be_eligible() {
+    for (uplink_kbps, expected) in [(49.0, true), (50.0, false)] {
+        let mut records = build_run(|lines| skip_lines(&mut lines[50..67]));
+        records.timeline[EDITED_PEER as usize].uplink_kbps = uplink_kbps;
+        assert_eq!(check_run(&records).unwrap().promises[&3], Some(expected), "{uplink_kbps}");
+    }
 }
 
 #[test]

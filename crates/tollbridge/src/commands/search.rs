@@ -8,6 +8,7 @@ use anstream::println;
 use anyhow::Context;
 use rayon::prelude::*;
 use tollbridge_netem::Scenario;
+use tollbridge_node::files::{PUBLIC_FILE_MODE, replace_file};
 use tollbridge_sim::Options;
 use tollbridge_sim::search::{generate_schedule, run_with_invariants};
 use tollbridge_testbed::check::check_run;
@@ -63,7 +64,7 @@ fn run_schedule(seed: u64, output_directory: &Path) -> anyhow::Result<bool> {
         .with_context(|| format!("cannot run schedule {seed}"))?;
     if !failures.is_empty() {
         let path = output_directory.join(format!("schedule-{seed}.toml"));
-        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        replace_file(&path, &text, PUBLIC_FILE_MODE)?;
         println!("{}:\n  {}", path.display(), failures.join("\n  "));
     }
     Ok(!failures.is_empty())

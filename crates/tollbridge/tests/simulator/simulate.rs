@@ -1,5 +1,7 @@
 //! `tollbridge simulate` and `tollbridge search`, with the real peer.
 
+use std::process::Command;
+
 use crate::support::{assert_refusal, run_to_text};
 
 #[test]
@@ -19,6 +21,22 @@ fn records_are_identical_at_any_thread_count_and_pass_the_check() {
         assert!(first == second, "{name:?} differs");
     }
     run_to_text(&format!("check {}", directories[0].path().display()));
+}
+
+/// The file size limit makes writes fail as a full disk does.
+#[test]
+fn failed_write_keeps_the_previous_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = directory.path().display();
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
+    run_to_text(&format!("simulate scenarios/smoke.toml --viewers 4 --output {output}"));
+    let expected = run_to_text(&format!("check {output} --json"));
+    let mut command = Command::new("sh");
+    command.args(["-c", "trap '' XFSZ; ulimit -f 1; exec \"$@\"", "sh"]);
+    command.args([env!("CARGO_BIN_EXE_tollbridge"), "simulate", scenario, "--viewers", "5"]);
+    let result = command.arg("--output").arg(directory.path()).output().unwrap();
+    assert_eq!(result.status.code(), Some(2));
+    assert_eq!(run_to_text(&format!("check {output} --json")), expected);
 }
 
 #[test]

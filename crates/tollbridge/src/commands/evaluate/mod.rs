@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow};
 use tollbridge_netem::Scenario;
+use tollbridge_node::files::{PUBLIC_FILE_MODE, replace_file};
 use tollbridge_sim::{Options, Simulation};
 use tollbridge_testbed::check::{CheckResult, check_run};
 
@@ -129,10 +130,9 @@ fn create_run_directory(
 ) -> anyhow::Result<PathBuf> {
     let name = scenario.name.replace(|character: char| !character.is_alphanumeric(), "-");
     let directory = parent.join(format!("{:02}-{name}", index + 1));
-    let text = scenario.format_text()?;
     std::fs::create_dir_all(&directory)
-        .and_then(|()| std::fs::write(directory.join("scenario.toml"), text))
-        .with_context(|| format!("cannot write to --output {}", directory.display()))?;
+        .with_context(|| format!("cannot create --output {}", directory.display()))?;
+    replace_file(&directory.join("scenario.toml"), &scenario.format_text()?, PUBLIC_FILE_MODE)?;
     Ok(directory)
 }
 
