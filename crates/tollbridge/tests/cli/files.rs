@@ -1,7 +1,6 @@
 //! Key files, the configuration file, and errors in files and flags.
 
 mod failed_writes;
-mod released_files;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
