@@ -3,6 +3,7 @@
 //! The metrics equal those of the reference scorer, `tools/score_run.py`. `docs/metrics.md`
 //! defines them.
 
+mod all_viewers;
 mod fair_share;
 mod gaps;
 mod hosts;
@@ -23,6 +24,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tollbridge_netem::records::RunRecords;
 
+pub use all_viewers::AllViewerMetrics;
 pub use hosts::{HostHealth, assess_hosts};
 pub use loss::{LossBreakdown, QualityLoss, UplinkUse};
 pub use metrics::Metrics;
@@ -75,6 +77,9 @@ pub struct CheckResult {
     pub metrics: Metrics,
     /// `steady_violator_count` with the chunks of frozen hosts counted too.
     pub steady_violator_count_without_allowance: Option<usize>,
+    /// The metrics that also cover the viewers that are not eligible.
+    #[serde(flatten)]
+    pub all_viewers: AllViewerMetrics,
     /// Whether each promise holds, by its number; `None` if the records hold no evidence for it.
     pub promises: BTreeMap<u8, Option<bool>>,
     /// The reason for each entry of `promises`.
@@ -114,6 +119,7 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         (3, verdict::judge_base_layer(records, &base_violations)),
         (4, verdict::judge_steady_periods(records, &roster, &replay)),
     ]);
+    let all_viewers = AllViewerMetrics::compute(&replay);
     let series = replay.series;
     let is_steady = |second| series.is_steady(second);
     Ok(CheckResult {
@@ -121,6 +127,7 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         steady_violator_count_without_allowance: (replay.steady_windows.iter())
             .map(SteadyWindow::count_violators_without_allowance)
             .reduce(|a, b| a + b),
+        all_viewers,
         promises: verdicts.iter().map(|(&number, verdict)| (number, verdict.holds)).collect(),
         verdicts,
         peer_metrics: PeerMetrics::compute(records, &roster, &series),

@@ -32,7 +32,10 @@ pub(super) struct ViewerTotals {
     pub peak_skip_count: u32,
     pub peak_skip_s: f64,
     pub first_picture_at_s: Option<f64>,
+    /// Whether a chunk was due after the viewer had run for 5 s, eligible or not.
+    pub has_due_chunk: bool,
     recent_skip_count: u32,
+    running_s: f64,
     eligible_s: f64,
     decodable_layer_count: u8,
 }
@@ -162,6 +165,9 @@ impl Replay {
                 flags[index] |= RUNNING;
                 sums.running_s += chunk_s;
                 self.running_viewer_count += u64::from(peer.is_viewer);
+                viewer.running_s += chunk_s;
+            } else {
+                viewer.running_s = 0.0;
             }
             if fair_rates[index] > 0.0 {
                 flags[index] |= ELIGIBLE;
@@ -233,11 +239,18 @@ impl Replay {
         sums: &mut [QualitySums],
     ) {
         for (index, viewer) in self.viewers.iter_mut().enumerate() {
+            let peer = &roster.peers[index];
+            if peer.is_viewer && viewer.running_s > SKIP_GRACE_S {
+                viewer.has_due_chunk = true;
+                let sums = &mut sums[peer.class_index];
+                sums.due_count += 1;
+                sums.no_picture_count += u64::from(viewer.decodable_layer_count == 0);
+            }
             if viewer.eligible_s > SKIP_GRACE_S {
                 viewer.counted_count += 1;
                 if viewer.decodable_layer_count == 0 {
                     viewer.no_picture_count += 1;
-                    sums[roster.peers[index].class_index].skip_count += 1;
+                    sums[peer.class_index].skip_count += 1;
                 }
                 if due.played[index] == 0 {
                     self.flags[step][index] |= SKIPPED;

@@ -25,6 +25,10 @@ pub struct QualitySums {
     pub max_fair_layer_count: usize,
     /// Chunks without a picture, of the viewers whose skips count.
     pub skip_count: u64,
+    /// Chunks that were due at any viewer that had run for 5 s, eligible or not.
+    pub due_count: u64,
+    /// Of those, the chunks without a picture.
+    pub no_picture_count: u64,
     /// Observed gaps in base-layer arrivals that start here: up to 1 s, up to 3 s, and longer.
     pub gap_counts: [u64; 3],
     /// Running time of all peers of the class, whether or not they count.
@@ -63,6 +67,8 @@ impl AddAssign<&Self> for QualitySums {
         self.undecodable_kbps += other.undecodable_kbps;
         self.max_fair_layer_count = self.max_fair_layer_count.max(other.max_fair_layer_count);
         self.skip_count += other.skip_count;
+        self.due_count += other.due_count;
+        self.no_picture_count += other.no_picture_count;
         self.running_s += other.running_s;
         self.payload_kbit += other.payload_kbit;
         self.fair_cost_kbit += other.fair_cost_kbit;

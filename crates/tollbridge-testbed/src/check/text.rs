@@ -50,9 +50,10 @@ impl Display for CheckResult {
 }
 
 impl CheckResult {
-    pub(crate) fn list_metric_tables(&self) -> [Table; 4] {
+    pub(crate) fn list_metric_tables(&self) -> [Table; 5] {
         let classes = &self.peer_metrics.classes;
         [
+            Table::from_record("All viewers, eligible or not", &self.all_viewers),
             Table::from_record("Metrics", &self.metrics),
             Table::from_record("From the peers' counters", &self.peer_metrics),
             Table::from_columns("By link class".into(), classes, |number| number.to_string()),
@@ -75,7 +76,7 @@ impl CheckResult {
             let sums = self.series.sum_seconds(start..start + width);
             let efficiency =
                 sums.get_efficiency().map_or(MISSING.into(), |value| format!("{value:.3}"));
-            let cells = [start.to_string(), efficiency, sums.skip_count.to_string()];
+            let cells = [start.to_string(), efficiency, sums.no_picture_count.to_string()];
             rows.iter_mut().zip(cells).for_each(|(row, cell)| *row += &format!(" {cell:>6}"));
         }
         writeln!(output, "Over time\n{}\n", rows.join("\n"))

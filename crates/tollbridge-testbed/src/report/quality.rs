@@ -16,7 +16,7 @@ pub(super) fn render_rates(timeline: &Timeline) -> Markup {
         })
     };
     let rates = timeline
-        .create_chart("Played against fair rate", "kbit/s per viewer")
+        .create_chart("Played against fair rate", "kbit/s per eligible viewer")
         .add_line("fair rate", "truth", plot_mean(|sums| sums.optimum_kbps))
         .add_line("fair layer", "truth dashed", plot_mean(|sums| sums.fair_kbps))
         .add_line("played", "color-0", plot_mean(|sums| sums.played_kbps));
@@ -70,7 +70,7 @@ fn plot_layouts<'a>(timeline: &Timeline<'a>) -> Chart<'a> {
 
 pub(super) fn render_layers(timeline: &Timeline) -> Markup {
     let plot_class = |index: usize| {
-        let chart = timeline.create_chart(&timeline.classes[index], "% of viewers");
+        let chart = timeline.create_chart(&timeline.classes[index], "% of eligible viewers");
         (0..=LAYER_COUNT).fold(chart, |chart, layer_count| {
             let points = timeline.plot(|interval| {
                 let quality = &interval.classes[index].quality;
@@ -92,7 +92,10 @@ pub(super) fn render_layers(timeline: &Timeline) -> Markup {
 
 pub(super) fn render_base_gaps(timeline: &Timeline) -> Markup {
     let lengths = [("0.5 to 1 s", "layers-2"), ("1 to 3 s", "color-1"), ("over 3 s", "layers-0")];
-    let chart = timeline.create_chart("Gaps in base-layer arrivals", "gaps that start, per second");
+    let chart = timeline.create_chart(
+        "Gaps in base-layer arrivals",
+        "gaps of eligible viewers that start, per second",
+    );
     let gaps = lengths.into_iter().enumerate().fold(chart, |chart, (index, (name, style))| {
         let points = timeline.plot(|interval| {
             Some(interval.viewers.quality.gap_counts[index] as f64 / interval.seconds.len() as f64)
@@ -100,12 +103,8 @@ pub(super) fn render_base_gaps(timeline: &Timeline) -> Markup {
         chart.add_area(name, style, points)
     });
     let skips = timeline.add_class_lines(
-        timeline.create_chart("Chunks without a picture", "% of chunks"),
-        |sums| {
-            let chunk_count = sums.quality.running_s / timeline.records.run.get_chunk_s();
-            (sums.quality.get_chunk_count() > 0)
-                .then(|| 100.0 * sums.quality.skip_count as f64 / chunk_count)
-        },
+        timeline.create_chart("Chunks without a picture", "% of all viewers' chunks"),
+        |sums| Some(100.0 * sums.quality.no_picture_count as f64 / sums.quality.due_count as f64),
     );
     html! {
         p { "A gap that is repaired within the playout delay is invisible to the viewer." }

@@ -45,14 +45,32 @@ fn render_headline_metrics(result: &CheckResult) -> Markup {
     let format_share = |share: Option<f64>, digit_count: usize| {
         share.map(|share| format!("{:.digit_count$} %", share * 100.0))
     };
-    let tiles = [
-        ("Quality efficiency", format_ratio(metrics.quality_efficiency)),
-        ("Steady efficiency", format_ratio(metrics.steady_efficiency)),
-        ("Chunks without picture", format_share(metrics.base_skip_ratio, 3)),
-        ("Median first picture", format_seconds(metrics.first_picture_p50_s)),
+    let all_viewers = &result.all_viewers;
+    let all_tiles = [
+        ("Chunks without picture", format_share(all_viewers.no_picture_ratio, 3)),
+        ("Viewers that never had a picture", Some(all_viewers.no_picture_viewer_count.to_string())),
         ("Sent by origins", format_share(metrics.origin_share, 1)),
         ("Wire overhead", format_share(metrics.wire_overhead, 1)),
     ];
+    let eligible_tiles = [
+        ("Quality efficiency", format_ratio(metrics.quality_efficiency)),
+        ("Steady efficiency", format_ratio(metrics.steady_efficiency)),
+        ("Eligible chunks without picture", format_share(metrics.base_skip_ratio, 3)),
+        ("Median first picture", format_seconds(metrics.first_picture_p50_s)),
+    ];
+    html! {
+        (render_tiles(&all_tiles))
+        p.scope {
+            "Viewers were eligible, with a downlink and a fair share that cover the base layer, for "
+            b { (format_share(metrics.eligible_share, 1).as_deref().unwrap_or("none")) }
+            " of their running time. The efficiencies and promises 3 and 4 cover only that time, "
+            "and the median first picture omits a viewer that was never eligible and never played."
+        }
+        (render_tiles(&eligible_tiles))
+    }
+}
+
+fn render_tiles(tiles: &[(&str, Option<String>)]) -> Markup {
     html! { dl.tiles { @for (name, value) in tiles { div { dt { (name) } dd { (value.as_deref().unwrap_or("none")) } } } } }
 }
 

@@ -4,7 +4,7 @@ use tollbridge_netem::records::{EventMarker, HostRow, LayoutRow, RunInfo, RunRec
 use tollbridge_testbed::check::check_run;
 use tollbridge_testbed::report::render_report;
 
-use crate::fixtures::{Line, build_run, create_origin_row, create_records};
+use crate::fixtures::{EDITED_PEER, Line, build_run, create_origin_row, create_records};
 use crate::peer_metrics::build_sampled_run;
 
 fn render_page(records: &RunRecords) -> String {
@@ -55,6 +55,22 @@ fn chunks_played_after_the_end_count_in_the_totals_but_not_in_the_last_point() {
         check_run(records).expect("the records are consistent").metrics.wire_overhead
     });
     assert!(extended_overhead < overhead, "{extended_overhead:?} against {overhead:?}");
+}
+
+#[test]
+fn headline_counts_the_chunks_of_viewers_that_are_not_eligible() {
+    let mut records = build_run(|lines| lines.iter_mut().for_each(|line| line.digests = None));
+    let row = records.timeline.iter_mut().find(|row| row.peer == EDITED_PEER);
+    row.expect("the viewer has a row").downlink_kbps = 200.0;
+    let page = render_page(&records);
+    for expected in [
+        "<dt>Chunks without picture</dt><dd>25.000 %</dd>",
+        "<dt>Viewers that never had a picture</dt><dd>1</dd>",
+        "<dt>Eligible chunks without picture</dt><dd>0.000 %</dd>",
+        "<b>75.0 %</b> of their running time",
+    ] {
+        assert!(page.contains(expected), "the page lacks {expected}");
+    }
 }
 
 #[test]
