@@ -3,6 +3,11 @@
 use fastrand::Rng;
 use tollbridge_netem::scenario::MISBEHAVIOUR_MODES;
 
+/// The slowest downlink in the product's range.
+pub const MIN_DOWNLINK_KBPS: u32 = 400;
+/// The slowest uplink in the product's range.
+pub const MIN_UPLINK_KBPS: u32 = 200;
+
 const DURATION_S: u32 = 60;
 /// The last fault ends by 52 s, which leaves time to see whether the overlay recovers.
 const FAULT_STARTS_S: std::ops::Range<u32> = 8..40;
@@ -15,8 +20,9 @@ const SELECTS: [&str; 4] = ["random", "largest_uplink", "busiest", "most_descend
 /// faults.
 ///
 /// The faults stay within what the promises cover: one origin always survives, and at most 5 % of
-/// the viewers misbehave.
-pub fn generate_schedule(seed: u64) -> String {
+/// the viewers misbehave. `has_minimum_links` adds a fault that holds some links at the lower
+/// limit of the product's range while the last of the other faults starts.
+pub fn generate_schedule(seed: u64, has_minimum_links: bool) -> String {
     let mut rng = Rng::with_seed(seed);
     let (viewer_count, origin_count) = (rng.u32(20..=80), rng.u32(2..=4));
     let mut text = format!(
@@ -40,11 +46,16 @@ pub fn generate_schedule(seed: u64) -> String {
         removable_viewer_count: viewer_count / 2,
         honest_margin: viewer_count / 20,
     };
+    let mut at_s = 0.0;
     for _ in 0..generator.rng.u32(3..=8) {
-        let at_s =
+        at_s =
             f64::from(generator.rng.u32(FAULT_STARTS_S)) + f64::from(generator.rng.u32(..8)) / 8.0;
         let (action, keys) = generator.draw_fault();
         text += &format_event(at_s, action, &keys);
+    }
+    if has_minimum_links {
+        let lead_s = choose_item(&mut generator.rng, [0.0, 0.5, 2.0, 6.0]);
+        text += &format_event(at_s - lead_s, "set_link", &generator.draw_minimum_links());
     }
     text
 }
@@ -163,6 +174,16 @@ impl FaultGenerator {
         let over_s = choose_item(&mut self.rng, [0, 0, 2]);
         (action, format!("select = \"{select}\"\ncount = {count}\nover_s = {over_s}\n{keys}"))
     }
+
+    /// Returns the keys of a `set_link` event.
+    fn draw_minimum_links(&mut self) -> String {
+        let select = choose_item(&mut self.rng, SELECTS);
+        let count = self.rng.u32(1..=self.viewer_count / 4);
+        format!(
+            "select = \"{select}\"\ncount = {count}\nduration_s = {MAX_FAULT_DURATION_S}\n\
+             downlink_kbps = {MIN_DOWNLINK_KBPS}\nuplink_kbps = {MIN_UPLINK_KBPS}"
+        )
+    }
 }
 
 fn format_event(at_s: f64, action: &str, keys: &str) -> String {
@@ -187,7 +208,10 @@ mod tests {
     fn schedules_are_valid_and_cover_the_actions() {
         let mut actions = BTreeSet::new();
         for seed in 0..1000 {
-            let scenario = Scenario::parse_text(&generate_schedule(seed)).unwrap();
+            let text = generate_schedule(seed, seed % 2 == 0);
+            assert!(text.starts_with(&generate_schedule(seed, false)));
+            assert_eq!(text.ends_with("downlink_kbps = 400\nuplink_kbps = 200\n"), seed % 2 == 0);
+            let scenario = Scenario::parse_text(&text).unwrap();
             Driver::new(&scenario, Host::SINGLE).advance_to(Instant::NEVER, |_, _| 0).unwrap();
             let events = scenario.build_run_info(Runner::Simulator, 1).events;
             actions.extend(events.into_iter().map(|event| event.action));

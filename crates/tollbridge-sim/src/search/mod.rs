@@ -7,7 +7,7 @@ use tollbridge_netem::Scenario;
 use tollbridge_netem::records::RunRecords;
 use tollbridge_proto::Duration;
 
-pub use generator::generate_schedule;
+pub use generator::{MIN_DOWNLINK_KBPS, MIN_UPLINK_KBPS, generate_schedule};
 pub use invariants::{Breach, Invariant, InvariantMonitor, MAX_BREACH_TIME};
 
 use crate::{Options, Simulation, SimulationError};

@@ -121,13 +121,15 @@ pub struct Verdict {
     pub holds: Option<bool>,
     /// One sentence that gives the reason.
     pub reason: String,
+    /// Number of viewers at which the promise is broken.
+    pub offender_count: usize,
     /// The earliest violation of each of the first few viewers.
     pub offenders: Vec<Offender>,
 }
 
 impl Verdict {
     fn new(holds: Option<bool>, reason: &str) -> Self {
-        Self { holds, reason: reason.to_owned(), offenders: Vec::new() }
+        Self { holds, reason: reason.to_owned(), offender_count: 0, offenders: Vec::new() }
     }
 
     /// Returns a verdict that holds for `reason` if there are no `findings`.
@@ -161,7 +163,12 @@ impl Verdict {
                 state: (*state).clone(),
             })
         });
-        Self { holds: Some(false), reason, offenders: offenders.collect() }
+        Self {
+            holds: Some(false),
+            reason,
+            offender_count: findings.len(),
+            offenders: offenders.collect(),
+        }
     }
 }
 

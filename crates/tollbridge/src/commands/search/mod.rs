@@ -1,7 +1,9 @@
 //! `tollbridge search`.
 
+mod failure;
+
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::println;
@@ -10,8 +12,12 @@ use rayon::prelude::*;
 use tollbridge_netem::Scenario;
 use tollbridge_node::files::{PUBLIC_FILE_MODE, replace_file};
 use tollbridge_sim::Options;
-use tollbridge_sim::search::{generate_schedule, run_with_invariants};
+use tollbridge_sim::search::{
+    MIN_DOWNLINK_KBPS, MIN_UPLINK_KBPS, generate_schedule, run_with_invariants,
+};
 use tollbridge_testbed::check::check_run;
+
+use failure::{Failure, describe_verdict};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -35,6 +41,9 @@ pub struct Arguments {
     /// Seed of the first schedule; the others follow consecutively
     #[arg(long, value_name = "S", default_value_t = 0)]
     first_seed: u32,
+    /// Add a fault that cuts links to 400 kbit/s down and 200 kbit/s up during another fault
+    #[arg(long)]
+    minimum_links: bool,
     /// Number of schedules to run at once [default: all cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -48,40 +57,47 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let first_seed = u64::from(arguments.first_seed);
     let seeds = first_seed..first_seed + u64::from(arguments.count.get());
-    let failure_count = pool.install(|| {
-        let results = seeds.par_bridge().map(|seed| run_schedule(seed, &arguments.output));
-        results.map(|has_failed| has_failed.map(u32::from)).sum::<anyhow::Result<u32>>()
+    let failures = pool.install(|| {
+        let results = seeds.par_bridge().map(|seed| run_schedule(seed, &arguments));
+        results.filter_map(Result::transpose).collect::<anyhow::Result<Vec<bool>>>()
     })?;
-    println!("{failure_count} of {} schedules failed", arguments.count);
-    Ok(if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
-/// Returns whether the schedule failed, and in that case saves and reports it.
-fn run_schedule(seed: u64, output_directory: &Path) -> anyhow::Result<bool> {
-    let text = generate_schedule(seed);
-    let failures = std::panic::catch_unwind(|| list_failures(&text))
-        .unwrap_or_else(|_| Ok(vec!["the run panicked".to_owned()]))
-        .with_context(|| format!("cannot run schedule {seed}"))?;
-    if !failures.is_empty() {
-        let path = output_directory.join(format!("schedule-{seed}.toml"));
-        replace_file(&path, &text, PUBLIC_FILE_MODE)?;
-        println!("{}:\n  {}", path.display(), failures.join("\n  "));
+    println!("{} of {} schedules failed", failures.len(), arguments.count);
+    if failures.is_empty() {
+        return Ok(ExitCode::SUCCESS);
     }
-    Ok(!failures.is_empty())
+    println!(
+        "{} of them with links of at least {MIN_DOWNLINK_KBPS} kbit/s down and {MIN_UPLINK_KBPS} up",
+        failures.iter().filter(|&&is_within_range| is_within_range).count()
+    );
+    Ok(ExitCode::FAILURE)
 }
 
-fn list_failures(text: &str) -> anyhow::Result<Vec<String>> {
+/// Saves and reports a schedule that fails, and returns whether any of its failures is within the
+/// range of links. Returns `None` for a schedule that passes.
+fn run_schedule(seed: u64, arguments: &Arguments) -> anyhow::Result<Option<bool>> {
+    let text = generate_schedule(seed, arguments.minimum_links);
+    let failures = std::panic::catch_unwind(|| list_failures(&text))
+        .unwrap_or_else(|_| Ok(vec![Failure::new("the run panicked".to_owned())]))
+        .with_context(|| format!("cannot run schedule {seed}"))?;
+    if failures.is_empty() {
+        return Ok(None);
+    }
+    let path = arguments.output.join(format!("schedule-{seed}.toml"));
+    replace_file(&path, &text, PUBLIC_FILE_MODE)?;
+    let lines: Vec<_> = failures.iter().map(|failure| failure.description.as_str()).collect();
+    println!("{}:\n  {}", path.display(), lines.join("\n  "));
+    Ok(Some(failures.iter().any(|failure| failure.is_within_range)))
+}
+
+fn list_failures(text: &str) -> anyhow::Result<Vec<Failure>> {
     let options = Options { thread_count: 1, ..Options::default() };
     let (records, breaches) = run_with_invariants(&Scenario::parse_text(text)?, options)?;
     let mut failures = Vec::new();
     if let Some(first) = breaches.first() {
-        failures.push(format!("{} breaches of invariants; {first}", breaches.len()));
+        failures.push(Failure::new(format!("{} breaches of invariants; {first}", breaches.len())));
     }
-    for (promise, verdict) in check_run(&records)?.verdicts.range(CHECKED_PROMISES) {
-        if let Some(first) = verdict.offenders.first() {
-            let (peer, time_s, violation) = (first.peer, first.time_s, first.violation);
-            failures.push(format!("promise {promise}: peer {peer} at {time_s} s: {violation}"));
-        }
+    for (&promise, verdict) in check_run(&records)?.verdicts.range(CHECKED_PROMISES) {
+        failures.extend(describe_verdict(promise, verdict, &records));
     }
     Ok(failures)
 }
