@@ -1,4 +1,4 @@
-// Polls /status and shows the audience summary, which the overlay sums up its base tree.
+// Polls /status and shows the audience summary.
 
 /**
  * @typedef {object} Audience
@@ -8,6 +8,11 @@
  * @property {number} viewer_granted_kbps
  * @property {number} origin_budget_kbps
  * @property {number} origin_granted_kbps
+ * @property {number} viewer_media_kbps
+ * @property {number} origin_media_kbps
+ * @property {number} origin_sent_kbps
+ * @property {number} origin_count Origins that the summary covers.
+ * @property {number} missing_origin_count
  *
  * @typedef {object} Status
  * @property {string} role
@@ -28,10 +33,15 @@ const REQUEST_TIMEOUT_MS = 3000;
 const HISTORY_LENGTH = 600;
 /** Chunks in the 10 s that `recent_skip_count` covers. */
 const SKIP_WINDOW_CHUNK_COUNT = 50;
+/** From this share of viewers without a picture, or of skipped chunks, "Live" gets a warning. */
+const WARNING_RATIO = 0.01;
 
 /** @type {Record<string, [label: string, severity: string]>} */
 const PHASES = {
   joining: ["Waiting for the feed", "neutral"],
+  waiting: ["The broadcast has not started yet", "neutral"],
+  unreachable: ["No origin answers", "bad"],
+  standby: ["Standing by: another publisher is live", "neutral"],
   live: ["Live", "good"],
   stalled: ["The feed has stalled", "bad"],
   draining: ["Draining", "neutral"],
@@ -87,6 +97,16 @@ function computeRatio(part, total) {
   return total > 0 ? part / total : 0;
 }
 
+/** @param {Audience} audience */
+function countViewers(audience) {
+  return audience.layer_counts.reduce((sum, count) => sum + count, 0);
+}
+
+/** @param {Audience} audience */
+function computeSkipRatio(audience) {
+  return computeRatio(audience.recent_skip_count, countViewers(audience) * SKIP_WINDOW_CHUNK_COUNT);
+}
+
 /**
  * Shows `value` in the tile `name`, and appends it to the tile's chart.
  * @param {string} name
@@ -121,11 +141,9 @@ function renderTile(name, value, formatValue, detail) {
   getElement(`${name}-value`).parentElement?.setAttribute("title", `Peak: ${formatValue(peak)}`);
 }
 
-/**
- * @param {Status} status
- * @param {number} viewerCount
- */
-function renderTiles({ audience, layer_kbps }, viewerCount) {
+/** @param {Status} status */
+function renderTiles({ audience, layer_kbps }) {
+  const viewerCount = countViewers(audience);
   const playedKbps = layer_kbps.reduce(
     (sum, kbps, layer) => sum + kbps * (audience.layer_counts[layer + 1] ?? 0),
     0,
@@ -133,23 +151,23 @@ function renderTiles({ audience, layer_kbps }, viewerCount) {
   const meanRate = formatRate(computeRatio(playedKbps, viewerCount));
   renderTile("audience", viewerCount, formatCount, `playing ${meanRate} on average`);
 
-  const skipCount = audience.recent_skip_count;
-  const skipRatio = Math.min(1, computeRatio(skipCount, viewerCount * SKIP_WINDOW_CHUNK_COUNT));
-  const skipDetail = `${formatCount(skipCount)} in the last 10 s`;
-  renderTile("skips", skipRatio, (ratio) => formatPercent(ratio, 2), skipDetail);
+  const [noPictureCount] = audience.layer_counts;
+  const noPictureShare = formatPercent(computeRatio(noPictureCount, viewerCount));
+  renderTile("no-picture", noPictureCount, formatCount, `${noPictureShare} of the viewers`);
 
-  const { origin_granted_kbps: originKbps, viewer_granted_kbps: viewerKbps } = audience;
-  renderTile(
-    "traffic",
-    originKbps,
-    formatRate,
-    `of ${formatRate(audience.origin_budget_kbps)} at all origins`,
-  );
-  const offload = computeRatio(viewerKbps, viewerKbps + originKbps);
-  renderTile("offload", offload, formatPercent, `viewers relay ${formatRate(viewerKbps)}`);
+  const skipDetail = `${formatCount(audience.recent_skip_count)} in the last 10 s`;
+  renderTile("skips", computeSkipRatio(audience), (ratio) => formatPercent(ratio, 2), skipDetail);
 
-  const viewerSpare = Math.max(0, audience.viewer_budget_kbps - viewerKbps);
-  const originSpare = Math.max(0, audience.origin_budget_kbps - originKbps);
+  const { origin_budget_kbps: originBudget, origin_granted_kbps: originGranted } = audience;
+  const grantDetail = `sent; ${formatRate(originGranted)} of ${formatRate(originBudget)} granted`;
+  renderTile("traffic", audience.origin_sent_kbps, formatRate, grantDetail);
+
+  const relayedKbps = audience.viewer_media_kbps;
+  const offload = computeRatio(relayedKbps, relayedKbps + audience.origin_media_kbps);
+  renderTile("offload", offload, formatPercent, `viewers relay ${formatRate(relayedKbps)}`);
+
+  const viewerSpare = Math.max(0, audience.viewer_budget_kbps - audience.viewer_granted_kbps);
+  const originSpare = Math.max(0, originBudget - originGranted);
   renderTile(
     "spare",
     viewerSpare + originSpare,
@@ -158,11 +176,9 @@ function renderTiles({ audience, layer_kbps }, viewerCount) {
   );
 }
 
-/**
- * @param {Status} status
- * @param {number} viewerCount
- */
-function renderLayers({ audience, layer_kbps }, viewerCount) {
+/** @param {Status} status */
+function renderLayers({ audience, layer_kbps }) {
+  const viewerCount = countViewers(audience);
   const rows = audience.layer_counts.map((count, layerCount) => {
     const kbps = layer_kbps[layerCount - 1];
     const share = computeRatio(count, viewerCount);
@@ -180,6 +196,12 @@ function renderLayers({ audience, layer_kbps }, viewerCount) {
   getElement("layer-rows").replaceChildren(...rows.reverse());
 }
 
+/** Removes the audience figures, because an unknown audience is not an empty one. */
+function clearAudience() {
+  document.querySelectorAll(".value").forEach((value) => (value.textContent = "–"));
+  document.querySelectorAll(".detail, #layer-rows").forEach((part) => part.replaceChildren());
+}
+
 /** @param {Status} status */
 function renderNode(status) {
   const fields = Object.entries({
@@ -194,6 +216,41 @@ function renderNode(status) {
   }).flatMap(([name, value]) => [createElement("dt", name), createElement("dd", value)]);
   getElement("node-fields").replaceChildren(...fields);
   getElement("role").textContent = status.role;
+}
+
+/**
+ * Says which viewers the figures lack, if any.
+ * @param {Status} status
+ */
+function renderCoverage({ role, audience }) {
+  const { origin_count: coveredCount, missing_origin_count: missingCount } = audience;
+  const origins = `${coveredCount} of ${coveredCount + missingCount} origins`;
+  let text = `These figures cover only ${origins} and their viewers. The rest do not answer the publisher.`;
+  if (coveredCount === 0) {
+    text = "No origin reports, so the audience is unknown.";
+  } else if (role === "origin" && coveredCount === 1) {
+    text = `These figures are only this origin's own share (${origins}): no publisher reports the others.`;
+  }
+  const coverage = getElement("coverage");
+  coverage.hidden = missingCount === 0;
+  if (coverage.textContent !== text) coverage.textContent = text;
+}
+
+/**
+ * Returns the label and the severity of the header's state.
+ * @param {Status} status
+ * @returns {[label: string, severity: string]}
+ */
+function describeState({ phase, audience }) {
+  const state = PHASES[phase] ?? [phase, "bad"];
+  if (phase !== "live") return state;
+  const noPictureRatio = computeRatio(audience.layer_counts[0], countViewers(audience));
+  if (noPictureRatio >= WARNING_RATIO) {
+    return [`Live, but ${formatPercent(noPictureRatio, 0)} of viewers have no picture`, "bad"];
+  }
+  if (computeSkipRatio(audience) >= WARNING_RATIO) return ["Live, but viewers skip chunks", "bad"];
+  if (audience.missing_origin_count > 0) return ["Live, but not every origin reports", "bad"];
+  return state;
 }
 
 /**
@@ -224,10 +281,14 @@ async function refreshPage() {
     renderState("The node does not answer", "bad");
     return;
   }
-  const viewerCount = status.audience.layer_counts.reduce((sum, count) => sum + count, 0);
-  renderState(...(PHASES[status.phase] ?? [status.phase, "bad"]));
-  renderTiles(status, viewerCount);
-  renderLayers(status, viewerCount);
+  renderState(...describeState(status));
+  renderCoverage(status);
+  if (status.audience.origin_count > 0) {
+    renderTiles(status);
+    renderLayers(status);
+  } else {
+    clearAudience();
+  }
   renderNode(status);
 }
 

@@ -8,6 +8,15 @@
  * @property {number | null} upload_quota_bytes
  */
 
+/**
+ * An absent key keeps its limit, and `null` removes it.
+ * @typedef {object} LimitsPatch
+ * @property {boolean} [relay]
+ * @property {number} [max_layer]
+ * @property {string | null} [max_upload] A rate as the user typed it.
+ * @property {string | null} [upload_quota] A size as the user typed it.
+ */
+
 /** @typedef {{ layer: number, parent: string, depth: number, lag_ms: number }} Stripe */
 
 /**
@@ -29,14 +38,17 @@
 
 const REQUEST_TIMEOUT_MS = 3000;
 
+/** An unsuccessful response. The message is the viewer's reason. */
+export class RefusalError extends Error {}
+
 /** @returns {Promise<Status>} */
 export function fetchStatus() {
   return fetchJson("./status", {});
 }
 
 /**
- * @param {Partial<Limits>} changes
- * @returns {Promise<Limits>} All limits after the change.
+ * @param {LimitsPatch} changes
+ * @returns {Promise<Limits & { save_error?: string }>} All limits after the change.
  */
 export function patchLimits(changes) {
   const headers = { "Content-Type": "application/json" };
@@ -44,7 +56,7 @@ export function patchLimits(changes) {
 }
 
 /**
- * Rejects with the server's reason unless the response is successful.
+ * Rejects with a {@link RefusalError} unless the response is successful.
  * @param {string} url
  * @param {RequestInit} options
  */
@@ -53,6 +65,6 @@ async function fetchJson(url, options) {
     ...options,
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new RefusalError((await response.text()).trim());
   return response.json();
 }

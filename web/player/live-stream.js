@@ -15,6 +15,8 @@ const [RESUME_BUFFER_S, MAX_START_BUFFER_S] = [0.5, 0.8];
 /** Played media is removed once there is twice this much. It must exceed the keyframe interval. */
 const KEPT_HISTORY_S = 15;
 const RECONNECT_DELAY_MS = 1000;
+/** A connection that yields no picture for this long is replaced. It exceeds a keyframe interval. */
+const STUCK_TIMEOUT_MS = 5000;
 
 /** @typedef {"unsupported" | "no_video" | null} StreamProblem */
 
@@ -24,6 +26,9 @@ export class LiveStream {
   /** The smoothed media time ahead of the playback position, in seconds. */
   bufferSeconds = TARGET_BUFFER_S;
   #video;
+  #connection = new AbortController();
+  /** When the connection opened, played, or had nothing to play. */
+  #progressAtMs = 0;
 
   /** @param {HTMLVideoElement} video */
   constructor(video) {
@@ -41,42 +46,55 @@ export class LiveStream {
     }
     for (;;) {
       if (isAvailable()) {
-        await this.#playConnection().catch((error) => console.warn("playback failed:", error));
+        this.#connection = new AbortController();
+        this.#progressAtMs = performance.now();
+        await this.#playConnection(this.#connection.signal).catch((error) =>
+          console.warn("playback failed:", error),
+        );
+        this.#connection.abort();
       }
       await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
     }
   }
 
-  async #playConnection() {
-    const response = await fetch("./live.webm");
+  /**
+   * Replaces a connection that is open but does not play, as after a decoder has stopped.
+   * @param {number} progressAtMs The last time at which the picture advanced or the viewer had no
+   * chunk to play, by `performance.now()`.
+   */
+  reconnectIfStuck(progressAtMs) {
+    this.#progressAtMs = Math.max(this.#progressAtMs, progressAtMs);
+    if (performance.now() - this.#progressAtMs < STUCK_TIMEOUT_MS) return;
+    this.#connection.abort(new Error(`no picture for ${STUCK_TIMEOUT_MS} ms`));
+  }
+
+  /** @param {AbortSignal} signal */
+  async #playConnection(signal) {
+    const response = await fetch("./live.webm", { signal });
     this.problem = response.status === 415 ? "no_video" : null;
     if (!response.ok || !response.body) return;
     const reader = response.body.getReader();
-    try {
-      // The previous picture stays on screen until there is a new one.
-      let part = await reader.read();
-      if (part.done) return;
-      const source = await this.#attachSource();
-      const buffer = source.addSourceBuffer(STREAM_TYPE);
-      for (; !part.done; part = await reader.read()) {
-        buffer.appendBuffer(part.value);
-        await waitForEvent(buffer, "updateend");
-        this.#holdDelay(buffer.buffered);
-        await this.#removeHistory(buffer);
-      }
-      source.endOfStream();
-      if (this.#video.paused) this.#startPlayback();
-    } finally {
-      await reader.cancel();
+    // The previous picture stays on screen until there is a new one.
+    let part = await reader.read();
+    if (part.done) return;
+    const source = await this.#attachSource(signal);
+    const buffer = source.addSourceBuffer(STREAM_TYPE);
+    for (; !part.done; part = await reader.read()) {
+      buffer.appendBuffer(part.value);
+      await waitForEvent(buffer, "updateend", signal);
+      this.#holdDelay(buffer.buffered);
+      await this.#removeHistory(buffer, signal);
     }
+    source.endOfStream();
+    if (this.#video.paused) this.#startPlayback();
   }
 
-  async #attachSource() {
+  /** @param {AbortSignal} signal */
+  async #attachSource(signal) {
     const source = new MediaSource();
     const url = URL.createObjectURL(source);
     this.#video.src = url;
-    await waitForEvent(source, "sourceopen");
-    URL.revokeObjectURL(url);
+    await waitForEvent(source, "sourceopen", signal).finally(() => URL.revokeObjectURL(url));
     return source;
   }
 
@@ -118,12 +136,15 @@ export class LiveStream {
     });
   }
 
-  /** @param {SourceBuffer} buffer */
-  async #removeHistory(buffer) {
+  /**
+   * @param {SourceBuffer} buffer
+   * @param {AbortSignal} signal
+   */
+  async #removeHistory(buffer, signal) {
     const removalEnd = this.#video.currentTime - KEPT_HISTORY_S;
     if (buffer.buffered.length > 0 && buffer.buffered.start(0) < removalEnd - KEPT_HISTORY_S) {
       buffer.remove(0, removalEnd);
-      await waitForEvent(buffer, "updateend");
+      await waitForEvent(buffer, "updateend", signal);
     }
   }
 }
@@ -131,7 +152,14 @@ export class LiveStream {
 /**
  * @param {EventTarget} target
  * @param {string} eventType
+ * @param {AbortSignal} signal Rejects the promise.
  */
-function waitForEvent(target, eventType) {
-  return new Promise((resolve) => target.addEventListener(eventType, resolve, { once: true }));
+function waitForEvent(target, eventType, signal) {
+  return new Promise((resolve, reject) => {
+    signal.throwIfAborted();
+    const rejectWait = () => reject(signal.reason);
+    const resolveWait = () => resolve(signal.removeEventListener("abort", rejectWait));
+    signal.addEventListener("abort", rejectWait, { once: true });
+    target.addEventListener(eventType, resolveWait, { once: true });
+  });
 }

@@ -14,10 +14,11 @@ export class DetailsPanel {
   #samples = [];
 
   /**
-   * @param {Status} status
+   * @param {Status | null} status `null` while the viewer is unreachable.
    * @param {{ height: number, bufferSeconds: number } | null} playback `null` unless video plays.
    */
   showStatus(status, playback) {
+    if (!status) return clearFigures();
     showQuality(status, playback);
     showParents(status.stripes);
     setText("downlink", formatEstimate(status.downlink_estimate_kbps));
@@ -47,6 +48,14 @@ export class DetailsPanel {
   }
 }
 
+/** Removes the figures of a viewer that no longer answers. */
+function clearFigures() {
+  for (const figure of document.querySelectorAll("#panel dd")) figure.textContent = NO_VALUE;
+  getElement("layers", HTMLElement).replaceChildren();
+  setText("layer-label", "");
+  showParents([]);
+}
+
 /**
  * @param {Status} status
  * @param {{ height: number, bufferSeconds: number } | null} playback
@@ -63,7 +72,7 @@ function showQuality(status, playback) {
 
   const layer = status.played_layer_count - 1;
   const rate = formatRate(status.layer_kbps[layer] ?? 0);
-  setText("played-layer", layer >= 0 ? `Layer ${layer}, ${rate}` : NO_VALUE);
+  setText("played-layer", playback && layer >= 0 ? `Layer ${layer}, ${rate}` : NO_VALUE);
   setText("layer-label", playback && layer >= 0 ? `Layer ${layer} · ${playback.height}p` : "");
   const delaySeconds = playback && status.playout_delay_ms / 1000 + playback.bufferSeconds;
   setText("delay", delaySeconds ? `${delaySeconds.toFixed(1)} s` : NO_VALUE);

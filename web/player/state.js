@@ -2,7 +2,7 @@
 
 /**
  * @typedef {object} PlayerState
- * @property {"joining" | "live" | "skipping" | "ended" | "error"} name
+ * @property {"waiting" | "joining" | "live" | "still" | "skipping" | "frozen" | "ended" | "error"} name
  * @property {string} badge
  * @property {string} title
  * @property {string} detail
@@ -17,11 +17,23 @@ const SKIP_DETAILS = {
   suspended: "This computer was paused or overloaded. The viewer is catching up.",
 };
 
-const ERRORS = {
-  offline: ["The viewer is not running", "Start “tollbridge view” again. This page reconnects."],
-  unauthorized: ["Access was refused", "This broadcast needs a valid, unexpired viewer token."],
-  unsupported: ["This browser cannot play the stream", "Open live.webm in mpv or ffplay instead."],
-  no_video: ["This stream has no video", "It carries synthetic data for tests."],
+/**
+ * The states with a fixed text, by the viewer's phase or another cause.
+ * @satisfies {Record<string, [PlayerState["name"], badge: string, title: string, detail: string]>}
+ */
+// prettier-ignore
+const STATES = {
+  live: ["live", "Live", "", ""],
+  still: ["still", "Still picture", "", ""],
+  frozen: ["frozen", "Frozen", "The picture has stopped", "Playback resumes by itself."],
+  waiting: ["waiting", "Not started", "The broadcast has not started yet", "Keep this page open. Playback starts by itself."],
+  ended: ["ended", "Ended", "The broadcast has ended", "You can close this page."],
+  offline: ["error", "Not playing", "The viewer is not running", "Start “tollbridge view” again. This page reconnects."],
+  draining: ["error", "Not playing", "The viewer is stopping", "Start “tollbridge view” again. This page reconnects."],
+  unreachable: ["error", "Not playing", "No origin answers", "Check your network connection, and that your firewall allows outgoing UDP. The viewer keeps trying."],
+  unauthorized: ["error", "Not playing", "Access was refused", "This broadcast needs a valid, unexpired viewer token."],
+  unsupported: ["error", "Not playing", "This browser cannot play the stream", "Open live.webm in mpv or ffplay instead."],
+  no_video: ["error", "Not playing", "This stream has no video", "It carries synthetic data for tests."],
 };
 
 /**
@@ -29,35 +41,40 @@ const ERRORS = {
  * @param {import("./api.js").Status | null} observation.status The last status received.
  * @param {boolean} observation.isReachable Whether the last status request succeeded.
  * @param {import("./live-stream.js").StreamProblem} observation.problem
- * @param {boolean} observation.hasPicture
+ * @param {import("./picture-monitor.js").PictureState} observation.picture
  * @returns {PlayerState}
  */
-export function getPlayerState({ status, isReachable, problem, hasPicture }) {
-  if (status?.phase === "ended") {
-    const title = "The broadcast has ended";
-    return { name: "ended", badge: "Ended", title, detail: "You can close this page." };
-  }
-  if (!status || !isReachable) return buildErrorState("offline");
-  if (status.phase === "unauthorized") return buildErrorState("unauthorized");
-  if (problem) return buildErrorState(problem);
+export function getPlayerState({ status, isReachable, problem, picture }) {
+  if (status?.phase === "ended") return buildState("ended");
+  if (!status || !isReachable) return buildState("offline");
+  const { phase } = status;
+  if (phase === "unauthorized") return buildState(phase);
+  if (problem) return buildState(problem);
 
-  const reason = status.phase === "no_capacity" ? "no_capacity" : status.skip_reason;
+  // The phase describes the chunks that arrive, which is a playout delay ahead of the picture.
+  if (picture === "moving" && !status.skip_reason) return buildState("live");
+  if (picture === "still" && !status.skip_reason) return buildState("still");
+  if (phase === "waiting" || phase === "unreachable" || phase === "draining") {
+    return buildState(phase);
+  }
+
+  const reason = phase === "no_capacity" ? phase : status.skip_reason;
   const detail = reason && (SKIP_DETAILS[reason] ?? reason);
-  if (!hasPicture) {
+  if (picture === "none" || (phase === "joining" && !detail)) {
     const progress =
       status.stripes.length > 0 ? "Waiting for the first picture." : "Finding peers.";
     const title = "Joining the broadcast";
     return { name: "joining", badge: "Joining", title, detail: detail ?? progress };
   }
   if (detail) return { name: "skipping", badge: "Skipping", title: "Skipping video", detail };
-  return { name: "live", badge: "Live", title: "", detail: "" };
+  return buildState("frozen");
 }
 
 /**
- * @param {keyof ERRORS} cause
+ * @param {keyof STATES} cause
  * @returns {PlayerState}
  */
-function buildErrorState(cause) {
-  const [title, detail] = ERRORS[cause];
-  return { name: "error", badge: "Not playing", title, detail };
+function buildState(cause) {
+  const [name, badge, title, detail] = STATES[cause];
+  return { name, badge, title, detail };
 }

@@ -1,10 +1,11 @@
-// Shows a fixed audience summary in Chromium, and checks the figures derived from it.
+// Checks the dashboard in Chromium, on fixed audience summaries and on real processes.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
-import { launchBrowser, openPage } from "../../player/test/browser.js";
+import { Broadcast, killNode } from "../../player/test/broadcast.js";
+import { openBrowserPage } from "../../player/test/browser.js";
 
 const STATUS = {
   role: "origin",
@@ -18,19 +19,22 @@ const STATUS = {
   child_count: 1500,
   counters: { dropped_datagram_count: 7 },
   audience: {
-    layer_counts: [400, 1600, 0, 8000, 10_000, 20_000],
-    recent_skip_count: 20_000,
+    layer_counts: [200, 1800, 0, 8000, 10_000, 20_000],
+    recent_skip_count: 10_000,
     viewer_budget_kbps: 200_000_000,
     viewer_granted_kbps: 136_000_000,
     origin_budget_kbps: 9_500_000,
     origin_granted_kbps: 4_000_000,
+    viewer_media_kbps: 117_000_000,
+    origin_media_kbps: 3_000_000,
+    origin_sent_kbps: 3_200_000,
+    origin_count: 10,
+    missing_origin_count: 0,
   },
 };
 
 test("the dashboard derives its figures, and reports a stall and a lost node", async (context) => {
-  const browser = await launchBrowser();
-  context.after(() => browser.close());
-  const { page, errors } = await openPage(browser);
+  const { page, errors } = await openBrowserPage(context);
   /** @type {object | null} */
   let status = STATUS;
   await page.route("**", (route) => {
@@ -43,18 +47,52 @@ test("the dashboard derives its figures, and reports a stall and a lost node", a
   await page.getByText("Live", { exact: true }).waitFor();
   assert.deepEqual(await page.locator(".value").allTextContents(), [
     "40,000",
-    "1.00 %",
-    "4 Gbit/s",
-    "97.1 %",
+    "200",
+    "0.50 %",
+    "3.2 Gbit/s",
+    "97.5 %",
     "69.5 Gbit/s",
   ]);
   assert.equal(await page.textContent("#audience-detail"), "playing 3.19 Mbit/s on average");
   const topRow = await page.locator("#layer-rows tr:first-child > *").allTextContents();
   assert.deepEqual(topRow, ["4", "4.5 Mbit/s", "20,000", "50.0 %", ""]);
 
+  assert.ok(await page.isHidden("#coverage"));
+
+  status = { ...STATUS, audience: { ...STATUS.audience, recent_skip_count: 20_000 } };
+  await page.getByText("Live, but viewers skip chunks").waitFor();
+  status = {
+    ...STATUS,
+    audience: { ...STATUS.audience, origin_count: 9, missing_origin_count: 1 },
+  };
+  await page.getByText("Live, but not every origin reports").waitFor();
+  await page.getByText("These figures cover only 9 of 10 origins").waitFor();
   status = { ...STATUS, phase: "stalled" };
   await page.getByText("The feed has stalled").waitFor();
   status = null;
   await page.getByText("The node does not answer").waitFor();
+  assert.deepEqual(errors, []);
+});
+
+test("the dashboard shows viewers without a picture, and what its figures lack", async (context) => {
+  const broadcast = await Broadcast.create(context, 2);
+  const { page, errors } = await openBrowserPage(context);
+  const publisher = await broadcast.startPublisher("synthetic");
+  await page.goto(publisher.url);
+  await page.getByText("No origin reports, so the audience is unknown").waitFor();
+  assert.equal(await page.textContent("#audience-value"), "–");
+
+  const origin = await broadcast.startOrigin(0, ["--max-upload", "1Mbit"]);
+  await broadcast.startOrigin(1, ["--max-upload", "1Mbit"]);
+  for (let index = 0; index < 15; index++) await broadcast.startViewer(["--no-relay"]);
+  await page.goto(origin.url);
+  await page.locator("#audience-value", { hasText: /^15$/ }).waitFor();
+  await page.locator("#no-picture-value", { hasText: /^(9|1[0-3])$/ }).waitFor();
+  await page.getByText(/^Live, but \d+ % of viewers have no picture$/).waitFor();
+  await page.locator("#coverage").waitFor({ state: "hidden" });
+
+  await killNode(publisher);
+  await page.getByText("only this origin's own share (1 of 2 origins)").waitFor();
+  await page.locator("#traffic-value", { hasText: /^\d\d?(\.\d+)? kbit/ }).waitFor();
   assert.deepEqual(errors, []);
 });

@@ -1,4 +1,4 @@
-// A broadcast of real processes on loopback: a publisher, one origin and one viewer.
+// A broadcast of real processes on loopback: publishers, origins and viewers.
 
 import { execFileSync, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
@@ -14,55 +14,84 @@ const PROGRAM =
   process.env.TOLLBRIDGE_PROGRAM ??
   fileURLToPath(new URL("../../../target/debug/tollbridge", import.meta.url));
 
+const ANY_PORT_OPTIONS = ["--listen", "127.0.0.1:0"];
+const VIDEO_OPTIONS = ["--max-height", "360", "--max-cores", "2"];
+
+/** @typedef {{ child: import("node:child_process").ChildProcess, url: string }} Node */
+
 export class Broadcast {
-  playerUrl = "";
-  publisherUrl = "";
-  #directory = mkdtempSync(join(tmpdir(), "tollbridge-player-"));
+  directory = mkdtempSync(join(tmpdir(), "tollbridge-player-"));
+  /** @type {string[]} */
+  #originAddresses = [];
   /** @type {import("node:child_process").ChildProcess[]} */
   #children = [];
 
-  /** Starts the origin and the viewer, and waits until the viewer serves its page. */
-  async startOverlay() {
-    const origin = `127.0.0.1:${await findUdpPort()}`;
-    const options = ["--output", this.#directory, "--origin", origin];
-    execFileSync(PROGRAM, ["keygen", ...options], { stdio: "ignore" });
-    await this.#startNode("origin", origin, ["--key", join(this.#directory, "origin-0.key")]);
-    this.playerUrl = (await this.#startNode("view", "127.0.0.1:0", [])).url;
+  /**
+   * Creates a stream whose processes and files last until the end of the test.
+   * @param {import("node:test").TestContext} context
+   */
+  static async create(context, originCount = 1) {
+    const broadcast = new Broadcast();
+    context.after(async () => {
+      await Promise.all(broadcast.#children.map((child) => killNode({ child })));
+      rmSync(broadcast.directory, { recursive: true });
+    });
+    const ports = await Promise.all(Array.from({ length: originCount }, findUdpPort));
+    broadcast.#originAddresses = ports.map((port) => `127.0.0.1:${port}`);
+    const options = broadcast.#originAddresses.flatMap((address) => ["--origin", address]);
+    execFileSync(PROGRAM, ["keygen", "--output", broadcast.directory, ...options], {
+      stdio: "ignore",
+    });
+    return broadcast;
   }
 
-  /** @param {number} maxHeight */
-  async startPublisher(maxHeight) {
-    const options = ["--source", "test", "--max-height", String(maxHeight), "--max-cores", "2"];
-    const { child, url } = await this.#startNode("publish", "127.0.0.1:0", options);
-    this.publisherUrl = url;
-    return child;
-  }
-
-  stopProcesses() {
-    this.#children.forEach((child) => child.kill("SIGKILL"));
-    rmSync(this.#directory, { recursive: true, maxRetries: 3 });
+  /** @param {string[]} options */
+  startOrigin(index = 0, options = []) {
+    const key = join(this.directory, `origin-${index}.key`);
+    const listenOptions = ["--listen", this.#originAddresses[index]];
+    return this.#startNode("origin", this.directory, [...listenOptions, "--key", key, ...options]);
   }
 
   /**
-   * @param {string} command
-   * @param {string} udpAddress
    * @param {string[]} options
+   * @param {string} [url] The URL of an earlier viewer, to serve the same one.
    */
-  async #startNode(command, udpAddress, options) {
-    const httpAddress = `127.0.0.1:${await findTcpPort()}`;
-    const common = ["--listen", udpAddress, "--http", httpAddress, "--log-level", "warn"];
-    const descriptor = join(this.#directory, "stream.toml");
-    const child = spawn(PROGRAM, [command, descriptor, ...common, ...options], {
+  startViewer(options = [], url) {
+    return this.#startNode("view", this.directory, [...ANY_PORT_OPTIONS, ...options], url);
+  }
+
+  startPublisher(source = "test", directory = this.directory) {
+    const options = ["--source", source, ...(source === "synthetic" ? [] : VIDEO_OPTIONS)];
+    return this.#startNode("publish", directory, [...ANY_PORT_OPTIONS, ...options]);
+  }
+
+  /**
+   * Starts a node, and waits until it answers on HTTP.
+   * @param {string} command
+   * @param {string} directory Holds the stream's files.
+   * @param {string[]} options
+   * @param {string} [url]
+   * @returns {Promise<Node>}
+   */
+  async #startNode(command, directory, options, url) {
+    url ??= `http://127.0.0.1:${await findTcpPort()}/`;
+    const common = ["--http", new URL(url).host, "--log-level", "error"];
+    const child = spawn(PROGRAM, [command, join(directory, "stream.toml"), ...common, ...options], {
       stdio: ["ignore", "ignore", "inherit"],
+      env: { ...process.env, XDG_STATE_HOME: this.directory },
     });
     this.#children.push(child);
-    const url = `http://${httpAddress}/`;
     while (!(await fetch(`${url}status`).catch(() => null))) {
       if (child.exitCode !== null) throw new Error(`${command} exited with ${child.exitCode}`);
       await sleep(50);
     }
     return { child, url };
   }
+}
+
+/** @param {Pick<Node, "child">} node */
+export async function killNode({ child }) {
+  if (child.kill("SIGKILL")) await once(child, "exit");
 }
 
 async function findUdpPort() {

@@ -31,6 +31,16 @@ export async function openPage(browser) {
 }
 
 /**
+ * Launches a browser for the length of a test, and opens a page in it.
+ * @param {import("node:test").TestContext} context
+ */
+export async function openBrowserPage(context) {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  return { browser, ...(await openPage(browser)) };
+}
+
+/**
  * @param {Page} page
  * @param {import("../state.js").PlayerState["name"]} name
  */

@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-import { assertMovingPictures, launchBrowser, openPage } from "./browser.js";
+import { assertMovingPictures, openBrowserPage } from "./browser.js";
 
 const PROGRAM_PATH = fileURLToPath(new URL("../../../target/debug/tollbridge", import.meta.url));
 const CUT_SCENARIO_PATH = fileURLToPath(new URL("downlink-cut.toml", import.meta.url));
@@ -36,13 +36,6 @@ async function startDemo(context, flags, labels) {
       return labels.map((label) => `${urls.get(label)}`);
   }
   throw new Error(`the demo ended before it printed all of ${labels}`);
-}
-
-/** @param {import("node:test").TestContext} context */
-async function openBrowserPage(context) {
-  const browser = await launchBrowser();
-  context.after(() => browser.close());
-  return openPage(browser);
 }
 
 /**

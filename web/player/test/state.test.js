@@ -4,14 +4,20 @@ import { test } from "node:test";
 import { getPlayerState } from "../state.js";
 
 /**
- * Returns the state of a playing viewer, after the given changes.
+ * Returns the state of a viewer with a moving picture, after the given changes.
  * @param {Partial<import("../api.js").Status>} statusChanges
  * @param {Partial<Parameters<typeof getPlayerState>[0]>} changes
  */
 function getChangedState(statusChanges, changes = {}) {
   const fields = { phase: "live", skip_reason: null, stripes: [], ...statusChanges };
   const status = /** @type {import("../api.js").Status} */ (fields);
-  return getPlayerState({ status, isReachable: true, problem: null, hasPicture: true, ...changes });
+  return getPlayerState({
+    status,
+    isReachable: true,
+    problem: null,
+    picture: "moving",
+    ...changes,
+  });
 }
 
 test("each skip reason has its own explanation, and an unknown one is shown as it is", () => {
@@ -27,8 +33,26 @@ test("the end outlasts the viewer process, but any other exit is an error", () =
   assert.equal(getChangedState({}, { isReachable: false }).name, "error");
 });
 
+test("only a moving picture is live, in any phase", () => {
+  const phases = ["joining", "unreachable", "waiting", "no_capacity", "live", "stalled", "other"];
+  for (const picture of /** @type {const} */ (["none", "frozen", "still"])) {
+    for (const phase of phases) {
+      assert.notEqual(getChangedState({ phase }, { picture }).name, "live", `${phase}, ${picture}`);
+    }
+  }
+  assert.equal(getChangedState({ phase: "stalled" }).name, "live");
+  assert.equal(getChangedState({}, { picture: "frozen" }).name, "frozen");
+});
+
+test("a broadcast that has not started differs from origins that do not answer", () => {
+  for (const picture of /** @type {const} */ (["none", "frozen"])) {
+    assert.match(getChangedState({ phase: "waiting" }, { picture }).title, /not started yet/);
+    assert.match(getChangedState({ phase: "unreachable" }, { picture }).title, /No origin answers/);
+  }
+});
+
 test("a viewer that cannot join is told why", () => {
-  const joining = { hasPicture: false };
+  const joining = /** @type {const} */ ({ picture: "none" });
   assert.match(getChangedState({ phase: "no_capacity" }, joining).detail, /no capacity/);
   assert.match(getChangedState({ phase: "unauthorized" }, joining).detail, /token/);
   assert.match(getChangedState({}, { ...joining, problem: "no_video" }).title, /no video/);

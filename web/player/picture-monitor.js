@@ -1,0 +1,75 @@
+// Observes whether the video element shows new pictures, whatever the viewer reports.
+
+/** Playback that has not advanced for this long is frozen. A refill of the buffer takes less. */
+const FREEZE_TIMEOUT_MS = 1000;
+/** Frames that have looked the same for this long are a still picture. */
+const STILL_TIMEOUT_MS = 3000;
+const [THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT] = [48, 27];
+/** The largest change of a thumbnail's colour value that counts as coding noise, of 255. */
+const MAX_NOISE = 12;
+
+/**
+ * `none` precedes the first picture. `frozen` means that no frames are played, and `still` that
+ * equal frames are.
+ * @typedef {"none" | "frozen" | "still" | "moving"} PictureState
+ */
+
+export class PictureMonitor {
+  /** When playback last advanced, on the clock of `performance.now()`. */
+  advancedAtMs = -Infinity;
+  #changedAtMs = -Infinity;
+  #position = { mediaTime: 0, frameCount: 0 };
+  /** @type {Uint8ClampedArray} The thumbnail at `#changedAtMs`. */
+  #thumbnail = new Uint8ClampedArray(4 * THUMBNAIL_WIDTH * THUMBNAIL_HEIGHT);
+  #context;
+  #video;
+
+  /** @param {HTMLVideoElement} video */
+  constructor(video) {
+    this.#video = video;
+    const canvas = new OffscreenCanvas(THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT);
+    // Scaling on the GPU avoids copying each whole frame to memory.
+    const context = canvas.getContext("2d", { willReadFrequently: false });
+    if (!context) throw new Error("the browser has no 2D canvas");
+    context.imageSmoothingQuality = "high";
+    this.#context = context;
+  }
+
+  /**
+   * Call it at least twice a second.
+   * @returns {PictureState}
+   */
+  samplePicture() {
+    const nowMs = performance.now();
+    // A hidden page plays the sound without decoding the video.
+    if (this.#samplePosition()) {
+      this.advancedAtMs = nowMs;
+      if (document.hidden || this.#sampleThumbnail()) this.#changedAtMs = nowMs;
+    }
+    if (this.advancedAtMs === -Infinity) return "none";
+    if (nowMs - this.advancedAtMs >= FREEZE_TIMEOUT_MS) return "frozen";
+    return nowMs - this.#changedAtMs >= STILL_TIMEOUT_MS ? "still" : "moving";
+  }
+
+  /** Returns whether playback has advanced since the previous call. */
+  #samplePosition() {
+    const video = this.#video;
+    const quality = video.getVideoPlaybackQuality();
+    const previous = this.#position;
+    const frameCount = quality.totalVideoFrames - quality.droppedVideoFrames;
+    this.#position = { mediaTime: video.currentTime, frameCount };
+    const hasNewFrame = document.hidden || frameCount > previous.frameCount;
+    return !video.paused && video.currentTime !== previous.mediaTime && hasNewFrame;
+  }
+
+  /** Returns whether the picture differs from the stored thumbnail, and then replaces that. */
+  #sampleThumbnail() {
+    this.#context.drawImage(this.#video, 0, 0, THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT);
+    const { data } = this.#context.getImageData(0, 0, THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT);
+    const hasChanged = data.some(
+      (value, index) => Math.abs(value - this.#thumbnail[index]) > MAX_NOISE,
+    );
+    if (hasChanged) this.#thumbnail = data;
+    return hasChanged;
+  }
+}
