@@ -34,26 +34,7 @@ pub(crate) struct SegmentWriter(WebmWriter<Vec<u8>>);
 impl SegmentWriter {
     /// Starts a stream. Its header is returned with the first cluster.
     pub(crate) fn new(size: FrameSize) -> Result<Self, TagWriterError> {
-        let mut writer = WebmWriter::new(Vec::new());
-        writer.write(&Tag::Ebml(Master::Full(vec![
-            Tag::DocType("webm".into()),
-            Tag::DocTypeVersion(4),
-            Tag::DocTypeReadVersion(2),
-        ])))?;
-        writer.write_advanced(
-            &Tag::Segment(Master::Start),
-            WriteOptions::is_unknown_sized_element(),
-        )?;
-        writer.write(&Tag::Info(Master::Full(vec![
-            Tag::TimestampScale(1_000_000),
-            Tag::MuxingApp("tollbridge".into()),
-            Tag::WritingApp("tollbridge".into()),
-        ])))?;
-        writer.write(&Tag::Tracks(Master::Full(vec![
-            build_video_track(size),
-            build_audio_track(),
-        ])))?;
-        Ok(Self(writer))
+        start_segment("webm", vec![build_video_track(size), build_audio_track()]).map(Self)
     }
 
     /// Returns the bytes of a cluster that holds `blocks` and starts at `start_ms`.
@@ -73,6 +54,29 @@ impl SegmentWriter {
         self.0.write(&Tag::Cluster(Master::Full(children)))?;
         Ok(std::mem::take(self.0.get_mut()))
     }
+}
+
+/// Returns a writer that has written the header of a segment of unknown size. Its timestamps
+/// are in milliseconds.
+pub(crate) fn start_segment(
+    document_type: &str,
+    tracks: Vec<Tag>,
+) -> Result<WebmWriter<Vec<u8>>, TagWriterError> {
+    let mut writer = WebmWriter::new(Vec::new());
+    writer.write(&Tag::Ebml(Master::Full(vec![
+        Tag::DocType(document_type.into()),
+        Tag::DocTypeVersion(4),
+        Tag::DocTypeReadVersion(2),
+    ])))?;
+    writer
+        .write_advanced(&Tag::Segment(Master::Start), WriteOptions::is_unknown_sized_element())?;
+    writer.write(&Tag::Info(Master::Full(vec![
+        Tag::TimestampScale(1_000_000),
+        Tag::MuxingApp("tollbridge".into()),
+        Tag::WritingApp("tollbridge".into()),
+    ])))?;
+    writer.write(&Tag::Tracks(Master::Full(tracks)))?;
+    Ok(writer)
 }
 
 fn build_track(track: Track, codec_id: &str, codec_tags: Vec<Tag>) -> Tag {
@@ -100,16 +104,21 @@ fn build_video_track(size: FrameSize) -> Tag {
     build_track(Track::Video, "V_VP9", vec![video])
 }
 
-fn build_audio_track() -> Tag {
-    // RFC 7845, section 5.1: version 1, one channel, no gain, channel mapping family 0.
-    let opus_head = [
-        b"OpusHead\x01\x01".as_slice(),
-        &OPUS_PRE_SKIP.to_le_bytes(),
+/// RFC 7845, section 5.1: version 1, no gain, channel mapping family 0.
+pub(crate) fn build_opus_head(channel_count: u8, pre_skip: u16) -> Vec<u8> {
+    let fields = [
+        b"OpusHead\x01".as_slice(),
+        &[channel_count],
+        &pre_skip.to_le_bytes(),
         &AUDIO_SAMPLE_RATE.to_le_bytes(),
         &[0, 0, 0],
     ];
+    fields.concat()
+}
+
+fn build_audio_track() -> Tag {
     let codec_tags = vec![
-        Tag::CodecPrivate(opus_head.concat()),
+        Tag::CodecPrivate(build_opus_head(1, OPUS_PRE_SKIP)),
         Tag::CodecDelay(u64::from(OPUS_PRE_SKIP) * 1_000_000_000 / u64::from(AUDIO_SAMPLE_RATE)),
         Tag::SeekPreRoll(80_000_000),
         Tag::Audio(Master::Full(vec![

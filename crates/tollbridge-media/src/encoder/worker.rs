@@ -79,7 +79,8 @@ impl Worker {
         if lock_mutex(&self.controls).is_end_requested {
             self.ingest.close_source();
         }
-        let output = match self.ingest.read_chunk()? {
+        let read_time = due_time - CHUNK_INTERVAL * LEAD_CHUNK_COUNT;
+        let output = match self.ingest.read_chunk(read_time)? {
             FeedRead::Chunk(raw) => Output::Chunk(self.encode_chunk(&raw, chunk, due_time)?),
             FeedRead::Underrun => Output::NoFeed,
             FeedRead::End => return Ok(Output::End),

@@ -11,6 +11,8 @@ use tollbridge_media::encoder::{
 
 use crate::support::*;
 
+mod feed_changes;
+
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SECRET: &str = "correct-0123456789";
 const H264_OPTIONS: &str = "-c:v libx264 -preset ultrafast -g 15 -pix_fmt yuv420p -c:a aac";
@@ -60,16 +62,20 @@ fn find_onsets(values: &[f64], threshold: f64, interval_ms: usize) -> Vec<usize>
     onsets.map(|index| index * interval_ms).collect()
 }
 
-/// Asserts that the muxed chunks hold at least two flashes, each with a beep at the same time.
-fn assert_lip_sync(chunks: &[EncodedChunk]) {
+/// Returns the start times in milliseconds of the flashes and of the beeps in the muxed chunks.
+fn find_pulses(chunks: &[EncodedChunk]) -> (Vec<usize>, Vec<usize>) {
     let stream = mux_chunks(chunks, |_| 5);
     let filter = "fps=100,crop=iw/4:ih/4,scale=1:1,format=gray";
     let pixels = run_ffmpeg(&format!("-i - -vf {filter} -f rawvideo -"), &stream);
     let flashes = find_onsets(&pixels.into_iter().map(f64::from).collect::<Vec<_>>(), 170.0, 10);
     let samples = run_ffmpeg("-i - -ar 8000 -f u8 -", &stream);
     let peaks = samples.chunks(80).map(|block| f64::from(*block.iter().max().unwrap()));
-    let beeps = find_onsets(&peaks.collect::<Vec<_>>(), 135.0, 10);
+    (flashes, find_onsets(&peaks.collect::<Vec<_>>(), 135.0, 10))
+}
 
+/// Asserts that the muxed chunks hold at least two flashes, each with a beep at the same time.
+fn assert_lip_sync(chunks: &[EncodedChunk]) {
+    let (flashes, beeps) = find_pulses(chunks);
     let inner_flashes = flashes.iter().filter(|&&time_ms| time_ms > 100);
     let offsets: Vec<_> = inner_flashes
         .filter_map(|flash_ms| beeps.iter().map(|beep_ms| beep_ms.abs_diff(*flash_ms)).min())
@@ -149,10 +155,10 @@ fn test_pattern_follows_the_clock_and_the_controls() {
     let changed = chunks.iter().find(|encoded| encoded.layer_kbps == layer_kbps).unwrap();
     assert_eq!(changed.switch_mask, 0b11111);
 
-    kill_decoder("aevalsrc.*matroska.pipe");
+    kill_decoder("drawtext.*framecrc");
     assert_eq!(read_chunks(&mut encoder, 12).len(), 12);
     drop(encoder);
-    assert_eq!(find_decoder("aevalsrc.*matroska.pipe"), None);
+    assert_eq!(find_decoder("drawtext.*framecrc"), None);
 }
 
 #[test]
@@ -240,7 +246,7 @@ fn rtmp_enforces_the_key_and_survives_a_reconnection_and_a_killed_decoder() {
     let _sender =
         assert_reconnection(&mut encoder, &format!("-f flv rtmp://{address}/live/{SECRET}"));
 
-    kill_decoder("flv.-i.pipe");
+    kill_decoder("matroska.-i.pipe.*rawvideo");
     let chunks = read_chunks(&mut encoder, 31);
     assert_lip_sync(&chunks[15..]);
 }
@@ -250,23 +256,4 @@ fn udp_feed_survives_a_reconnection() {
     let mut encoder = start_encoder("udp://:0", None).unwrap();
     let output = format!("-f mpegts {}?pkt_size=1316", encoder.get_source());
     assert_reconnection(&mut encoder, &output);
-}
-
-#[test]
-fn end_of_feed_follows_all_input_that_was_sent() {
-    for (source, format) in [("rtmp://:0", "flv"), ("udp://:0", "mpegts")] {
-        let mut encoder = start_encoder(source, None).unwrap();
-        let suffix = if format == "flv" { "/live/key" } else { "?pkt_size=1316" };
-        let mut sender =
-            Sender::start(&format!("-t 4 -f {format} {}{suffix}", encoder.get_source()));
-        let mut chunks = Vec::new();
-        while sender.0.try_wait().unwrap().is_none() {
-            if let Output::Chunk(encoded) = encoder.wait_for_output().unwrap() {
-                chunks.push(encoded);
-            }
-        }
-        encoder.end_feed();
-        let remaining_count = read_chunks(&mut encoder, 100).len();
-        assert!((5..20).contains(&remaining_count), "{source}: {remaining_count} chunks");
-    }
 }

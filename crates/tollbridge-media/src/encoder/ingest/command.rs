@@ -1,47 +1,83 @@
-//! The ffmpeg command line that turns any feed into raw 16:9 pictures and mono sound.
+//! The ffmpeg command line that turns one track of a feed into raw pictures or mono sound.
 
 use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::encoder::ladder;
+use super::packet::{Container, TrackKind};
+use super::picture_format::PictureFormat;
 use crate::encoder::raw::get_width;
 use crate::payload::AUDIO_SAMPLE_RATE;
 
 const PROGRAM: &str = "ffmpeg";
+/// Writes each frame as one `framecrc` line, which has its time and length, and then its bytes.
+/// ffmpeg's Matroska muxer would hold a frame until the next one.
+const OUTPUT_URL: &str = "[f=framecrc:flush_packets=1]pipe:1|[f=data:flush_packets=1]pipe:1";
 
 /// What ffmpeg reads.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Input<'a> {
     TestPattern,
+    /// A file, with timestamps that count from `start_ms`.
     File {
         path: &'a Path,
         start_ms: i64,
     },
-    /// MPEG-TS on standard input.
-    TransportStream,
-    /// FLV on standard input.
-    Flv,
+    /// One track on standard input.
+    Pipe(Container),
+}
+
+/// The settings of one ffmpeg process.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct DecoderConfig<'a> {
+    pub(super) kind: TrackKind,
+    pub(super) input: Input<'a>,
+    /// The time on the timeline of the input's timestamp 0.
+    pub(super) offset_ms: i64,
+    /// The time on the timeline before which pictures are decoded but not output.
+    pub(super) first_picture_ms: i64,
+    pub(super) picture_format: PictureFormat,
 }
 
 pub(super) fn check_ffmpeg() -> io::Result<()> {
     Command::new(PROGRAM).arg("-version").output().map(drop)
 }
 
-/// Returns a command that writes Matroska to its standard output: raw video of at most
-/// `max_height` rows as track 1, and PCM as track 2 if the feed has sound.
-pub(super) fn build_command(input: Input, max_height: u32) -> Command {
+/// Returns a command that writes PCM, or raw video of at most `max_height` rows, to its standard
+/// output.
+pub(super) fn build_command(config: &DecoderConfig, max_height: u32) -> Command {
     let mut command = Command::new(PROGRAM);
-    command.args("-nostdin -hide_banner -nostats -loglevel error".split(' '));
-    add_input(&mut command, input, max_height);
-    command.args("-map 0:V:0 -map 0:a:0? -map_metadata -1 -map_chapters -1".split(' '));
-    // Timestamps pass through, so that the buffer sees gaps and jumps instead of filler.
-    command.args("-fps_mode passthrough -enc_time_base 1:1000 -max_error_rate 1".split(' '));
-    command.args(["-vf", &build_video_filter(max_height), "-c:v", "rawvideo"]);
-    command.args(["-ac", "1", "-ar", &AUDIO_SAMPLE_RATE.to_string(), "-c:a", "pcm_s16le"]);
-    command.args("-max_interleave_delta 1000000 -cluster_size_limit 1 -write_crc32 0".split(' '));
-    command.args("-flush_packets 1 -f matroska pipe:1".split(' '));
+    command.args("-nostdin -hide_banner -nostats -loglevel repeat+level+info".split(' '));
+    command.args(["-max_error_rate", "1", "-threads"]);
+    command.arg(config.picture_format.get_thread_count().to_string());
+    add_input(&mut command, config, max_height);
+    match config.kind {
+        TrackKind::Video => {
+            let first_ms = config.first_picture_ms.saturating_sub(config.offset_ms);
+            command.args([
+                "-map",
+                "0:V:0",
+                "-vf",
+                &config.picture_format.build_filter(first_ms, max_height),
+            ]);
+            // Timestamps and sizes pass through, so that the buffer sees gaps and size changes.
+            command.args(
+                "-fps_mode passthrough -enc_time_base 1:1000 -autoscale 0 -c:v rawvideo".split(' '),
+            );
+            // A threaded encoder would hold pictures.
+            command.args(["-threads", "1"])
+        }
+        TrackKind::Audio => command
+            .args("-map 0:a:0 -c:a pcm_s16le -ac 1 -ar".split(' '))
+            .arg(AUDIO_SAMPLE_RATE.to_string()),
+    };
+    command.args(["-f", "tee", OUTPUT_URL]);
+    if matches!(config.input, Input::File { .. }) {
+        // ffmpeg derives a file's start time and discontinuities from the streams that it reads.
+        // This output makes the processes of both tracks read the same ones.
+        command.args("-map 0:V:0? -map 0:a:0? -c copy -f null -".split(' '));
+    }
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // The terminal's interrupt is for the publisher, which then ends ffmpeg itself.
     #[cfg(unix)]
@@ -49,9 +85,11 @@ pub(super) fn build_command(input: Input, max_height: u32) -> Command {
     command
 }
 
-fn add_input(command: &mut Command, input: Input, max_height: u32) {
-    match input {
-        Input::TestPattern => command.args(["-f", "lavfi", "-i", &build_test_graph(max_height)]),
+fn add_input(command: &mut Command, config: &DecoderConfig, max_height: u32) {
+    match config.input {
+        Input::TestPattern => {
+            command.args(["-f", "lavfi", "-i", &build_test_graph(config.kind, max_height)])
+        }
         Input::File { path, start_ms } => {
             if start_ms > 0 {
                 command.args(["-ss", &format!("{start_ms}ms")]);
@@ -61,39 +99,34 @@ fn add_input(command: &mut Command, input: Input, max_height: u32) {
             url.push(path);
             command.args(["-protocol_whitelist", "file", "-i"]).arg(url)
         }
-        Input::TransportStream => {
-            command.args("-fpsprobesize 0 -scan_all_pmts 0 -f mpegts -i pipe:0".split(' '))
-        }
-        Input::Flv => {
-            command.args("-fpsprobesize 0 -analyzeduration 1000000 -f flv -i pipe:0".split(' '))
+        Input::Pipe(container) => {
+            // The header names the codec, so probing would only delay the first frame.
+            command.args("-copyts -probesize 32 -analyzeduration 1 -fpsprobesize 0".split(' '));
+            if config.kind == TrackKind::Audio {
+                // The demultiplexer would fill in timestamps by the first frame's sample rate.
+                command.args(["-fflags", "+nofillin"]);
+            }
+            command.args(match container {
+                Container::Matroska => "-f matroska -i pipe:0".split(' '),
+                Container::Flv => "-f flv -i pipe:0".split(' '),
+                Container::TransportStream => "-scan_all_pmts 0 -f mpegts -i pipe:0".split(' '),
+            })
         }
     };
 }
 
-fn build_test_graph(height: u32) -> String {
+fn build_test_graph(kind: TrackKind, height: u32) -> String {
     let width = get_width(height);
     let pulse = "lt(mod(t,1),0.07)";
-    format!(
-        "testsrc2=size={width}x{height}:rate=25,\
-         drawbox=x=iw*0.9:y=ih*0.04:w=iw*0.08:h=iw*0.08:color=white:t=fill:enable='{pulse}',\
-         drawtext=text='%{{pts\\:hms}}':font=monospace:fontsize=h/7:fontcolor=white:box=1:\
-         boxcolor=black:boxborderw=12:x=(w-tw)/2:y=(h-lh)/2[out0];\
-         aevalsrc='0.2*sin(2*PI*880*t)*{pulse}':sample_rate={AUDIO_SAMPLE_RATE}[out1]"
-    )
-}
-
-/// Deinterlaces, halves frame rates above 35 per second, and letterboxes into the smallest
-/// supported picture size that holds the feed.
-fn build_video_filter(max_height: u32) -> String {
-    let lower_heights = ladder::HEIGHTS.into_iter().filter(|&height| height < max_height);
-    let height = lower_heights.rfold(max_height.to_string(), |larger, height| {
-        format!("if(lte(max(ih,iw*sar*9/16),{height}),{height},{larger})")
-    });
-    format!(
-        "bwdif=mode=send_frame:deint=interlaced,\
-         select='not(lt(abs(t-prev_selected_t),0.028))',\
-         scale=w='2*ceil({height}*min(dar,16/9)/2-0.01)':h='2*ceil({height}*min(1,16/9/dar)/2-0.01)':\
-         in_color_matrix=bt709:out_color_matrix=bt709:out_range=tv,\
-         format=yuv420p,setsar=1,pad=w='{height}*16/9':h='{height}':x=-1:y=-1"
-    )
+    match kind {
+        TrackKind::Video => format!(
+            "testsrc2=size={width}x{height}:rate=25,\
+             drawbox=x=iw*0.9:y=ih*0.04:w=iw*0.08:h=iw*0.08:color=white:t=fill:enable='{pulse}',\
+             drawtext=text='%{{pts\\:hms}}':font=monospace:fontsize=h/7:fontcolor=white:box=1:\
+             boxcolor=black:boxborderw=12:x=(w-tw)/2:y=(h-lh)/2"
+        ),
+        TrackKind::Audio => {
+            format!("aevalsrc='0.2*sin(2*PI*880*t)*{pulse}':sample_rate={AUDIO_SAMPLE_RATE}")
+        }
+    }
 }

@@ -1,17 +1,26 @@
 //! Receives a feed and decodes it into a buffer of pictures and sound.
 //!
-//! The listeners run in this process and pipe the feed to ffmpeg. ffmpeg's own listeners are not
-//! used: its RTMP server accepts any stream key, and an SRT passphrase would be on its command
-//! line.
+//! A listener's bytes are demultiplexed into [`packet`]s. The [`sink`] maps them to one
+//! [`timeline`] and passes each [`track`] to an ffmpeg process of its own, which fills the
+//! [`buffer`]. ffmpeg's own listeners are not used: its RTMP server accepts any stream key, and an
+//! SRT passphrase would be on its command line.
 
+mod arrivals;
 mod buffer;
 mod command;
 mod decoder;
 mod file;
 mod flv;
+mod matroska;
+mod media_queue;
+mod packet;
+mod picture_format;
 mod rtmp;
 mod sink;
 mod srt;
+mod timeline;
+mod track;
+mod transport_stream;
 mod udp;
 
 use std::fs::File;
@@ -27,6 +36,8 @@ use buffer::FeedBuffer;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A sender that is silent for this long has disconnected.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A new sender replaces one that has been silent for this long.
+const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
 /// The least time between two starts of ffmpeg after a failure.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 /// A closed listener still reads for this long, because sent data may be in transit.
@@ -42,6 +53,9 @@ pub(super) enum FeedRead {
 /// The state that the ingest threads share with the reader.
 struct Feed {
     source: Source,
+    /// Whether the source has a clock of its own and cannot be paused.
+    is_live: bool,
+    start_time: Instant,
     max_height: u32,
     /// Taller pictures are scaled to this height as they arrive.
     height_limit: AtomicU32,
@@ -61,8 +75,13 @@ impl Feed {
 
     /// Returns whether the decoder must stop without draining its input.
     fn is_aborted(&self) -> bool {
-        let is_file = matches!(self.source, Source::File(_) | Source::TestPattern);
-        self.is_aborted.load(Ordering::Relaxed) || (is_file && self.close_time.get().is_some())
+        self.is_aborted.load(Ordering::Relaxed)
+            || (!self.is_live && self.close_time.get().is_some())
+    }
+
+    /// Returns `time` in milliseconds of the arrival clock.
+    fn get_arrival_time(&self, time: Instant) -> i64 {
+        time.saturating_duration_since(self.start_time).as_millis() as i64
     }
 }
 
@@ -88,6 +107,8 @@ impl Ingest {
         }
         let feed = Arc::new(Feed {
             source,
+            is_live,
+            start_time: Instant::now(),
             max_height: ladder::round_height_down(config.get_max_height()),
             height_limit: AtomicU32::new(u32::MAX),
             buffer: Mutex::new(FeedBuffer::new(is_live)),
@@ -117,11 +138,14 @@ impl Ingest {
         self.feed.close_time.get_or_init(|| Instant::now() + CLOSE_DELAY);
     }
 
-    /// Takes the next 200 ms of the feed, without blocking.
-    pub(super) fn read_chunk(&self) -> Result<FeedRead, EncoderError> {
+    /// Takes the next 200 ms of the feed, without blocking. `read_time` is when this call was
+    /// scheduled, so that a late reader does not look like an early feed.
+    pub(super) fn read_chunk(&self, read_time: Instant) -> Result<FeedRead, EncoderError> {
         match lock_mutex(&self.feed.fatal_error).take() {
             Some(error) => Err(error),
-            None => Ok(lock_mutex(&self.feed.buffer).read_chunk()),
+            None => {
+                Ok(lock_mutex(&self.feed.buffer).read_chunk(self.feed.get_arrival_time(read_time)))
+            }
         }
     }
 }

@@ -1,67 +1,173 @@
-//! Pipes one sender's bytes to ffmpeg, and restarts ffmpeg without disconnecting the sender.
+//! Passes one sender's packets to one decoder per track, so that no track waits for another.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use std::{mem, thread};
 
-use super::command::Input;
-use super::decoder::Decoder;
-use super::{Feed, RESTART_INTERVAL};
-use crate::encoder::EncoderError;
+use super::packet::{Packet, TrackKind};
+use super::timeline::{FILE_TOLERANCE_MS, LIVE_TOLERANCE_MS, Timeline};
+use super::track::TrackDecoder;
+use super::transport_stream::TransportDemuxer;
+use super::{Feed, POLL_INTERVAL};
+use crate::encoder::{EncoderError, lock_mutex};
 
+/// A sender whose feed gives no picture for this long is reported in the log.
+const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the processes of a feed whose formats change faster than decoders end.
+const MAX_DRAINING_COUNT: usize = 4;
+
+/// One session of a sender, or one pass through a transport stream file.
 pub(super) struct FeedSink {
     feed: Arc<Feed>,
-    input: Input<'static>,
-    sender: SocketAddr,
-    decoder: Option<Decoder>,
-    next_start_time: Instant,
+    sender: Option<SocketAddr>,
+    demuxer: TransportDemuxer,
+    /// Created by the first packet.
+    timeline: Option<Timeline>,
+    tracks: [Option<TrackDecoder>; 2],
+    /// The decoders of earlier formats, until they have output what they hold.
+    draining_tracks: Vec<TrackDecoder>,
+    /// The decode time of the last packet.
+    time_ms: i64,
+    has_picture: bool,
+    /// Why the last video decoder had no output.
+    failure_cause: Option<String>,
+    report_time: Instant,
 }
 
 impl FeedSink {
-    pub(super) fn new(feed: &Arc<Feed>, input: Input<'static>, sender: SocketAddr) -> Self {
+    pub(super) fn new(feed: &Arc<Feed>, sender: SocketAddr) -> Self {
         tracing::info!(%sender, "an encoder has connected");
-        let feed = Arc::clone(feed);
-        Self { feed, input, sender, decoder: None, next_start_time: Instant::now() }
+        let mut sink = Self::new_for_file(feed);
+        sink.sender = Some(sender);
+        sink
     }
 
-    pub(super) fn get_sender(&self) -> SocketAddr {
+    pub(super) fn new_for_file(feed: &Arc<Feed>) -> Self {
+        Self {
+            feed: Arc::clone(feed),
+            sender: None,
+            demuxer: TransportDemuxer::default(),
+            timeline: None,
+            tracks: [None, None],
+            draining_tracks: Vec::new(),
+            time_ms: 0,
+            has_picture: false,
+            failure_cause: None,
+            report_time: Instant::now() + FIRST_PICTURE_TIMEOUT,
+        }
+    }
+
+    pub(super) fn get_sender(&self) -> Option<SocketAddr> {
         self.sender
     }
 
-    /// Writes `bytes`, preceded by `preamble` if they are the first that an ffmpeg process gets.
-    pub(super) fn write_bytes(
-        &mut self,
-        preamble: &[u8],
-        bytes: &[u8],
-    ) -> Result<(), EncoderError> {
-        let result = match &mut self.decoder {
-            Some(decoder) => decoder.write_input(bytes),
-            None if Instant::now() < self.next_start_time => return Ok(()),
-            None => {
-                self.next_start_time = Instant::now() + RESTART_INTERVAL;
-                let decoder = self.decoder.insert(Decoder::spawn(&self.feed, self.input)?);
-                decoder.write_input(&[preamble, bytes].concat())
+    /// Writes the next bytes of a transport stream, without blocking.
+    pub(super) fn write_transport_stream(&mut self, bytes: &[u8]) -> Result<(), EncoderError> {
+        for packet in self.demuxer.read_packets(bytes) {
+            self.route_packet(packet);
+        }
+        self.supervise_decoders()
+    }
+
+    /// Writes a packet, without blocking.
+    pub(super) fn write_packet(&mut self, packet: Packet) -> Result<(), EncoderError> {
+        self.route_packet(packet);
+        self.supervise_decoders()
+    }
+
+    /// Blocks while the decoders or the buffer are full.
+    pub(super) fn wait_for_capacity(&mut self) -> Result<(), EncoderError> {
+        while !self.feed.is_stopping() {
+            let is_busy =
+                self.tracks.iter().flatten().any(|track| track.get_backlog() > POLL_INTERVAL);
+            if !is_busy && !lock_mutex(&self.feed.buffer).is_full(self.time_ms) {
+                break;
             }
-        };
-        if let Some(decoder) = self.decoder.take_if(|_| result.is_err()) {
-            let cause = decoder.wait_for_exit(&self.feed)?.describe_cause();
-            tracing::error!(sender = %self.sender, "cannot decode the feed: {cause}; retrying");
+            thread::sleep(POLL_INTERVAL);
+            self.supervise_decoders()?;
         }
         Ok(())
+    }
+
+    /// Waits until the decoders have output all that they hold. Returns the cause if the session
+    /// had no picture.
+    pub(super) fn drain_decoders(&mut self) -> Result<Option<String>, EncoderError> {
+        for mut track in mem::take(&mut self.tracks).into_iter().flatten() {
+            track.close_input();
+            self.draining_tracks.push(track);
+        }
+        while !self.draining_tracks.is_empty() && !self.feed.is_aborted() {
+            self.supervise_decoders()?;
+            thread::sleep(POLL_INTERVAL / 5);
+        }
+        Ok(self.explain_missing_picture())
+    }
+
+    fn route_packet(&mut self, mut packet: Packet) {
+        let kind = packet.format.kind;
+        if let Some(timestamps) = &mut packet.timestamps {
+            let (now_ms, is_live) = (self.feed.get_arrival_time(Instant::now()), self.feed.is_live);
+            let mut buffer = lock_mutex(&self.feed.buffer);
+            let (arrival_ms, tolerance_ms) =
+                if is_live { (now_ms, LIVE_TOLERANCE_MS) } else { (0, FILE_TOLERANCE_MS) };
+            let timeline = (self.timeline)
+                .get_or_insert_with(|| Timeline::new(buffer.start_session(now_ms), tolerance_ms));
+            *timestamps = timeline.map_timestamps(kind, *timestamps, arrival_ms);
+            self.time_ms = timestamps.decode_ms;
+            buffer.record_input(kind, self.time_ms, now_ms);
+        }
+        let track = &mut self.tracks[kind as usize];
+        let is_replaced = |track: &mut TrackDecoder| *track.get_format() != packet.format;
+        if let Some(mut previous) = track.take_if(is_replaced) {
+            tracing::info!("the feed's {kind} format has changed");
+            previous.close_input();
+            self.draining_tracks.insert(0, previous);
+            self.draining_tracks.truncate(MAX_DRAINING_COUNT);
+        }
+        track
+            .get_or_insert_with(|| TrackDecoder::new(&self.feed, Arc::clone(&packet.format)))
+            .write_packet(packet);
+    }
+
+    fn supervise_decoders(&mut self) -> Result<(), EncoderError> {
+        for track in self.tracks.iter_mut().flatten().chain(&mut self.draining_tracks) {
+            track.supervise_process()?;
+            if !self.has_picture && track.get_format().kind == TrackKind::Video {
+                self.has_picture = track.has_output();
+                self.failure_cause = track.describe_failure().or(self.failure_cause.take());
+            }
+        }
+        self.draining_tracks.retain(|track| !track.has_ended());
+        if Instant::now() > self.report_time {
+            self.report_time = Instant::now() + FIRST_PICTURE_TIMEOUT;
+            self.report_missing_picture();
+        }
+        Ok(())
+    }
+
+    fn explain_missing_picture(&self) -> Option<String> {
+        let cause = self.failure_cause.as_deref().unwrap_or("it has no video stream");
+        (!self.has_picture).then(|| cause.into())
+    }
+
+    fn report_missing_picture(&self) {
+        if let Some(cause) = self.explain_missing_picture() {
+            let sender = self.sender.map(tracing::field::display);
+            tracing::error!(sender, "cannot decode the feed: {cause}");
+        }
     }
 }
 
 impl Drop for FeedSink {
-    /// Lets ffmpeg decode what it still holds.
     fn drop(&mut self) {
-        let exit = self.decoder.take().and_then(|decoder| decoder.wait_for_exit(&self.feed).ok());
-        if self.feed.is_stopping() {
-            return;
+        if let Err(error) = self.drain_decoders() {
+            tracing::error!("cannot decode the end of the feed: {error}");
         }
-        if let Some(exit) = exit.filter(|exit| exit.last_picture_ms.is_none()) {
-            let cause = exit.describe_cause();
-            tracing::error!(sender = %self.sender, "cannot decode the feed: {cause}");
+        lock_mutex(&self.feed.buffer).end_session();
+        if let Some(sender) = self.sender.filter(|_| !self.feed.is_stopping()) {
+            self.report_missing_picture();
+            tracing::warn!(%sender, "the encoder has disconnected");
         }
-        tracing::warn!(sender = %self.sender, "the encoder has disconnected");
     }
 }

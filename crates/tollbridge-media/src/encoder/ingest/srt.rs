@@ -9,9 +9,8 @@ use std::{io, ptr, thread};
 
 use socket2::SockAddr;
 
-use super::command::Input;
 use super::sink::FeedSink;
-use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL};
+use super::{Feed, POLL_INTERVAL, TAKEOVER_DELAY};
 use crate::encoder::{EncoderError, Secret};
 
 // Values from srt.h.
@@ -68,25 +67,29 @@ pub(super) fn bind_listener(
     Ok((listener, address))
 }
 
-/// Decodes one caller after another.
+/// Decodes one caller after another. A caller may pause for any time, unless another one connects.
 pub(super) fn serve_callers(feed: &Arc<Feed>, listener: &SrtSocket) -> Result<(), EncoderError> {
     let mut message = [0; SRT_LIVE_MAX_PLSIZE];
+    let mut session: Option<(SrtSocket, FeedSink)> = None;
+    let mut last_receive_time = Instant::now();
     while !feed.is_stopping() {
-        let Ok((caller, sender)) = listener.accept_caller() else {
+        let is_replaceable = session.is_none() || last_receive_time.elapsed() > TAKEOVER_DELAY;
+        if is_replaceable && let Ok((caller, sender)) = listener.accept_caller() {
+            drop(session.take());
+            session = Some((caller, FeedSink::new(feed, sender)));
+            last_receive_time = Instant::now();
+        }
+        let Some((caller, sink)) = &mut session else {
             thread::sleep(POLL_INTERVAL);
             continue;
         };
-        let mut sink = FeedSink::new(feed, Input::TransportStream, sender);
-        let mut last_receive_time = Instant::now();
-        while !feed.is_stopping() && last_receive_time.elapsed() < IDLE_TIMEOUT {
-            match caller.receive_message(&mut message) {
-                Ok(length) => {
-                    sink.write_bytes(&[], &message[..length])?;
-                    last_receive_time = Instant::now();
-                }
-                Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
-                Err(_) => break,
+        match caller.receive_message(&mut message) {
+            Ok(length) => {
+                sink.write_transport_stream(&message[..length])?;
+                last_receive_time = Instant::now();
             }
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
+            Err(_) => session = None,
         }
     }
     Ok(())

@@ -3,17 +3,14 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use super::command::Input;
 use super::sink::FeedSink;
-use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL};
+use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL, TAKEOVER_DELAY};
 use crate::encoder::EncoderError;
 
 /// Holds the datagrams that arrive while ffmpeg starts. The kernel may cap it (`rmem_max`).
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
-/// A new sender replaces one that has been silent for this long; until then it is ignored.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
@@ -38,10 +35,10 @@ pub(super) fn receive_datagrams(
         if allowed_sender.is_some_and(|allowed| allowed != sender.ip()) {
             continue;
         }
-        sink.take_if(|sink| sink.get_sender() != sender && silence > TAKEOVER_DELAY);
-        let sink = sink.get_or_insert_with(|| FeedSink::new(feed, Input::TransportStream, sender));
-        if sink.get_sender() == sender {
-            sink.write_bytes(&[], &datagram[..length])?;
+        sink.take_if(|sink| sink.get_sender() != Some(sender) && silence > TAKEOVER_DELAY);
+        let sink = sink.get_or_insert_with(|| FeedSink::new(feed, sender));
+        if sink.get_sender() == Some(sender) {
+            sink.write_transport_stream(&datagram[..length])?;
             last_receive_time = Instant::now();
         }
     }

@@ -6,14 +6,15 @@ mod session;
 mod socket;
 
 use std::io;
+use std::mem;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::command::Input;
-use super::flv::{FlvWriter, TagKind};
+use super::flv::{FlvDemuxer, FlvError};
+use super::packet::TrackKind;
 use super::sink::FeedSink;
 use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL};
 use crate::encoder::{EncoderError, Secret, lock_mutex};
@@ -140,8 +141,8 @@ impl Server<'_> {
         self.waiting_client_count.fetch_sub(1, Ordering::Relaxed);
         let _slot = slot.ok_or_else(|| io::Error::other("another encoder is publishing"))?;
         *lock_mutex(&self.publisher) = Some(address);
-        let sink = FeedSink::new(self.feed, Input::Flv, address);
-        Ok(Publication { flv: FlvWriter::default(), sink, _slot })
+        let sink = FeedSink::new(self.feed, address);
+        Ok(Publication { demuxer: FlvDemuxer::default(), has_malformed_tag: false, sink, _slot })
     }
 
     /// Waits, because an encoder that reconnects may find its previous connection still open.
@@ -159,7 +160,8 @@ impl Server<'_> {
 }
 
 struct Publication<'a> {
-    flv: FlvWriter,
+    demuxer: FlvDemuxer,
+    has_malformed_tag: bool,
     sink: FeedSink,
     /// Declared last, so that `sink` is dropped before the next client publishes.
     _slot: MutexGuard<'a, ()>,
@@ -167,9 +169,18 @@ struct Publication<'a> {
 
 impl Publication<'_> {
     fn write_message(&mut self, message: &Message) -> io::Result<()> {
-        let kind =
-            if message.type_id == message_type::AUDIO { TagKind::Audio } else { TagKind::Video };
-        let tag = self.flv.build_tag(kind, message.timestamp_ms, &message.payload);
-        self.sink.write_bytes(self.flv.get_preamble(), &tag).map_err(io::Error::other)
+        let is_audio = message.type_id == message_type::AUDIO;
+        let kind = if is_audio { TrackKind::Audio } else { TrackKind::Video };
+        match self.demuxer.read_tag(kind, message.timestamp_ms, &message.payload) {
+            Ok(Some(packet)) => self.sink.write_packet(packet).map_err(io::Error::other)?,
+            Ok(None) => {}
+            Err(error @ FlvError::UnsupportedCodec { .. }) => return Err(io::Error::other(error)),
+            Err(error @ FlvError::MalformedTag) => {
+                if !mem::replace(&mut self.has_malformed_tag, true) {
+                    tracing::warn!("{error}; skipping it and any further ones");
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -1,0 +1,175 @@
+use super::*;
+use crate::encoder::Picture;
+
+const FRAME_MS: i64 = 40;
+
+/// One output picture, as the indexes of the input frames that its pixels and its sound hold.
+#[derive(Debug, Clone, Copy)]
+struct OutputFrame {
+    read_ms: i64,
+    picture_index: i64,
+    /// `None` for silence.
+    audio_index: Option<i64>,
+    is_in_sync: bool,
+}
+
+/// Plays `duration_ms` of a live feed. `get_arrival` gives the arrival time of a track's frame from
+/// its media time, or `None` to omit it. Returns the output, and the number of underruns in it.
+fn play_feed(
+    duration_ms: i64,
+    get_arrival: impl Fn(TrackKind, i64) -> Option<i64>,
+) -> (Vec<OutputFrame>, usize) {
+    let frames = (0..duration_ms / FRAME_MS * 2)
+        .flat_map(|index| [TrackKind::Video, TrackKind::Audio].map(|kind| (kind, index)));
+    let mut arrivals: Vec<_> = frames
+        .filter_map(|(kind, index)| Some((get_arrival(kind, index * FRAME_MS)?, kind, index)))
+        .collect();
+    arrivals.sort_by_key(|&(arrival_ms, ..)| arrival_ms);
+    let mut arrivals = arrivals.into_iter().peekable();
+    let mut buffer = FeedBuffer::new(true);
+    buffer.start_session(0);
+    let (mut output, mut underrun_count) = (Vec::new(), 0);
+    for read_ms in (0..duration_ms).step_by(CHUNK_MS as usize) {
+        while let Some((arrival_ms, kind, index)) = arrivals.next_if(|next| next.0 <= read_ms) {
+            buffer.record_input(kind, index * FRAME_MS, arrival_ms);
+            push_frame(&mut buffer, kind, index);
+        }
+        let FeedRead::Chunk(raw) = buffer.read_chunk(read_ms) else {
+            underrun_count += usize::from(!output.is_empty());
+            continue;
+        };
+        for (picture, samples) in raw.pictures.iter().zip(raw.samples.chunks(1920)) {
+            let picture_index = i64::from_le_bytes(*picture.get_data().first_chunk().unwrap());
+            let audio_index = (samples[960] != 0).then(|| i64::from(samples[960]) - 1);
+            let is_in_sync = samples.contains(&encode_index(picture_index));
+            output.push(OutputFrame { read_ms, picture_index, audio_index, is_in_sync });
+        }
+    }
+    (output, underrun_count)
+}
+
+fn encode_index(index: i64) -> i16 {
+    (index % 30_000 + 1) as i16
+}
+
+fn push_frame(buffer: &mut FeedBuffer, kind: TrackKind, index: i64) {
+    if kind == TrackKind::Audio {
+        return buffer.media.push_audio(index * FRAME_MS, vec![encode_index(index); 1920]);
+    }
+    let mut data = index.to_le_bytes().to_vec();
+    data.resize(Picture::get_byte_count(18), 0);
+    buffer.media.push_picture(index * FRAME_MS, Picture::new(18, data).unwrap());
+}
+
+fn list_picture_steps(output: &[OutputFrame]) -> Vec<i64> {
+    let mut steps: Vec<_> =
+        output.windows(2).map(|pair| pair[1].picture_index - pair[0].picture_index).collect();
+    steps.sort_unstable();
+    steps.dedup();
+    steps
+}
+
+/// Asserts that the last 2 s of `output` are in sync and about `delay_ms` behind their media time.
+fn assert_final_state(output: &[OutputFrame], delay_ms: i64) {
+    let last_frames = &output[output.len() - 50..];
+    assert!(last_frames.iter().all(|frame| frame.is_in_sync), "{last_frames:?}");
+    let actual_ms = last_frames[0].read_ms - last_frames[0].picture_index * FRAME_MS;
+    assert!((actual_ms - delay_ms).abs() <= 200, "the delay is {actual_ms} ms, not {delay_ms}");
+}
+
+#[test]
+fn clock_drift_causes_no_underrun_or_skip_in_an_hour() {
+    for (error_ppm, expected_steps) in [(-1000, vec![1, 2]), (0, vec![1]), (1000, vec![0, 1])] {
+        let (output, underrun_count) =
+            play_feed(3_600_000, |_, time_ms| Some(time_ms + time_ms * error_ppm / 1_000_000));
+        assert_eq!((underrun_count, list_picture_steps(&output)), (0, expected_steps));
+        assert!(output.iter().all(|frame| frame.is_in_sync), "{error_ppm} ppm");
+    }
+}
+
+#[test]
+fn picture_never_waits_for_absent_sound() {
+    for gap_ms in [0..9000, 3000..3400, 3000..15_000] {
+        let (output, underrun_count) = play_feed(20_000, |kind, time_ms| match kind {
+            TrackKind::Video => Some(time_ms),
+            // Audio arrives in batches, as in MPEG-TS.
+            TrackKind::Audio => (!gap_ms.contains(&time_ms)).then_some((time_ms / 320 + 1) * 320),
+        });
+        assert_eq!((underrun_count, list_picture_steps(&output)), (0, vec![1]));
+        for frame in &output {
+            let is_in_gap = gap_ms.contains(&(frame.picture_index * FRAME_MS));
+            assert_eq!(frame.is_in_sync, !is_in_gap, "{frame:?}");
+        }
+    }
+}
+
+#[test]
+fn sound_continues_while_the_picture_pauses() {
+    let (output, underrun_count) = play_feed(20_000, |kind, time_ms| {
+        (kind == TrackKind::Audio || !(3000..15_000).contains(&time_ms)).then_some(time_ms)
+    });
+    assert_eq!(underrun_count, 0);
+    assert!((0..).zip(&output).all(|(index, frame)| frame.audio_index == Some(index)));
+    assert_final_state(&output, 800);
+}
+
+#[test]
+fn falling_frame_rate_causes_no_underrun_and_adds_no_delay() {
+    for interval_ms in [80, 200, 1000] {
+        let (output, underrun_count) = play_feed(20_000, |kind, time_ms| {
+            let is_sent = time_ms < 4000 || time_ms % interval_ms == 0;
+            (kind == TrackKind::Video && is_sent).then_some(time_ms)
+        });
+        assert_eq!(underrun_count, 0);
+        for (index, frame) in (0..).zip(&output).skip(100) {
+            assert_eq!(frame.picture_index, index - index % (interval_ms / FRAME_MS));
+        }
+    }
+}
+
+#[test]
+fn track_that_is_sent_late_regains_sync_without_an_underrun() {
+    for (late_kind, delay_ms) in [(TrackKind::Audio, 2050), (TrackKind::Video, 2300)] {
+        let (output, underrun_count) = play_feed(12_000, |kind, time_ms| {
+            Some(if kind == late_kind && time_ms > 3000 { time_ms + 1500 } else { time_ms })
+        });
+        assert_eq!(underrun_count, 0);
+        assert_final_state(&output, delay_ms);
+    }
+}
+
+#[test]
+fn delay_returns_after_a_network_stall() {
+    for (stall_ms, has_underrun) in [(500, false), (1100, false), (4000, true)] {
+        let (output, underrun_count) = play_feed(15_000, |_, time_ms| {
+            Some(if time_ms < 3000 { time_ms } else { time_ms.max(3000 + stall_ms) })
+        });
+        assert_eq!(underrun_count > 0, has_underrun, "{stall_ms} ms");
+        assert_final_state(&output, 800);
+    }
+}
+
+#[test]
+fn sender_that_pauses_or_runs_ahead_is_followed() {
+    for shift_ms in [-5000, -1000, 1000, 5000] {
+        let (output, _) = play_feed(20_000, |_, time_ms| {
+            Some(if time_ms < 3000 { time_ms } else { (time_ms + shift_ms).max(3000) })
+        });
+        assert_final_state(&output, 800 + shift_ms);
+    }
+}
+
+#[test]
+fn packets_that_decode_to_nothing_are_an_underrun() {
+    let mut buffer = FeedBuffer::new(true);
+    buffer.start_session(0);
+    push_frame(&mut buffer, TrackKind::Video, 0);
+    let chunk_times: Vec<_> = (0..50)
+        .map(|index| index * CHUNK_MS)
+        .filter(|&now_ms| {
+            buffer.record_input(TrackKind::Video, now_ms, now_ms);
+            matches!(buffer.read_chunk(now_ms), FeedRead::Chunk(_))
+        })
+        .collect();
+    assert_eq!((chunk_times.first(), chunk_times.last()), (Some(&800), Some(&3800)));
+}

@@ -1,0 +1,155 @@
+//! Decoded pictures and sound by time. Reading repeats a picture, or gives silence, where a track
+//! has no data, so neither track waits for the other.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::encoder::raw::SAMPLES_PER_MS;
+use crate::encoder::{Picture, RawChunk};
+use crate::payload::CHUNK_MS;
+
+/// Audio packets that are within this time of their predecessor's end are contiguous.
+const AUDIO_TOLERANCE_MS: i64 = 25;
+/// These two bound the memory of a feed that is not read, or whose timestamps do not advance.
+const MAX_PICTURE_COUNT: usize = 96;
+const MAX_SEGMENT_COUNT: usize = 2048;
+/// Pictures that are closer than this on average are output at 30 per second, others at 25.
+const FAST_PICTURE_INTERVAL_MS: i64 = 36;
+
+struct AudioSegment {
+    /// The index on the timeline of the first sample.
+    start_index: i64,
+    samples: Vec<i16>,
+}
+
+impl AudioSegment {
+    fn get_end_index(&self) -> i64 {
+        self.start_index + self.samples.len() as i64
+    }
+}
+
+#[derive(Default)]
+pub(super) struct MediaQueue {
+    /// The pictures by time. The first stays on display until the second is due.
+    pictures: VecDeque<(i64, Arc<Picture>)>,
+    /// The sound in the order of decoding. Where segments overlap, the later one counts.
+    segments: VecDeque<AudioSegment>,
+    end_ms: i64,
+}
+
+impl MediaQueue {
+    pub(super) fn push_picture(&mut self, time_ms: i64, picture: Picture) {
+        // A decoder that replaces another may repeat its pictures, or overtake it.
+        match self.pictures.binary_search_by_key(&time_ms, |(time_ms, _)| *time_ms) {
+            Ok(index) => self.pictures[index].1 = Arc::new(picture),
+            Err(index) => self.pictures.insert(index, (time_ms, Arc::new(picture))),
+        }
+        if self.pictures.len() > MAX_PICTURE_COUNT {
+            self.pictures.pop_front();
+        }
+        self.end_ms = self.end_ms.max(time_ms + 1);
+    }
+
+    pub(super) fn push_audio(&mut self, time_ms: i64, samples: Vec<i16>) {
+        let index = get_sample_index(time_ms);
+        let previous_end = (self.segments.back().map(AudioSegment::get_end_index))
+            .filter(|end_index| (end_index - index).abs() <= get_sample_index(AUDIO_TOLERANCE_MS));
+        self.end_ms = self.end_ms.max(time_ms + (samples.len() / SAMPLES_PER_MS) as i64);
+        self.segments
+            .push_back(AudioSegment { start_index: previous_end.unwrap_or(index), samples });
+        if self.segments.len() > MAX_SEGMENT_COUNT {
+            self.segments.pop_front();
+        }
+    }
+
+    /// Returns the time at which the latest media that was ever pushed ends.
+    pub(super) fn get_end_time(&self) -> i64 {
+        self.end_ms
+    }
+
+    pub(super) fn get_first_picture_time(&self) -> Option<i64> {
+        self.pictures.front().map(|(time_ms, _)| *time_ms)
+    }
+
+    /// Returns the time of the first picture or sound from `position_ms` on.
+    pub(super) fn find_next_time(&self, position_ms: i64) -> Option<i64> {
+        let picture_times = self.pictures.iter().map(|(time_ms, _)| *time_ms);
+        let audio_times =
+            self.segments.iter().map(|segment| segment.start_index / SAMPLES_PER_MS as i64);
+        picture_times.chain(audio_times).filter(|&time_ms| time_ms >= position_ms).min()
+    }
+
+    /// Returns `span_ms` from `position_ms` as one chunk, or `None` if there is no picture.
+    pub(super) fn build_chunk(&self, position_ms: i64, span_ms: i64) -> Option<RawChunk> {
+        let pictures = self.select_pictures(position_ms, span_ms)?;
+        Some(RawChunk { pictures, samples: self.resample_audio(position_ms, span_ms) })
+    }
+
+    /// Discards what a reader at `position_ms` no longer needs.
+    pub(super) fn discard_before(&mut self, position_ms: i64) {
+        self.segments.retain(|segment| segment.get_end_index() > get_sample_index(position_ms));
+        while self.pictures.get(1).is_some_and(|(time_ms, _)| *time_ms <= position_ms) {
+            self.pictures.pop_front();
+        }
+    }
+
+    pub(super) fn discard_pictures(&mut self) {
+        self.pictures.clear();
+    }
+
+    /// Returns the nearest picture for each output time.
+    fn select_pictures(&self, position_ms: i64, span_ms: i64) -> Option<Vec<Arc<Picture>>> {
+        let times = self.pictures.iter().map(|(time_ms, _)| time_ms);
+        let intervals = times.clone().zip(times.skip(1)).map(|(earlier, later)| later - earlier);
+        let fast_count = intervals.filter(|&interval| interval < FAST_PICTURE_INTERVAL_MS).count();
+        let picture_count = if fast_count * 2 > self.pictures.len() { 6 } else { 5 };
+        let select_picture = |index: i64| {
+            let cutoff_ms = position_ms + (2 * index + 1) * span_ms / (2 * picture_count);
+            let earlier = self.pictures.iter().take_while(|(time_ms, _)| *time_ms < cutoff_ms);
+            Some(Arc::clone(&earlier.last().or(self.pictures.front())?.1))
+        };
+        (0..picture_count).map(select_picture).collect()
+    }
+
+    /// Stretches `span_ms` of sound to one chunk, by linear interpolation.
+    fn resample_audio(&self, position_ms: i64, span_ms: i64) -> Box<[i16; RawChunk::SAMPLE_COUNT]> {
+        let first_index = get_sample_index(position_ms);
+        let mut input = vec![0; get_sample_index(span_ms) as usize + 2];
+        for segment in &self.segments {
+            let offset = segment.start_index - first_index;
+            let samples = segment.samples.iter().skip((-offset).max(0) as usize);
+            for (target, &sample) in input.iter_mut().skip(offset.max(0) as usize).zip(samples) {
+                *target = i64::from(sample);
+            }
+        }
+        let chunk_ms = i64::from(CHUNK_MS);
+        Box::new(std::array::from_fn(|index| {
+            let scaled_index = index as i64 * span_ms;
+            let (whole, fraction) = ((scaled_index / chunk_ms) as usize, scaled_index % chunk_ms);
+            (input[whole] + (input[whole + 1] - input[whole]) * fraction / chunk_ms) as i16
+        }))
+    }
+}
+
+fn get_sample_index(time_ms: i64) -> i64 {
+    time_ms * SAMPLES_PER_MS as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unread_media_uses_bounded_memory() {
+        for step_ms in [0, 40] {
+            let mut queue = MediaQueue::default();
+            for index in 0..10_000 {
+                let picture = Picture::new(18, vec![0; Picture::get_byte_count(18)]).unwrap();
+                queue.push_picture(index * step_ms, picture);
+                queue.push_audio(index * step_ms, vec![0; 1920]);
+            }
+            assert!(queue.pictures.len() <= MAX_PICTURE_COUNT);
+            assert!(queue.segments.len() <= MAX_SEGMENT_COUNT);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Maps a sender's timestamps to a timeline without jumps, before the packets are decoded.
+//!
+//! A step in one track is a gap, and is kept, if as much time has passed on the arrival clock or in
+//! the other track. Any other large step is a jump of the sender's clock, and is removed. The second
+//! track that jumps adopts the offset of the first, which keeps lip sync.
+
+use super::packet::{Timestamps, TrackKind};
+
+/// How far a live track may step beyond the time that has passed.
+pub(super) const LIVE_TOLERANCE_MS: i64 = 500;
+/// The same for a file, in which no time passes between packets.
+pub(super) const FILE_TOLERANCE_MS: i64 = 2000;
+/// Senders that omit decode timestamps step back this far with reordered pictures.
+const MAX_REORDER_MS: i64 = 200;
+/// How far a multiplexer may send one track ahead of the other.
+const MAX_SKEW_MS: i64 = 2000;
+/// How much of a track may repeat so that it stays in sync with the other across a jump.
+const MAX_OVERLAP_MS: i64 = 1000;
+/// A presentation time further than this after the decode time is corrupt.
+const MAX_PRESENTATION_DELAY_MS: i64 = 10_000;
+
+/// The last packet of a track.
+#[derive(Debug, Clone, Copy)]
+struct TrackState {
+    /// The timeline's time minus the sender's.
+    offset_ms: i64,
+    time_ms: i64,
+    arrival_ms: i64,
+    /// The shorter of the last two steps, which is not a gap.
+    interval_ms: i64,
+    step_ms: i64,
+}
+
+impl TrackState {
+    /// Returns the time of a packet that arrives at `arrival_ms` with the same delay as the last.
+    fn predict_time(&self, arrival_ms: i64) -> i64 {
+        self.time_ms + arrival_ms - self.arrival_ms
+    }
+}
+
+pub(super) struct Timeline {
+    start_ms: i64,
+    tolerance_ms: i64,
+    tracks: [Option<TrackState>; 2],
+}
+
+impl Timeline {
+    /// Creates a timeline whose first packet is at `start_ms`.
+    pub(super) fn new(start_ms: i64, tolerance_ms: i64) -> Self {
+        Self { start_ms, tolerance_ms, tracks: [None; 2] }
+    }
+
+    pub(super) fn map_timestamps(
+        &mut self,
+        kind: TrackKind,
+        timestamps: Timestamps,
+        arrival_ms: i64,
+    ) -> Timestamps {
+        let offset_ms = self.choose_offset(kind, timestamps.decode_ms, arrival_ms);
+        let time_ms = timestamps.decode_ms + offset_ms;
+        let track = &mut self.tracks[kind as usize];
+        let step_ms = track.map_or(0, |track| (time_ms - track.time_ms).max(0));
+        let interval_ms = track.map_or(0, |track| track.step_ms.min(step_ms));
+        *track = Some(TrackState { offset_ms, time_ms, arrival_ms, interval_ms, step_ms });
+        let delay_ms = Some(timestamps.presentation_ms - timestamps.decode_ms)
+            .filter(|delay_ms| (-MAX_REORDER_MS..=MAX_PRESENTATION_DELAY_MS).contains(delay_ms));
+        Timestamps { decode_ms: time_ms, presentation_ms: time_ms + delay_ms.unwrap_or(0) }
+    }
+
+    fn choose_offset(&self, kind: TrackKind, decode_ms: i64, arrival_ms: i64) -> i64 {
+        let (own, other) = (self.tracks[kind as usize], self.tracks[1 - kind as usize]);
+        let predictions = [own, other].into_iter().flatten();
+        let Some(latest_ms) = predictions.map(|track| track.predict_time(arrival_ms)).max() else {
+            return self.start_ms - decode_ms;
+        };
+        let is_continuous = |own: &TrackState| {
+            let range = own.time_ms - MAX_REORDER_MS..=latest_ms + self.tolerance_ms;
+            // After a pause, a track must also be near the other, which may have jumped meanwhile.
+            let is_stale = other.is_some_and(|other| {
+                other.offset_ms != own.offset_ms && other.time_ms - own.time_ms > MAX_SKEW_MS
+            });
+            range.contains(&(decode_ms + own.offset_ms)) && !is_stale
+        };
+        if let Some(own) = own.filter(is_continuous) {
+            return own.offset_ms;
+        }
+        let is_adoptable = |other: &TrackState| {
+            let time_ms = decode_ms + other.offset_ms;
+            (time_ms - other.predict_time(arrival_ms)).abs() <= MAX_SKEW_MS
+                && own.is_none_or(|own| {
+                    own.offset_ms != other.offset_ms && own.time_ms - time_ms <= MAX_OVERLAP_MS
+                })
+        };
+        if let Some(other) = other.filter(is_adoptable) {
+            return other.offset_ms;
+        }
+        let next_ms = own.map_or(latest_ms, |own| {
+            let next_ms = own.predict_time(arrival_ms).max(own.time_ms + own.interval_ms);
+            if latest_ms - next_ms > MAX_SKEW_MS { latest_ms } else { next_ms }
+        });
+        next_ms - decode_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends both tracks every 40 ms for 20 s, the audio `skew_ms` late. `get_timestamp` gives the
+    /// sender's timestamp for a true time, or `None` to omit the packet. Asserts that every packet
+    /// is mapped to its true time.
+    fn assert_true_times(skew_ms: i64, get_timestamp: impl Fn(TrackKind, i64) -> Option<i64>) {
+        let mut timeline = Timeline::new(0, LIVE_TOLERANCE_MS);
+        for arrival_ms in (0..20_000).step_by(40) {
+            let tracks = [(TrackKind::Video, arrival_ms), (TrackKind::Audio, arrival_ms - skew_ms)];
+            for (kind, time_ms) in tracks.into_iter().filter(|&(_, time_ms)| time_ms >= 0) {
+                let Some(decode_ms) = get_timestamp(kind, time_ms) else { continue };
+                let timestamps = Timestamps { decode_ms, presentation_ms: decode_ms + 80 };
+                let expected = Timestamps { decode_ms: time_ms, presentation_ms: time_ms + 80 };
+                assert_eq!(
+                    timeline.map_timestamps(kind, timestamps, arrival_ms),
+                    expected,
+                    "{kind:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn jumps_are_removed_from_one_or_both_tracks() {
+        for jump_ms in [-90_000_000, -5000, -600, 1500, 7000, 3_600_000] {
+            for skew_ms in [0, 360, 800] {
+                for steady_kind in [None, Some(TrackKind::Video), Some(TrackKind::Audio)] {
+                    assert_true_times(skew_ms, |kind, time_ms| {
+                        let jump_count = if steady_kind == Some(kind) { 0 } else { time_ms / 6000 };
+                        Some(time_ms + jump_count * jump_ms)
+                    });
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn gaps_are_kept_even_if_the_clock_jumps_within_them() {
+        for paused_kind in [TrackKind::Video, TrackKind::Audio] {
+            for jump_ms in [0, -4000, -1000, 60_000] {
+                assert_true_times(360, |kind, time_ms| {
+                    let is_paused = kind == paused_kind && (3000..15_000).contains(&time_ms);
+                    (!is_paused).then_some(time_ms + if time_ms < 8000 { 0 } else { jump_ms })
+                });
+            }
+        }
+    }
+
+    #[test]
+    fn late_track_joins_the_timeline() {
+        for (skew_ms, audio_offset_ms) in [(360, 0), (0, -500_000)] {
+            assert_true_times(skew_ms, |kind, time_ms| match kind {
+                TrackKind::Video => Some(time_ms),
+                TrackKind::Audio => (time_ms > 9000).then_some(time_ms + audio_offset_ms),
+            });
+        }
+    }
+
+    #[test]
+    fn single_corrupt_timestamp_moves_nothing() {
+        assert_true_times(360, |kind, time_ms| {
+            Some(if kind == TrackKind::Video && time_ms == 4000 { 77_777_777 } else { time_ms })
+        });
+    }
+}
