@@ -12,6 +12,7 @@ use tollbridge_media::encoder::{
 use crate::support::*;
 
 mod feed_changes;
+mod rtmp;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const SECRET: &str = "correct-0123456789";
