@@ -46,7 +46,11 @@ pub struct Transport {
 impl Transport {
     pub fn new(config: &PeerConfig, seed: [u8; 32], now: Instant) -> Self {
         Self {
-            sessions: Sessions::new(SessionConfig::from(config), seed, now),
+            sessions: Sessions::new(
+                SessionConfig { shared_key: None, ..SessionConfig::from(config) },
+                seed,
+                now,
+            ),
             link: Link::new(now),
             counters: Counters::default(),
             connections: Vec::new(),

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tollbridge_proto::session::Contact;
 use tollbridge_proto::stream::Segment;
-use tollbridge_proto::{Duration, PeerConfig, Role, Status, ViewerLimits};
+use tollbridge_proto::{Duration, Instant, PeerConfig, Role, SigningState, Status, ViewerLimits};
 
 use crate::playout::{ChunkReader, PlayoutLog};
 
@@ -15,7 +15,8 @@ use crate::playout::{ChunkReader, PlayoutLog};
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<(Status, ViewerLimits)>),
     UpdateLimits(Box<dyn FnOnce(&mut ViewerLimits) + Send>, oneshot::Sender<ViewerLimits>),
-    PublishChunk(Vec<Arc<Segment>>),
+    GetSigningState { has_chunk: bool, reply: oneshot::Sender<(Instant, SigningState)> },
+    PublishChunk(Vec<Arc<Segment>>, oneshot::Sender<bool>),
     SetOrigins(Vec<Contact>),
     Drain,
 }
@@ -103,13 +104,25 @@ impl NodeHandle {
         self.send_command(Command::SetOrigins(origins)).await
     }
 
-    /// At the publisher, sends the signed segments of one chunk to the origins.
-    pub async fn publish_chunk(&self, segments: Vec<Arc<Segment>>) -> Result<(), NodeStopped> {
-        self.send_command(Command::PublishChunk(segments)).await
+    /// At a publisher, returns a reading of the host's clock, and the signing state at that time.
+    /// `has_chunk` tells whether the source has just yielded a chunk.
+    pub(crate) async fn get_signing_state(
+        &self,
+        has_chunk: bool,
+    ) -> Result<(Instant, SigningState), NodeStopped> {
+        self.send_request(|reply| Command::GetSigningState { has_chunk, reply }).await
     }
 
-    /// Makes the [`Publisher`](crate::publisher::Publisher) mark its next chunk as the last, which
-    /// ends the broadcast for every viewer.
+    /// Sends the segments of one chunk to the origins. Returns whether the signing state permits it.
+    pub(crate) async fn publish_chunk(
+        &self,
+        segments: Vec<Arc<Segment>>,
+    ) -> Result<bool, NodeStopped> {
+        self.send_request(|reply| Command::PublishChunk(segments, reply)).await
+    }
+
+    /// Makes the [`Publisher`](crate::publisher::Publisher) publish the input that its source holds,
+    /// and then end the broadcast for every viewer. A standby only stops.
     pub fn request_end(&self) {
         self.0.is_end_requested.store(true, Ordering::Relaxed);
     }

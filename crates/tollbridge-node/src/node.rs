@@ -7,7 +7,7 @@ use std::os::unix::net::UnixDatagram;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::sync::{mpsc, watch};
 use tollbridge_proto::{
-    Duration, Event, Instant, Peer, PeerConfig, Role, StandardSuite, Status, ViewerLimits,
+    Duration, Event, Instant, Peer, PeerConfig, Phase, Role, StandardSuite, Status, ViewerLimits,
 };
 
 use crate::batcher::Batcher;
@@ -30,6 +30,8 @@ const MAX_WAIT: Duration = Duration::from_millis(250);
 /// next. Ending the iteration after this long bounds the error of both times, even when the thread
 /// is descheduled, which the estimators would otherwise take for a queue in the link.
 const MAX_SEND_TIME: Duration = Duration::from_micros(500);
+/// A standby whose source yields no chunk for this long cannot take over, and reports a stall.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 const COMMAND_QUEUE_LENGTH: usize = 64;
 
 /// One peer on one socket.
@@ -51,6 +53,8 @@ pub struct Node<S = UdpSocket> {
     woke_at: Instant,
     /// Until when the loop reads on a tick instead of waiting for the socket.
     busy_until: Instant,
+    /// At a publisher, until when the source counts as delivering.
+    source_expires_at: Instant,
     has_unsent_datagrams: bool,
     is_draining: bool,
 }
@@ -79,6 +83,7 @@ impl<S: DatagramSocket> Node<S> {
             now,
             woke_at: Instant::ZERO,
             busy_until: Instant::ZERO,
+            source_expires_at: now + SOURCE_TIMEOUT,
             has_unsent_datagrams: true,
             is_draining: false,
         })
@@ -120,7 +125,9 @@ impl<S: DatagramSocket> Node<S> {
 
     /// Returns a snapshot of the peer.
     pub fn get_status(&self) -> Status {
-        self.peer.get_status(self.now)
+        let status = self.peer.get_status(self.now);
+        let is_unable = status.phase == Phase::Standby && self.now >= self.source_expires_at;
+        Status { phase: if is_unable { Phase::Stalled } else { status.phase }, ..status }
     }
 
     /// Starts to hand children over. The node finishes within 3 s.
@@ -213,7 +220,17 @@ impl<S: DatagramSocket> Node<S> {
                 self.peer.set_limits(self.now, self.limits);
                 let _ = reply.send(self.limits);
             }
-            Command::PublishChunk(segments) => self.peer.publish_chunk(self.now, segments),
+            Command::GetSigningState { has_chunk, reply } => {
+                if has_chunk {
+                    self.source_expires_at = self.now + SOURCE_TIMEOUT;
+                }
+                if let Some(state) = self.peer.get_signing_state(self.now) {
+                    let _ = reply.send((self.now, state));
+                }
+            }
+            Command::PublishChunk(segments, reply) => {
+                let _ = reply.send(self.peer.publish_chunk(self.now, segments));
+            }
             Command::SetOrigins(origins) => self.peer.set_origins(self.now, origins),
             Command::Drain => self.start_drain(),
         }

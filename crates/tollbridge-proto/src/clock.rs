@@ -1,16 +1,43 @@
-//! The stream clock, estimated from pings to an origin or the publisher.
+//! The stream clock, estimated from round trips to an origin or the publisher.
 
+use serde::{Deserialize, Serialize};
+
+use crate::feed::EPOCH_TIMEOUT;
+use crate::stream::Timeline;
 use crate::{Duration, Instant};
 
 /// Growth of the error bound per elapsed time: two clocks that drift by 100 ppm each.
 const DRIFT_BOUND: f64 = 200e-6;
 
+/// The largest step to another timeline across which chunk numbers still run on.
+const MAX_CONTINUOUS_STEP: Duration = Duration::from_secs(2);
+
 /// The offset from the caller's monotonic clock to the stream clock.
 ///
 /// Each ping confines the offset to an interval as wide as its round trip. The estimate is the
 /// middle of the intersection of all intervals, so a slow ping cannot spoil a fast one.
+///
+/// An origin that was cut off may hold a clock that has drifted, or that of an earlier broadcast.
+/// Of clocks that disagree, the one on which a chunk arrived most recently counts.
 #[derive(Debug, Default)]
-pub struct StreamClock(Option<OffsetBounds>);
+pub struct StreamClock {
+    bounds: Option<OffsetBounds>,
+    timeline: Option<Timeline>,
+    /// An instant, and the age of the newest known chunk at that instant.
+    feed_age: Option<(Instant, Duration)>,
+    has_jumped: bool,
+}
+
+/// A reading of a peer's stream clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReport {
+    /// Identifies the clock.
+    pub timeline: Timeline,
+    /// The time on that clock.
+    pub stream_time: Duration,
+    /// The time since the newest chunk arrived.
+    pub feed_age: Duration,
+}
 
 #[derive(Debug, Clone, Copy)]
 struct OffsetBounds {
@@ -20,9 +47,71 @@ struct OffsetBounds {
 }
 
 impl StreamClock {
+    /// Creates the clock of a new `timeline`, which reads `stream_time` at `now`. Any clock on
+    /// which a chunk has arrived replaces it.
+    pub fn start_timeline(now: Instant, timeline: Timeline, stream_time: Duration) -> Self {
+        let mut clock = Self { timeline: Some(timeline), ..Self::default() };
+        clock.record_sample(now, now, stream_time);
+        clock
+    }
+
+    /// Returns the timeline, once a report has been accepted.
+    pub fn get_timeline(&self) -> Option<Timeline> {
+        self.timeline
+    }
+
+    /// Returns the reading to send to another peer.
+    pub fn get_report(&self, now: Instant) -> Option<ClockReport> {
+        let (timeline, stream_time) = self.timeline.zip(self.get_time(now))?;
+        Some(ClockReport { timeline, stream_time, feed_age: self.get_feed_age(now) })
+    }
+
+    /// Returns the time since the newest chunk arrived, here or at a peer that reported it.
+    pub fn get_feed_age(&self, now: Instant) -> Duration {
+        self.feed_age.map_or(Duration::MAX, |(known_at, age)| age + (now - known_at))
+    }
+
+    /// Records that the base segment of a new chunk arrived or was published at `now`.
+    pub fn record_chunk(&mut self, now: Instant) {
+        self.feed_age = Some((now, Duration::ZERO));
+    }
+
+    /// Handles a `report` that an origin made between `sent_at` and `now`. Returns false if it was
+    /// ignored in favour of a clock with a more recent chunk.
+    pub fn record_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) -> bool {
+        let feed_age = self.get_feed_age(now);
+        let is_accepted = match self.timeline {
+            None => true,
+            Some(own) if own == report.timeline => report.feed_age <= feed_age + EPOCH_TIMEOUT,
+            Some(_) => report.feed_age + EPOCH_TIMEOUT < feed_age,
+        };
+        if is_accepted {
+            self.follow_report(now, sent_at, report);
+            self.feed_age = Some((now, feed_age.min(report.feed_age)));
+        }
+        is_accepted
+    }
+
+    /// Takes the timeline and the time from `report` unconditionally.
+    pub fn follow_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) {
+        let is_other = self.timeline.replace(report.timeline) != Some(report.timeline);
+        let previous = self.get_time(now).filter(|_| is_other);
+        self.bounds.take_if(|_| is_other);
+        self.record_sample(now, sent_at, report.stream_time);
+        if let Some((previous, current)) = previous.zip(self.get_time(now)) {
+            self.has_jumped |= previous.max(current) - previous.min(current) > MAX_CONTINUOUS_STEP;
+        }
+    }
+
+    /// Returns whether the clock has jumped to another timeline since the last call. The caller
+    /// must then drop all state that holds a chunk number.
+    pub fn take_jump(&mut self) -> bool {
+        std::mem::take(&mut self.has_jumped)
+    }
+
     /// Returns the stream time at `now`, once a ping has been answered.
     pub fn get_time(&self, now: Instant) -> Option<Duration> {
-        let bounds = self.0?;
+        let bounds = self.bounds?;
         let offset = bounds.min_micros.midpoint(bounds.max_micros);
         Some(Duration::from_micros(now.as_micros().saturating_add_signed(offset)))
     }
@@ -36,7 +125,7 @@ impl StreamClock {
             max_micros: get_offset(sent_at),
             measured_at: now,
         };
-        if let Some(previous) = self.0 {
+        if let Some(previous) = self.bounds {
             let drift = (now - previous.measured_at).scale_by(DRIFT_BOUND).as_micros() as i64;
             let min_micros = bounds.min_micros.max(previous.min_micros.saturating_sub(drift));
             let max_micros = bounds.max_micros.min(previous.max_micros.saturating_add(drift));
@@ -45,12 +134,13 @@ impl StreamClock {
                 bounds = OffsetBounds { min_micros, max_micros, measured_at: now };
             }
         }
-        self.0 = Some(bounds);
+        self.bounds = Some(bounds);
     }
 
     /// Returns the width of the interval that holds the true offset.
     pub fn get_uncertainty(&self) -> Duration {
-        self.0.map_or(Duration::MAX, |b| Duration::from_micros(b.max_micros.abs_diff(b.min_micros)))
+        self.bounds
+            .map_or(Duration::MAX, |b| Duration::from_micros(b.max_micros.abs_diff(b.min_micros)))
     }
 }
 
@@ -92,5 +182,52 @@ mod tests {
             record_ping(&mut clock, sent_ms, sent_ms + 40, 5_020 + sent_ms + second / 10);
         }
         assert!(get_offset_ms(&clock).abs_diff(5_720) <= 20);
+    }
+
+    /// Reports, at second `now_s`, a clock that is `offset_s` ahead of the local one.
+    fn record_report(
+        clock: &mut StreamClock,
+        now_s: u64,
+        timeline: u32,
+        offset_s: u64,
+        feed_age_s: u64,
+    ) -> bool {
+        let now = Instant::ZERO + Duration::from_secs(now_s);
+        let report = ClockReport {
+            timeline: Timeline(timeline),
+            stream_time: Duration::from_secs(now_s + offset_s),
+            feed_age: Duration::from_secs(feed_age_s),
+        };
+        clock.record_report(now, now, &report)
+    }
+
+    #[test]
+    fn most_recently_fed_timeline_wins_in_either_order() {
+        for order in [[(1, 500, 86_400), (2, 90, 30)], [(2, 90, 30), (1, 500, 86_400)]] {
+            let mut clock = StreamClock::start_timeline(Instant::ZERO, Timeline(9), Duration::ZERO);
+            for (timeline, offset_s, feed_age_s) in order {
+                record_report(&mut clock, 1, timeline, offset_s, feed_age_s);
+            }
+            assert_eq!((clock.get_timeline(), get_offset_ms(&clock)), (Some(Timeline(2)), 90_000));
+            assert!(clock.take_jump() && !clock.take_jump());
+        }
+    }
+
+    #[test]
+    fn clock_with_arriving_chunks_ignores_other_timelines_and_stale_origins() {
+        let mut clock = StreamClock::default();
+        assert!(record_report(&mut clock, 1, 1, 90, 0));
+        clock.record_chunk(Instant::ZERO + Duration::from_secs(10));
+        assert!(!record_report(&mut clock, 10, 2, 500, 0));
+        assert!(!record_report(&mut clock, 10, 1, 98, 86_400));
+        assert_eq!((get_offset_ms(&clock), clock.take_jump()), (90_000, false));
+    }
+
+    #[test]
+    fn new_timeline_with_the_same_time_is_no_jump() {
+        let mut clock = StreamClock::default();
+        record_report(&mut clock, 1, 1, 90, 0);
+        assert!(record_report(&mut clock, 60, 2, 91, 0));
+        assert_eq!((clock.get_timeline(), clock.take_jump()), (Some(Timeline(2)), false));
     }
 }

@@ -9,7 +9,7 @@ use crate::{Bitrate, Duration, LAYER_COUNT};
 pub struct StreamDescriptor {
     /// Verifies the publisher's chunk signatures, and identifies the stream.
     pub verifying_key: VerifyingKey,
-    /// The publisher's session key. Origins take their feed and clock only from this key.
+    /// The session key of every publisher. Origins take their feed and clock only from this key.
     pub feed_key: PublicKey,
     /// The origins. An origin with an IPv4 and an IPv6 address has one entry for each.
     pub origins: Vec<Contact>,
@@ -22,9 +22,9 @@ pub struct StreamDescriptor {
 /// The part that a peer plays in the overlay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
-    /// Connects to every origin and feeds it. `stream_time` is the stream clock at the start.
+    /// Connects to every origin, and feeds it unless another publisher does.
     Publisher {
-        /// Time since the publication of chunk 0.
+        /// The stream clock at the start. It is used only if no origin has a clock.
         stream_time: Duration,
     },
     /// Seeds stripes and introduces viewers to each other.

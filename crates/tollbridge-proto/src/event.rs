@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 
-use crate::stream::Segment;
+use crate::stream::{Epoch, Segment};
 use crate::{Duration, Instant};
 
 /// One datagram that [`Peer::poll_transmit`](crate::Peer::poll_transmit) appended to the buffer.
@@ -18,6 +18,7 @@ pub struct Transmit {
 }
 
 /// An output for the player. From its first chunk on, a viewer reports every chunk once, in order.
+/// Numbers jump only if the stream clock was lost at the publisher and at every origin at once.
 #[derive(Debug, Clone)]
 pub enum Event {
     /// A chunk is due, and at least its base layer is present.
@@ -48,6 +49,13 @@ pub struct PlayedChunk {
     pub base_received_stream_time: Duration,
 }
 
+impl PlayedChunk {
+    /// Returns the epoch in which the chunk was signed.
+    pub fn get_epoch(&self) -> Epoch {
+        self.segments[0].get_header().epoch
+    }
+}
+
 /// Why a chunk was skipped.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -62,4 +70,6 @@ pub enum SkipReason {
     NoFeed,
     /// The process did not run at the playout time.
     Suspended,
+    /// The chunk belongs to another epoch than the last played one, and is no keyframe.
+    EpochChange,
 }

@@ -38,13 +38,13 @@ pub struct Status {
     pub is_in_demand: bool,
     /// The uplink price.
     pub price: u16,
-    /// Number of sessions.
+    /// Number of established sessions.
     pub neighbour_count: usize,
     /// Number of stripe subscriptions that this peer serves.
     pub child_count: usize,
     /// The stripes that have a parent, in stripe order. Stripe 0 belongs to the base layer.
     pub stripes: Vec<StripeStatus>,
-    /// The viewers below this peer in the base tree. At the publisher and origins, all viewers.
+    /// At a viewer, that viewer. At the publisher and origins, the viewers of `origin_count` origins.
     pub audience: AudienceSummary,
     /// Totals since the start.
     pub counters: Counters,

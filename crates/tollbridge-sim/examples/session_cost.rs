@@ -73,6 +73,7 @@ fn create_node<S: Suite>(number: usize) -> Sessions<S> {
         token_key: None,
         token: None,
         exempt_keys: Vec::new(),
+        shared_key: None,
         limits: SessionLimits::VIEWER,
     };
     Sessions::new(config, seed, NOW)

@@ -8,7 +8,8 @@ use tollbridge_netem::{Action, LinkId, Scenario, SeedPurpose, derive_seed};
 use tollbridge_proto::audience::{AudienceSummary, LayerRateController};
 use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
 use tollbridge_proto::stream::{
-    Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time, sign_chunk,
+    ALL_SWITCH_POINTS, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource,
+    get_chunk_time, sign_chunk,
 };
 use tollbridge_proto::{
     Duration, Instant, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits,
@@ -30,6 +31,8 @@ pub struct Broadcast {
     signing_key: SigningKey,
     source: SyntheticSource<SimulatedSuite>,
     layout: Layout,
+    /// The epoch of the last signed chunk.
+    epoch: Option<Epoch>,
     /// `None` pins the layer rates.
     rate_controller: Option<LayerRateController>,
 }
@@ -73,6 +76,7 @@ impl Broadcast {
             signing_key,
             source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor),
             layout,
+            epoch: None,
             rate_controller: options
                 .adapt_layer_rates
                 .then(|| LayerRateController::new(layout, Instant::ZERO)),
@@ -90,9 +94,10 @@ impl Broadcast {
         setup
     }
 
-    /// Returns the setup of a publisher that starts at `now`, after `start_count` earlier starts.
-    pub fn build_publisher_setup(&self, now: Instant, start_count: u32) -> PeerSetup {
-        let role = Role::Publisher { stream_time: now - Instant::ZERO };
+    /// Returns the setup of a publisher that proposes `stream_time`, after `start_count` earlier
+    /// starts.
+    pub fn build_publisher_setup(&self, stream_time: Duration, start_count: u32) -> PeerSetup {
+        let role = Role::Publisher { stream_time };
         self.build_setup(role, LinkId::PUBLISHER.0, LinkId::PUBLISHER.0 + start_count)
     }
 
@@ -115,15 +120,20 @@ impl Broadcast {
         }
     }
 
-    /// Generates and signs `chunk`, and records what was published.
+    /// Generates and signs `chunk`, and records what was published. The first chunk of an epoch is
+    /// a keyframe chunk.
     pub fn publish_chunk(
         &mut self,
         chunk: u32,
+        epoch: Epoch,
         is_last: bool,
         records: &mut RunRecords,
     ) -> Result<Vec<Arc<Segment>>, SimulationError> {
         let mut header = self.source.build_header(chunk, self.layout);
-        header.is_last = is_last;
+        (header.epoch, header.is_last) = (epoch, is_last);
+        if self.epoch.replace(epoch) != Some(epoch) {
+            header.switch_mask = ALL_SWITCH_POINTS;
+        }
         let payloads = self.source.generate_payloads(chunk, &self.layout);
         let digests = payloads.iter().map(|payload| compute_digest(payload)).collect();
         records.published.push(PublishedRow { chunk, digests });

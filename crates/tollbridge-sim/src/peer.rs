@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tollbridge_proto::stream::Segment;
-use tollbridge_proto::{Event, Fault, Instant, Peer, PeerConfig, Status, Transmit, ViewerLimits};
+use tollbridge_proto::{
+    Event, Fault, Instant, Peer, PeerConfig, SigningState, Status, Transmit, ViewerLimits,
+};
 
 use crate::SimulatedSuite;
 
@@ -21,6 +23,10 @@ pub trait SimulatedPeer: Send + 'static {
     fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>);
     fn get_status(&self, now: Instant) -> Status;
 
+    /// `None` lets the publisher sign every chunk, in the default epoch.
+    fn get_signing_state(&self, _now: Instant) -> Option<SigningState> {
+        None
+    }
     fn set_limits(&mut self, _now: Instant, _limits: ViewerLimits) {}
     fn set_fault(&mut self, _fault: Option<Fault>) {}
     fn start_drain(&mut self, _now: Instant) {}
@@ -60,6 +66,10 @@ impl SimulatedPeer for Peer<SimulatedSuite> {
 
     fn get_status(&self, now: Instant) -> Status {
         self.get_status(now)
+    }
+
+    fn get_signing_state(&self, now: Instant) -> Option<SigningState> {
+        self.get_signing_state(now)
     }
 
     fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {

@@ -8,8 +8,10 @@ use tollbridge_netem::scenario::{KeyError, Operation};
 use tollbridge_netem::{
     ActionKind, Driver, EmptySelectionError, Host, LinkId, Ranking, Scenario, TrueState,
 };
-use tollbridge_proto::stream::{ChunkError, LayoutError, get_chunk_time};
-use tollbridge_proto::{Duration, Instant, Mechanisms, Peer, Status, ViewerLimits};
+use tollbridge_proto::stream::{ChunkError, Epoch, LayoutError, get_chunk_time};
+use tollbridge_proto::{
+    Duration, Instant, Mechanisms, Peer, SigningPermission, Status, ViewerLimits,
+};
 
 use crate::broadcast::Broadcast;
 use crate::engine::{Command, Engine, TICK};
@@ -79,8 +81,11 @@ pub struct Simulation<P = Peer<SimulatedSuite>> {
     engine: Engine<P>,
     broadcast: Broadcast,
     next_chunk: u32,
+    /// Chunks from this one up to `next_chunk` wait for the publisher's permission to sign.
+    first_unsigned_chunk: u32,
     publisher_state: PublisherState,
     publisher_start_count: u32,
+    publisher_started_at: Instant,
     /// Each peer's sent bytes by peer number, at the start of the window of each `busiest`
     /// selector.
     sent_bytes_snapshots: BTreeMap<Instant, BTreeMap<u32, u64>>,
@@ -111,8 +116,10 @@ impl<P: SimulatedPeer> Simulation<P> {
             engine: Engine::new(scenario, &run, options.thread_count)?,
             broadcast: Broadcast::new(scenario, &options)?,
             next_chunk: 0,
+            first_unsigned_chunk: 0,
             publisher_state: PublisherState::Stopped,
             publisher_start_count: 0,
+            publisher_started_at: Instant::ZERO,
             sent_bytes_snapshots,
             records: RunRecords::new(run),
         };
@@ -193,8 +200,15 @@ impl<P: SimulatedPeer> Simulation<P> {
 
     /// Starts a new publisher process, with empty memory, on the same stream clock.
     pub fn start_publisher(&mut self) {
-        let setup = self.broadcast.build_publisher_setup(self.now, self.publisher_start_count);
+        self.start_publisher_with_clock(self.now - Instant::ZERO);
+    }
+
+    /// The same with a clock that reads `stream_time`. An origin must hold the true one.
+    pub fn start_publisher_with_clock(&mut self, stream_time: Duration) {
+        let setup = self.broadcast.build_publisher_setup(stream_time, self.publisher_start_count);
+        self.first_unsigned_chunk = self.next_chunk;
         self.publisher_start_count += 1;
+        self.publisher_started_at = self.now;
         self.publisher_state = PublisherState::Publishing;
         self.push_command(LinkId::PUBLISHER, Command::Start(Box::new(setup), None));
     }
@@ -219,22 +233,43 @@ impl<P: SimulatedPeer> Simulation<P> {
     }
 
     fn publish_next_chunk(&mut self) -> Result<(), SimulationError> {
-        let chunk = self.next_chunk;
         self.next_chunk += 1;
-        let is_last = match self.publisher_state {
+        let is_ending = match self.publisher_state {
             PublisherState::Stopped | PublisherState::Ended => return Ok(()),
-            PublisherState::Publishing => false,
-            PublisherState::PublishingLastChunk => {
-                self.publisher_state = PublisherState::Ended;
-                true
+            state => state == PublisherState::PublishingLastChunk,
+        };
+        let epoch = match self.get_signing_permission() {
+            SigningPermission::Start(epoch) | SigningPermission::Continue(epoch) => epoch,
+            SigningPermission::Pending => return Ok(()),
+            SigningPermission::Denied | SigningPermission::Ended => {
+                self.first_unsigned_chunk = self.next_chunk;
+                return Ok(());
             }
         };
-        if let Some(status) = self.get_status(LinkId::PUBLISHER) {
-            self.broadcast.adapt_layer_rates(chunk, &status.audience, &mut self.records);
+        let first_chunk = std::mem::replace(&mut self.first_unsigned_chunk, self.next_chunk);
+        for chunk in first_chunk..self.next_chunk {
+            if let Some(status) = self.get_status(LinkId::PUBLISHER) {
+                self.broadcast.adapt_layer_rates(chunk, &status.audience, &mut self.records);
+            }
+            let is_last = is_ending && chunk + 1 == self.next_chunk;
+            let segments =
+                self.broadcast.publish_chunk(chunk, epoch, is_last, &mut self.records)?;
+            self.push_command(LinkId::PUBLISHER, Command::Publish(segments));
         }
-        let segments = self.broadcast.publish_chunk(chunk, is_last, &mut self.records)?;
-        self.push_command(LinkId::PUBLISHER, Command::Publish(segments));
+        if is_ending {
+            self.publisher_state = PublisherState::Ended;
+        }
         Ok(())
+    }
+
+    /// The permission is pending while the start of the process is still queued.
+    fn get_signing_permission(&self) -> SigningPermission {
+        let permission = self.engine.inspect_node(LinkId::PUBLISHER, |node| {
+            let process = node.process.as_ref().filter(|_| self.now > self.publisher_started_at)?;
+            let state = process.peer.get_signing_state(process.clock.convert_to_local(self.now));
+            Some(state.map_or(SigningPermission::Continue(Epoch::default()), |s| s.permission))
+        });
+        permission.flatten().unwrap_or(SigningPermission::Pending)
     }
 
     fn take_sent_bytes_snapshot(&mut self) {

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 pub use address::{InvalidAddress, OriginAddress};
 pub use descriptor::{Descriptor, DescriptorError, KeyBytes, Origin};
 pub use host_port::{HostPort, InvalidHostPort};
-pub use publisher_state::{PublisherState, StateError};
+pub use publisher_state::PublisherState;
 pub use writing::{CreatedFiles, NewFile, create_files, replace_file};
 
 /// The permissions of a file that only its owner may read.

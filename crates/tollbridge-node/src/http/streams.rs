@@ -77,7 +77,8 @@ fn format_line(report: &ChunkReport, encoding: PayloadEncoding) -> String {
     let skip = match report {
         ChunkReport::Played(played) => {
             // Neither encoding needs escaping, so the payload is not scanned and copied again.
-            let mut line = format!(r#"{{"chunk":{},"layers":["#, played.chunk);
+            let (chunk, epoch) = (played.chunk, played.get_epoch().number);
+            let mut line = format!(r#"{{"chunk":{chunk},"epoch":{epoch},"layers":["#);
             line.reserve(encoding.get_line_capacity(played));
             for layer in 0..played.layer_count {
                 line += if layer == 0 { "\"" } else { ",\"" };

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::{Index, IndexMut};
 
-use crate::audience::AudienceSummary;
 use crate::link::LinkPath;
 use crate::session::{PublicKey, SessionId};
 use crate::wire::{Advertisement, Message, StripeSet};
@@ -74,7 +73,6 @@ pub struct Neighbour {
     pub has_reported_address: bool,
     /// The virtual time of the rate limit on actions.
     action_time: Instant,
-    pub audience: Option<Box<AudienceSummary>>,
 }
 
 impl Neighbour {
@@ -106,7 +104,6 @@ impl Neighbour {
             declined_until: [Instant::ZERO; 2],
             has_reported_address: false,
             action_time: Instant::ZERO,
-            audience: None,
         }
     }
 

@@ -57,7 +57,10 @@ impl<S: Suite> Peer<S> {
             .collect();
         // A viewer that finds no parent measures its uplink too: it may win a slot by insertion.
         receivers.extend(
-            self.origins.primary.filter(|_| self.is_origin() || self.target.is_base_refused),
+            self.origins
+                .primary
+                .filter(|_| self.target.is_base_refused)
+                .or(self.publisher_selector.get_publisher()),
         );
         let (subscribed, next_layer) = self.get_downlink_load();
         // An outage of the feed leaves no queue and no estimate, which looks like a fast downlink.

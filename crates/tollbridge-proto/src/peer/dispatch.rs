@@ -124,6 +124,7 @@ impl<S: Suite> Peer<S> {
                     self.discovery.nat.record_observation((&neighbour.key).into(), address);
                 }
             }
+            Message::Feed(status) => self.handle_feed_status(now, id, &status),
             Message::Audience(summary) => self.handle_audience(id, summary),
             Message::Close => self.handle_close(now, id),
         }
@@ -197,7 +198,7 @@ impl<S: Suite> Peer<S> {
             self.neighbours.send_message(now, id, &Message::ObservedAddress(contact.address));
         }
         match kind {
-            NeighbourKind::Publisher if self.is_origin() => self.attach_feed(now, id),
+            NeighbourKind::Origin if self.is_publisher() => self.send_feed_statuses(now),
             NeighbourKind::Origin if self.is_viewer() => self.request_clock_and_offers(now, id),
             NeighbourKind::Viewer | NeighbourKind::Publisher if self.is_publisher() => {
                 self.remove_neighbour(now, id);
@@ -259,6 +260,8 @@ impl<S: Suite> Peer<S> {
         self.store.remove_source(id.get_index() as u32);
         self.discovery.remove_neighbour(id);
         self.origins.remove_neighbour(id);
+        self.publisher_selector.remove_session(id);
+        self.election.iter_mut().for_each(|election| election.remove_session(id));
         self.neighbours.remove(id);
     }
 }

@@ -26,8 +26,17 @@ impl<S: Suite> Peer<S> {
     /// At the publisher, sends the signed segments of one chunk to the origins.
     ///
     /// The stripes leave evenly spread over one chunk period, so that they do not reach a
-    /// viewer's downlink as one burst.
-    pub fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) {
+    /// viewer's downlink as one burst. Returns false, and sends nothing, unless the
+    /// [signing state](Self::get_signing_state) permits the chunk.
+    pub fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) -> bool {
+        let Some((election, base)) = self.election.as_mut().zip(segments.first()) else {
+            return false;
+        };
+        if !election.admit_chunk(now, base.get_header(), &self.clock) {
+            return false;
+        }
+        self.clock.record_chunk(now);
+        self.send_feed_statuses(now);
         self.advance_window(now);
         let spacing = CHUNK_DURATION / segments.len().max(1) as u64;
         for (index, segment) in segments.into_iter().enumerate() {
@@ -36,6 +45,7 @@ impl<S: Suite> Peer<S> {
             self.staggered.insert(position, (release_at, segment));
         }
         self.release_staggered_segments(now);
+        true
     }
 
     pub(super) fn release_staggered_segments(&mut self, now: Instant) {
@@ -138,6 +148,7 @@ impl<S: Suite> Peer<S> {
         let (stripe, chunk) = (segment.get_stripe(), segment.get_chunk());
         let is_newest = chunk > self.subscriptions[stripe].newest_chunk;
         if is_newest && stripe == 0 {
+            self.clock.record_chunk(now);
             self.set_feed_stalled(now, segment.get_header().is_last);
         }
         if stripe == 0 && now - self.subscriptions[0].verified_at > BACKLOG_OUTAGE {
@@ -214,6 +225,7 @@ impl<S: Suite> Peer<S> {
         {
             match &event {
                 Event::Played(played) => {
+                    self.feed_monitor.record_playback(now);
                     self.counters.played_chunk_count += 1;
                     self.aggregation.played_layer_count = played.layer_count;
                 }

@@ -6,6 +6,7 @@ mod budget;
 mod collapse;
 mod discovery;
 mod dispatch;
+mod feed;
 mod layers;
 mod media;
 mod moves;
@@ -31,11 +32,14 @@ use self::origins::OriginState;
 use self::supply::Supply;
 use crate::allocation::Subscription;
 use crate::clock::StreamClock;
+use crate::feed::{FeedMonitor, PublisherSelector, SigningElection};
 use crate::link::{DownlinkQueue, Link};
 use crate::membership::Neighbours;
 use crate::relay::{LossMeter, Repairs, SendQueue};
 use crate::session::{SessionConfig, SessionId, Sessions};
-use crate::stream::{HashDomain, Layout, MAX_STRIPE_COUNT, Playout, Segment, SegmentStore};
+use crate::stream::{
+    HashDomain, Layout, MAX_STRIPE_COUNT, Playout, Segment, SegmentStore, Timeline,
+};
 use crate::wire::PeerTag;
 use crate::{Counters, Duration, Event, Fault, Instant, PeerConfig, Role, Suite, ViewerLimits};
 
@@ -62,6 +66,10 @@ pub struct Peer<S: Suite> {
     origins: OriginState,
     aggregation: Aggregation,
     clock: StreamClock,
+    /// Present at a publisher.
+    election: Option<Box<SigningElection>>,
+    publisher_selector: PublisherSelector,
+    feed_monitor: FeedMonitor,
     playout: Playout,
     events: VecDeque<Event>,
     /// At the publisher, the segments that are not yet sent, ordered by their release time.
@@ -93,9 +101,11 @@ impl<S: Suite> Peer<S> {
         // Neighbours can observe these choices, so they must not reveal the sessions' seed.
         let digest = S::compute_hash(HashDomain::Seed, &[&seed]);
         let mut random = fastrand::Rng::with_seed(u128::from_le_bytes(digest) as u64);
-        let mut clock = StreamClock::default();
+        let (mut clock, mut election) = (StreamClock::default(), None);
         if let Role::Publisher { stream_time } = config.role {
-            clock.record_sample(now, now, stream_time);
+            clock = StreamClock::start_timeline(now, Timeline(random.u32(..)), stream_time);
+            let origins = &config.descriptor.origins;
+            election = Some(Box::new(SigningElection::new(now, origins, random.u64(..))));
         }
         let mut playout = Playout::new(config.descriptor.playout_delay);
         playout.set_max_layer_count(config.limits.max_layer_count);
@@ -116,6 +126,9 @@ impl<S: Suite> Peer<S> {
             origins: OriginState::new(&mut random),
             aggregation: Aggregation::default(),
             clock,
+            election,
+            publisher_selector: PublisherSelector::default(),
+            feed_monitor: FeedMonitor::new(now),
             playout,
             events: VecDeque::new(),
             staggered: VecDeque::new(),

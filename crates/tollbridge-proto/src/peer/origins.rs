@@ -2,11 +2,9 @@
 
 use super::Peer;
 use super::tick::CHILD_TIMEOUT;
-use crate::allocation::Parent;
 use crate::membership::NeighbourKind;
 use crate::session::{Contact, SessionConfig, SessionId};
-use crate::stream::MAX_STRIPE_COUNT;
-use crate::wire::{Message, Pong, TreePath};
+use crate::wire::{Message, Pong};
 use crate::{Duration, Instant, Suite};
 
 /// Interval between a viewer's pings to its primary origin.
@@ -17,8 +15,6 @@ const FAST_PING_INTERVAL: Duration = Duration::from_secs(1);
 const IMPRECISE_CLOCK_LIMIT: Duration = Duration::from_millis(250);
 /// Interval between pings that check whether a thin downlink really has a queue.
 const BUSY_PING_INTERVAL: Duration = Duration::from_secs(1);
-/// Interval between an origin's pings to the publisher.
-const FEED_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Interval between pings while one is unanswered, or the base layer has just stopped.
 const PING_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// An origin keeps the session of a viewer this long after its last ping.
@@ -46,7 +42,7 @@ const FEED_STALL_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct OriginState {
-    /// The source of the clock: a viewer's primary origin, or an origin's publisher.
+    /// A viewer's primary origin, which is the source of its clock.
     pub primary: Option<SessionId>,
     /// When the viewer next lets another origin become its primary origin.
     pub primary_expires_at: Instant,
@@ -98,6 +94,7 @@ impl<S: Suite> Peer<S> {
     /// established session stays for as long as its origin answers.
     pub fn set_origins(&mut self, now: Instant, origins: Vec<Contact>) {
         self.discovery.set_origins(&origins);
+        self.election.iter_mut().for_each(|election| election.set_origins(&origins));
         for previous in std::mem::replace(&mut self.config.descriptor.origins, origins) {
             if let Some(id) = self.sessions.find(&previous.key)
                 && !self.sessions.is_established(id)
@@ -211,17 +208,7 @@ impl<S: Suite> Peer<S> {
             }
         }
         self.origins.dial_index = self.random.u16(..).into();
-    }
-
-    /// Makes the publisher the parent of every stripe at an origin.
-    pub(super) fn attach_feed(&mut self, now: Instant, id: SessionId) {
-        self.origins.primary = Some(id);
-        self.origins.ping_at = now + PING_RETRY_INTERVAL;
-        self.send_ping(now, id);
-        for stripe in 0..MAX_STRIPE_COUNT {
-            self.neighbours[id].subscribed.insert(stripe);
-            self.subscriptions[stripe].parent = Some(Parent::new(now, id, TreePath::default()));
-        }
+        self.send_feed_statuses(now);
     }
 
     /// Asks an origin for the clock, and a viewer that lacks the base layer also for relays.
@@ -241,7 +228,7 @@ impl<S: Suite> Peer<S> {
     }
 
     pub(super) fn handle_ping(&mut self, now: Instant, id: SessionId, ping_sent_at: Duration) {
-        if self.is_viewer() || self.drain_deadline.is_some() {
+        if !self.is_origin() || self.drain_deadline.is_some() {
             return;
         }
         self.neighbours[id].keep_session_until(now + PING_LEASE);
@@ -252,7 +239,7 @@ impl<S: Suite> Peer<S> {
         };
         let pong = Pong {
             ping_sent_at,
-            stream_time: self.clock.get_time(now),
+            clock: self.clock.get_report(now),
             unix_time: (self.origins.unix_time)
                 .filter(|_| self.config.descriptor.token_key.is_some())
                 .map(|(read_at, unix_time)| unix_time + (now - read_at)),
@@ -263,9 +250,7 @@ impl<S: Suite> Peer<S> {
                 .filter(is_keyframe)
                 .fold(0, |mask, age| mask | (1 << age)),
         };
-        if self.is_origin() {
-            self.send_advertisement(now, id);
-        }
+        self.send_advertisement(now, id);
         self.neighbours.send_message(now, id, &Message::Pong(pong));
     }
 
@@ -310,24 +295,21 @@ impl<S: Suite> Peer<S> {
     }
 
     pub(super) fn handle_pong(&mut self, now: Instant, id: SessionId, pong: &Pong) {
-        let trusted_kind =
-            if self.is_viewer() { NeighbourKind::Origin } else { NeighbourKind::Publisher };
         let sent_at = Instant::ZERO + pong.ping_sent_at;
-        if self.neighbours[id].kind != trusted_kind || sent_at > now {
+        if !self.is_viewer() || self.neighbours[id].kind != NeighbourKind::Origin || sent_at > now {
             return;
         }
-        if let Some(unix_time) = pong.unix_time.filter(|_| self.is_viewer()) {
+        if let Some(unix_time) = pong.unix_time {
             self.sessions.set_unix_time(now, unix_time);
         }
         self.origins.is_unauthorized = false;
         self.downlink_queue.record_round_trip(now, now - sent_at, &self.link);
-        if self.is_viewer() {
-            self.unblock_drained_uplink(now - sent_at);
-            self.select_primary_origin(now, id, pong.is_feed_stalled);
-        }
-        if let Some(stream_time) = pong.stream_time {
-            self.clock.record_sample(now, sent_at, stream_time);
-            self.advance_window(now);
+        self.unblock_drained_uplink(now - sent_at);
+        let is_current = pong.clock.is_some_and(|c| self.clock.record_report(now, sent_at, &c));
+        self.feed_monitor.record_answer(now, !pong.is_feed_stalled && !pong.has_ended);
+        self.select_primary_origin(now, id, pong.is_feed_stalled || !is_current);
+        if is_current {
+            self.apply_clock(now);
             if pong.has_ended {
                 self.playout.set_last_chunk(pong.newest_chunk);
             }
@@ -336,14 +318,11 @@ impl<S: Suite> Peer<S> {
         if self.origins.primary == Some(id) {
             self.origins.unanswered_since = None;
             let is_precise = self.clock.get_uncertainty() < IMPRECISE_CLOCK_LIMIT;
-            self.origins.ping_at = now
-                + match (self.is_viewer(), is_precise && !self.origins.is_feed_stalled) {
-                    (true, true) => VIEWER_PING_INTERVAL,
-                    (true, false) => FAST_PING_INTERVAL,
-                    (false, _) => FEED_PING_INTERVAL,
-                };
+            let is_steady = is_precise && !self.origins.is_feed_stalled;
+            self.origins.ping_at =
+                now + if is_steady { VIEWER_PING_INTERVAL } else { FAST_PING_INTERVAL };
         }
-        if self.is_viewer() && pong.stream_time.is_some() {
+        if is_current {
             self.start_base_layer(now, pong);
             self.retry_base_requests(now);
         }

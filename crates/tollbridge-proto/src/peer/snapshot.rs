@@ -12,7 +12,7 @@ impl<S: Suite> Peer<S> {
         let base_age = self.layout.map(|_| now - self.subscriptions[0].verified_at);
         let stripe_count = self.layout.map_or(1, |layout| layout.get_stripe_count());
         Status {
-            phase: self.get_phase(base_age),
+            phase: self.get_phase(now, base_age),
             stream_time_ms: self.clock.get_time(now).map(Duration::as_millis),
             base_age_ms: base_age.map(Duration::as_millis),
             layer_kbps: self.layout.map(|layout| layout.get_cumulative_kbps()).unwrap_or_default(),
@@ -26,7 +26,11 @@ impl<S: Suite> Peer<S> {
             backlog_bytes: self.send_queue.get_backlog_bytes(),
             is_in_demand: self.supply.price.has_unmet_demand(),
             price: self.supply.price.get_value(),
-            neighbour_count: self.neighbours.get_count(),
+            neighbour_count: self
+                .neighbours
+                .iter()
+                .filter(|neighbour| neighbour.is_connected)
+                .count(),
             child_count: self.supply.auction.iter_children().count(),
             stripes: (0..stripe_count)
                 .filter_map(|stripe| self.get_stripe_status(stripe))
@@ -36,7 +40,7 @@ impl<S: Suite> Peer<S> {
         }
     }
 
-    fn get_phase(&self, base_age: Option<Duration>) -> Phase {
+    fn get_phase(&self, now: Instant, base_age: Option<Duration>) -> Phase {
         let is_last_chunk_held =
             self.store.get_newest_header().is_some_and(|header| header.is_last);
         let has_started = !self.is_viewer() || self.counters.played_chunk_count > 0;
@@ -46,6 +50,12 @@ impl<S: Suite> Peer<S> {
             }
             _ if self.drain_deadline.is_some() => Phase::Draining,
             _ if self.origins.is_unauthorized => Phase::Unauthorized,
+            _ if let Some(election) = &self.election => election.get_phase(now),
+            _ if self.is_viewer()
+                && let Some(phase) = self.feed_monitor.get_phase(now) =>
+            {
+                phase
+            }
             _ if self.target.is_base_refused => Phase::NoCapacity,
             // Such a grant may be revoked before its first segment.
             _ if self.subscriptions[0].verified_at < self.target.readmitted_at => Phase::NoCapacity,

@@ -33,7 +33,7 @@ impl AccessControl {
         Self {
             stream_key: config.stream_key,
             token_key: config.token_key,
-            exempt_keys: config.token_key.map_or_else(Vec::new, |_| config.exempt_keys.clone()),
+            exempt_keys: config.exempt_keys.clone(),
             local_credential,
             clock: None,
         }
@@ -41,6 +41,10 @@ impl AccessControl {
 
     pub fn set_exempt_keys(&mut self, exempt_keys: Vec<PublicKey>) {
         self.exempt_keys = exempt_keys;
+    }
+
+    pub fn is_exempt(&self, remote_key: &PublicKey) -> bool {
+        self.exempt_keys.contains(remote_key)
     }
 
     pub fn get_local_credential(&self) -> &[u8] {
@@ -88,6 +92,6 @@ impl AccessControl {
     }
 
     fn get_required_token_key(&self, remote_key: &PublicKey) -> Option<&VerifyingKey> {
-        self.token_key.as_ref().filter(|_| !self.exempt_keys.contains(remote_key))
+        self.token_key.as_ref().filter(|_| !self.is_exempt(remote_key))
     }
 }

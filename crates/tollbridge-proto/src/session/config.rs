@@ -17,6 +17,8 @@ pub struct SessionConfig {
     pub token: Option<ViewerToken>,
     /// Remote keys that need no token.
     pub exempt_keys: Vec<PublicKey>,
+    /// A remote key that several nodes hold at once. Each of them gets a session of its own.
+    pub shared_key: Option<PublicKey>,
     /// Bounds on memory and handshake work.
     pub limits: SessionLimits,
 }
@@ -31,6 +33,7 @@ impl From<&PeerConfig> for SessionConfig {
             token_key: descriptor.token_key,
             token: config.token.clone(),
             exempt_keys: origin_keys.chain([descriptor.feed_key]).collect(),
+            shared_key: Some(descriptor.feed_key),
             limits: match config.role {
                 Role::Origin => SessionLimits::ORIGIN,
                 Role::Viewer | Role::Publisher { .. } => SessionLimits::VIEWER,

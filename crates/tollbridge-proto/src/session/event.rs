@@ -83,6 +83,9 @@ pub enum DropReason {
     /// The remote peer has no valid token, or the time to check it against is unknown.
     #[error("viewer token is invalid or cannot be checked")]
     Unauthorized,
+    /// The remote peer speaks the previous wire version.
+    #[error("the remote peer speaks another wire version")]
+    VersionMismatch,
     /// A limit in [`SessionLimits`](super::SessionLimits) is reached.
     #[error("session capacity or initiation rate limit reached")]
     Overloaded,

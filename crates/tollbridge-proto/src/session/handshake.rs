@@ -180,10 +180,11 @@ impl<S: Suite> Sessions<S> {
         let seed = generate_seed(&mut self.random);
         let (responder, remote_key) =
             S::read_initiation(&self.identity, seed, initiation.message, &mut payload)
-                .filter(|(_, remote_key)| *remote_key != self.local_key)
-                .ok_or(DropReason::AuthenticationFailed)?;
+                .ok_or_else(|| self.refuse_previous_version(now, source, initiation))?;
         let (remote, credential) = Parameters::parse(&payload)
-            .filter(|(remote, _)| remote.index == reference.sender_index)
+            .filter(|(remote, _)| {
+                remote.index == reference.sender_index && remote_key != self.local_key
+            })
             .ok_or(DropReason::AuthenticationFailed)?;
         if !self.access.can_decide(&remote_key) {
             // A refusal would tell a viewer with a valid token that it is unauthorized.
@@ -201,7 +202,10 @@ impl<S: Suite> Sessions<S> {
 
         let contact = Contact { key: remote_key, address: source };
         let capacity = self.capacity - self.capacity / RESERVE_DIVISOR;
-        let id = self.find_or_insert_session(contact, capacity).ok_or(DropReason::Overloaded)?;
+        let instance = if self.shared_key == Some(remote_key) { remote.incarnation } else { 0 };
+        let id = self
+            .find_or_insert_session(contact, instance, capacity)
+            .ok_or(DropReason::Overloaded)?;
         let state = &self.table[id].state;
         let is_rekey = state.is_same_session(&remote);
         if is_rekey && remote.sequence <= state.remote_sequence {
@@ -307,7 +311,7 @@ impl<S: Suite> Sessions<S> {
     }
 }
 
-fn write_response<S: Suite>(
+pub(super) fn write_response<S: Suite>(
     responder: S::Responder,
     reference: InitiationReference,
     payload: &[u8],

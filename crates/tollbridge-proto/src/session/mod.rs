@@ -19,6 +19,7 @@ mod table;
 mod timers;
 mod token;
 mod transport;
+mod version;
 
 pub use config::{InboundPolicy, SessionConfig, SessionLimits};
 pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionCrypto};

@@ -11,12 +11,12 @@ use super::guard::Guard;
 use super::packet::{self, Packet, Parameters};
 use super::table::{Phase, Session, Table};
 use super::timers::TimerQueue;
+use super::version::{VersionDetector, WIRE_VERSION, create_identity};
 use super::{
     Contact, DropReason, InboundPolicy, PublicKey, SessionConfig, SessionEvent, SessionId,
 };
 use crate::{Duration, Instant, Suite};
 
-const PROLOGUE_LABEL: &[u8] = b"tollbridge session 1";
 /// The transmit queue holds one packet per session and this many more.
 const SPARE_TRANSMIT_COUNT: usize = 64;
 
@@ -36,6 +36,8 @@ pub struct Sessions<S: Suite> {
     pub(super) capacity: u16,
     pub(super) local_key: PublicKey,
     pub(super) identity: S::Identity,
+    pub(super) shared_key: Option<PublicKey>,
+    pub(super) version_detector: Box<VersionDetector<S>>,
     pub(super) access: AccessControl,
     pub(super) guard: Guard<S>,
     pub(super) random: ChaCha20Rng,
@@ -49,7 +51,6 @@ impl<S: Suite> Sessions<S> {
         // A simulated node that restarts with the same seed still gets new keys and incarnations.
         random.set_stream(now.as_micros());
         let local_key = S::derive_public_key(&config.secret_key);
-        let prologue = [PROLOGUE_LABEL, &config.stream_key.0].concat();
         Self {
             table: Table::new(),
             timers: TimerQueue::new(),
@@ -58,7 +59,9 @@ impl<S: Suite> Sessions<S> {
             payload_bytes: Parameters::get_payload_bytes(config.token_key.is_some()),
             capacity: config.limits.capacity,
             local_key,
-            identity: S::create_identity(&config.secret_key, &prologue),
+            identity: create_identity::<S>(&config, WIRE_VERSION),
+            shared_key: config.shared_key,
+            version_detector: Box::new(VersionDetector::new(&config)),
             access: AccessControl::new::<S>(&config, &local_key),
             guard: Guard::new(&config, local_key, generate_seed(&mut random)),
             random,
@@ -107,7 +110,7 @@ impl<S: Suite> Sessions<S> {
         if contact.key == self.local_key || !self.access.can_decide(&contact.key) {
             return None;
         }
-        let id = self.find_or_insert_session(contact, self.capacity)?;
+        let id = self.find_or_insert_session(contact, 0, self.capacity)?;
         let session = &mut self.table[id];
         session.state.phase = Phase::Connecting;
         session.address = contact.address;
@@ -119,9 +122,10 @@ impl<S: Suite> Sessions<S> {
         Some(id)
     }
 
-    /// Returns the connecting or established session with `remote_key`.
+    /// Returns the connecting or established session with `remote_key`. Inbound sessions of
+    /// [`SessionConfig::shared_key`] are not found.
     pub fn find(&self, remote_key: &PublicKey) -> Option<SessionId> {
-        let id = *self.table.ids_by_key.get(remote_key)?;
+        let id = *self.table.ids_by_key.get(&(*remote_key, 0))?;
         (self.table[id].state.phase != Phase::Accepting).then_some(id)
     }
 
@@ -164,6 +168,7 @@ impl<S: Suite> Sessions<S> {
             Packet::Transport(packet) => return self.handle_transport(now, source, packet),
             Packet::Initiation(initiation) => self.handle_initiation(now, source, &initiation)?,
             Packet::Response { reference, message } => {
+                self.check_probe_response(now, reference, message)?;
                 self.handle_response(now, reference, message)?;
             }
             Packet::Cookie { reference, cookie } => self.handle_cookie(reference, cookie)?,
@@ -191,12 +196,13 @@ impl<S: Suite> Sessions<S> {
     pub(super) fn find_or_insert_session(
         &mut self,
         contact: Contact,
+        instance: u64,
         capacity: u16,
     ) -> Option<SessionId> {
-        if let Some(&id) = self.table.ids_by_key.get(&contact.key) {
+        if let Some(&id) = self.table.ids_by_key.get(&(contact.key, instance)) {
             return Some(id);
         }
-        self.table.insert(Session::new(contact, self.random.next_u64()), capacity)
+        self.table.insert(Session::new(contact, instance, self.random.next_u64()), capacity)
     }
 
     /// Ends the session of `event`, and reports it.

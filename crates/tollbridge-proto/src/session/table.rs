@@ -55,6 +55,8 @@ pub(super) enum Phase {
 pub(super) struct SessionState<S: SessionCrypto> {
     pub phase: Phase,
     pub remote_key: PublicKey,
+    /// Tells apart the holders of a shared key: their incarnation, and 0 for any other key.
+    pub instance: u64,
     pub local_incarnation: u64,
     pub local_sequence: u32,
     pub remote_incarnation: u64,
@@ -146,10 +148,11 @@ impl<S: SessionCrypto> SessionState<S> {
 }
 
 impl<S: SessionCrypto> Session<S> {
-    pub fn new(contact: Contact, local_incarnation: u64) -> Self {
+    pub fn new(contact: Contact, instance: u64, local_incarnation: u64) -> Self {
         let state = SessionState {
             phase: Phase::Accepting,
             remote_key: contact.key,
+            instance,
             local_incarnation,
             local_sequence: 0,
             remote_incarnation: 0,
@@ -183,8 +186,8 @@ impl<S: SessionCrypto> Session<S> {
 pub(super) struct Table<S: SessionCrypto> {
     slots: Vec<Option<Session<S>>>,
     free_ids: Vec<SessionId>,
-    /// Every session that is not terminated.
-    pub ids_by_key: HashMap<PublicKey, SessionId>,
+    /// Every session that is not terminated, by its remote key and its instance.
+    pub ids_by_key: HashMap<(PublicKey, u64), SessionId>,
     /// Every established session.
     pub ids_by_reset_token: HashMap<u64, SessionId>,
     /// Every incoming handshake, by its `mac1` and its source.
@@ -230,7 +233,7 @@ impl<S: SessionCrypto> Table<S> {
             self.slots.push(None);
             SessionId((self.slots.len() - 1) as u16)
         });
-        self.ids_by_key.insert(session.state.remote_key, id);
+        self.ids_by_key.insert((session.state.remote_key, session.state.instance), id);
         self.slots[id.get_index()] = Some(session);
         Some(id)
     }
@@ -247,8 +250,8 @@ impl<S: SessionCrypto> Table<S> {
         let state = &mut session.state;
         state.phase = Phase::Terminated;
         (state.outgoing, state.previous, state.path_probe) = (None, None, None);
-        let remote_key = state.remote_key;
-        self.ids_by_key.remove(&remote_key);
+        let map_key = (state.remote_key, state.instance);
+        self.ids_by_key.remove(&map_key);
     }
 
     /// Frees the slot of the terminated session `id`.

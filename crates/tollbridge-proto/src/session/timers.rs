@@ -145,7 +145,14 @@ impl<S: Suite> Sessions<S> {
             }
             Some(handshake) if now >= handshake.deadline => {
                 handshake.deadline = get_handshake_deadline(handshake.started_at, now);
+                let is_last = handshake.deadline == handshake.started_at + HANDSHAKE_TIMEOUT;
                 if handshake.is_retransmitted {
+                    if is_last
+                        && state.phase == Phase::Connecting
+                        && let Some(contact) = self.get_contact(id)
+                    {
+                        self.send_version_probe(now, contact);
+                    }
                     self.send_initiation(id);
                 }
             }

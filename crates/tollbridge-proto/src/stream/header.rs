@@ -1,14 +1,16 @@
 //! The signed description of a chunk.
 
-use super::Layout;
+use super::{Epoch, Layout, Timeline};
 use crate::{CHUNK_DURATION, Duration, LAYER_COUNT};
 
 /// The switch-point mask of a keyframe chunk at which every layer can be joined.
 pub const ALL_SWITCH_POINTS: u8 = (1 << LAYER_COUNT) - 1;
 
 const TIME_BYTES: usize = 5;
-/// Size of an encoded header: flags, rates and publication time. Blocks carry the chunk number.
-pub(super) const HEADER_BYTES: usize = 1 + 2 * LAYER_COUNT + TIME_BYTES;
+const EPOCH_BYTES: usize = size_of::<u64>() + size_of::<Timeline>();
+/// Size of an encoded header: flags, rates, publication time and epoch. Blocks carry the chunk
+/// number.
+pub(super) const HEADER_BYTES: usize = 1 + 2 * LAYER_COUNT + TIME_BYTES + EPOCH_BYTES;
 /// Latest publication time that a header holds: 34 years, more than 2^32 chunks take.
 pub(super) const MAX_PUBLICATION_TIME: Duration =
     Duration::from_millis((1 << (8 * TIME_BYTES)) - 1);
@@ -22,6 +24,8 @@ const RESERVED_FLAG: u8 = 0x80;
 pub struct ChunkHeader {
     /// The chunk number.
     pub chunk: u32,
+    /// With the chunk number, it identifies the content.
+    pub epoch: Epoch,
     /// Stream time at which the chunk was signed. Signing rounds it down to a millisecond.
     pub publication_time: Duration,
     /// The layers and stripes of this chunk. It may change only at a keyframe chunk.
@@ -52,11 +56,15 @@ impl ChunkHeader {
         if self.layout.get_stripes(0).len() == 2 {
             bytes[0] |= TWO_BASE_STRIPES_FLAG;
         }
-        let (rates, time) = bytes[1..].split_at_mut(2 * LAYER_COUNT);
+        let (rates, rest) = bytes[1..].split_at_mut(2 * LAYER_COUNT);
+        let (time, epoch) = rest.split_at_mut(TIME_BYTES);
+        let (number, timeline) = epoch.split_at_mut(size_of::<u64>());
         for (field, kbps) in rates.chunks_exact_mut(2).zip(self.layout.get_cumulative_kbps()) {
             field.copy_from_slice(&kbps.to_le_bytes()[..2]);
         }
         time.copy_from_slice(&self.publication_time.as_millis().to_le_bytes()[..TIME_BYTES]);
+        number.copy_from_slice(&self.epoch.number.to_le_bytes());
+        timeline.copy_from_slice(&self.epoch.timeline.0.to_le_bytes());
         bytes
     }
 
@@ -66,7 +74,8 @@ impl ChunkHeader {
         if flags & RESERVED_FLAG != 0 {
             return None;
         }
-        let (rates, time) = fields.split_at(2 * LAYER_COUNT);
+        let (rates, rest) = fields.split_at(2 * LAYER_COUNT);
+        let (time, epoch) = rest.split_at(TIME_BYTES);
         let cumulative_kbps = std::array::from_fn(|layer| {
             u16::from_le_bytes([rates[2 * layer], rates[2 * layer + 1]]).into()
         });
@@ -75,6 +84,10 @@ impl ChunkHeader {
         millis[..TIME_BYTES].copy_from_slice(time);
         Some(Self {
             chunk,
+            epoch: Epoch {
+                number: u64::from_le_bytes(*epoch.first_chunk()?),
+                timeline: Timeline(u32::from_le_bytes(*epoch.last_chunk()?)),
+            },
             publication_time: Duration::from_millis(u64::from_le_bytes(millis)),
             layout: Layout::with_base_stripe_count(cumulative_kbps, base_stripe_count).ok()?,
             switch_mask: flags & ALL_SWITCH_POINTS,

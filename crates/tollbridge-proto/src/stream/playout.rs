@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{ChunkHeader, SegmentStore, StreamCrypto, get_chunk_at, get_chunk_time};
+use super::{ChunkHeader, Epoch, SegmentStore, StreamCrypto, get_chunk_at, get_chunk_time};
 use crate::{Duration, Event, Instant, LAYER_COUNT, PlayedChunk, SkipReason};
 
 /// A chunk that is overdue by more than this is not played.
@@ -12,6 +12,8 @@ const MAX_LATENESS: Duration = Duration::from_millis(250);
 ///
 /// The position is a chunk number that only increments, so a correction of the stream clock can
 /// delay a report or turn it into a skip, but cannot repeat or omit one.
+///
+/// The epoch changes only at a keyframe. A broadcast that had ended at the first poll is ignored.
 #[derive(Debug, Clone)]
 pub struct Playout {
     playout_delay: Duration,
@@ -24,6 +26,10 @@ pub struct Playout {
     decodable_layer_count: usize,
     /// The end of the broadcast, as an origin announced it.
     last_chunk: Option<u32>,
+    /// The chunk that was being published at the first poll.
+    joined_chunk: Option<u32>,
+    /// The epoch of the last played chunk.
+    epoch: Option<Epoch>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,6 +52,15 @@ impl Playout {
             next_chunk: 0,
             decodable_layer_count: 0,
             last_chunk: None,
+            joined_chunk: None,
+            epoch: None,
+        }
+    }
+
+    /// Waits for a keyframe again, because chunk numbers now refer to another stream clock.
+    pub fn restart_at_keyframe(&mut self) {
+        if matches!(self.state, State::WaitingForKeyframe | State::Playing) {
+            *self = Self { max_layer_count: self.max_layer_count, ..Self::new(self.playout_delay) };
         }
     }
 
@@ -90,7 +105,9 @@ impl Playout {
     pub fn poll_timeout<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<Duration> {
         match self.state {
             State::WaitingForKeyframe => {
-                let chunk = self.find_keyframe(store).or_else(|| self.get_last_chunk(store))?;
+                let last_chunk =
+                    self.get_last_chunk(store).filter(|&last| self.is_after_join(last));
+                let chunk = self.find_keyframe(store).or(last_chunk)?;
                 Some(self.get_due_time(chunk))
             }
             State::Playing => Some(self.get_due_time(self.next_chunk)),
@@ -138,7 +155,13 @@ impl Playout {
         else {
             return Some(self.skip_chunk(chunk, skip_reason));
         };
-        let received_count = header.layout.count_complete_layers(store.get_complete_mask(chunk));
+        if self.epoch != Some(header.epoch) {
+            if !header.is_keyframe() {
+                return Some(self.skip_chunk(chunk, SkipReason::EpochChange));
+            }
+            (self.epoch, self.decodable_layer_count) = (Some(header.epoch), 0);
+        }
+        let received_count = header.layout.count_complete_layers(store.get_playable_mask(chunk));
         let layer_count = self.select_layer_count(header, received_count);
         let stripes = 0..header.layout.get_cumulative_stripe_count(layer_count);
         let mut segments = Vec::with_capacity(stripes.len());
@@ -154,6 +177,7 @@ impl Playout {
     }
 
     fn start_if_due<S: StreamCrypto>(&mut self, store: &SegmentStore<S>, stream_time: Duration) {
+        self.joined_chunk.get_or_insert(get_chunk_at(stream_time));
         self.next_chunk = get_chunk_at(stream_time - self.playout_delay - MAX_LATENESS);
         if stream_time - self.get_due_time(self.next_chunk) > MAX_LATENESS {
             self.next_chunk = self.next_chunk.saturating_add(1);
@@ -170,10 +194,16 @@ impl Playout {
     /// Returns the first playable keyframe chunk whose base layer is complete.
     fn find_keyframe<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
         let window = store.get_window();
+        let earlier_end = self.get_last_chunk(store).filter(|&last| !self.is_after_join(last));
         (window.start.max(self.next_chunk)..window.end).find(|&chunk| {
-            store.get_base_received_at(chunk).is_some()
+            Some(chunk) > earlier_end
+                && store.get_base_received_at(chunk).is_some()
                 && store.get_header(chunk).is_some_and(ChunkHeader::is_keyframe)
         })
+    }
+
+    fn is_after_join(&self, chunk: u32) -> bool {
+        self.joined_chunk.is_some_and(|joined_chunk| chunk > joined_chunk)
     }
 
     fn skip_chunk(&mut self, chunk: u32, reason: SkipReason) -> Event {

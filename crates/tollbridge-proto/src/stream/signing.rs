@@ -38,7 +38,7 @@ pub fn get_max_layer_bytes<S: StreamCrypto>(layout: &Layout, layer: usize) -> us
 /// Divides each layer's payload evenly among its stripes, and signs them with one signature.
 ///
 /// Returns one segment per stripe, in stripe order. Any payload may be empty. The caller must
-/// never sign two contents under one chunk number.
+/// never sign two contents under one chunk number and epoch.
 pub fn sign_chunk<S: StreamCrypto>(
     signing_key: &SigningKey,
     header: &ChunkHeader,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::assembly::AssemblyTable;
 use super::{
     Block, ChunkHeader, Digest, Layout, MAX_STRIPE_COUNT, MissingBlocks, Segment, StreamCrypto,
-    StripeMask, VerifyingKey, merkle,
+    StripeMask, Timeline, VerifyingKey, merkle,
 };
 use crate::Instant;
 
@@ -21,7 +21,7 @@ pub enum InsertOutcome {
     Pending,
     /// The segment is already complete, or this source has already sent the block.
     Duplicate,
-    /// The chunk is outside the window.
+    /// The chunk is outside the window, or validly signed for another timeline.
     OutOfWindow,
     /// The block completed a segment, which is verified and stored.
     Complete(Arc<Segment>),
@@ -40,8 +40,13 @@ pub enum InsertOutcome {
 /// A *source* is the caller's identifier of an authenticated neighbour. Blocks of several sources
 /// are combined, so a repair or a new parent sends only what is missing. If a combination fails
 /// verification, nobody is blamed and the segment is accepted from a single source only.
+///
+/// If two publishers sign one chunk number, each stripe keeps the first segment that is verified,
+/// so a peer never sends two contents for one stripe. Only those in the base layer's epoch play.
 pub struct SegmentStore<S> {
     verifying_key: VerifyingKey,
+    /// `None` admits every timeline.
+    timeline: Option<Timeline>,
     first_chunk: u32,
     /// One slot for each chunk of the window.
     slots: VecDeque<ChunkSlot>,
@@ -56,15 +61,39 @@ struct ChunkSlot {
     complete_mask: StripeMask,
     /// Stripes whose blocks from different sources are no longer combined.
     isolated_mask: StripeMask,
+    /// Stripes whose epoch differs from that of the lowest stored stripe.
+    foreign_mask: StripeMask,
     base_received_at: Option<Instant>,
-    /// The Merkle root under which the signature of the stored segments was verified.
-    verified_root: Option<Digest>,
+    /// A stored stripe whose signature was verified, and its Merkle root.
+    verified: Option<(u8, Digest)>,
     segments: [Option<Arc<Segment>>; MAX_STRIPE_COUNT],
 }
 
 impl ChunkSlot {
-    fn get_any_segment(&self) -> Option<&Segment> {
-        self.segments.get(self.complete_mask.trailing_zeros() as usize)?.as_deref()
+    fn get_header(&self) -> Option<&ChunkHeader> {
+        let lowest = self.segments.get(self.complete_mask.trailing_zeros() as usize)?;
+        lowest.as_deref().map(Segment::get_header)
+    }
+
+    fn get_playable_mask(&self) -> StripeMask {
+        self.complete_mask & !self.foreign_mask
+    }
+
+    fn insert_segment(&mut self, now: Instant, segment: Arc<Segment>) {
+        let (mut header, stripe) = (*segment.get_header(), segment.get_stripe());
+        let is_mixed = self.foreign_mask != 0
+            || self.get_header().is_some_and(|lowest| lowest.epoch != header.epoch);
+        self.segments[stripe] = Some(segment);
+        self.complete_mask |= 1 << stripe;
+        if is_mixed {
+            header = self.get_header().copied().unwrap_or(header);
+            self.foreign_mask = (self.segments.iter().flatten())
+                .filter(|segment| segment.get_header().epoch != header.epoch)
+                .fold(0, |mask, segment| mask | 1 << segment.get_stripe());
+        }
+        if header.layout.count_complete_layers(self.get_playable_mask()) > 0 {
+            self.base_received_at.get_or_insert(now);
+        }
     }
 }
 
@@ -73,11 +102,23 @@ impl<S: StreamCrypto> SegmentStore<S> {
     pub fn new(verifying_key: VerifyingKey) -> Self {
         Self {
             verifying_key,
+            timeline: None,
             first_chunk: 0,
             slots: VecDeque::new(),
             assemblies: AssemblyTable::new(),
             newest_header: None,
         }
+    }
+
+    /// From now on, refuses the segments of any other timeline. Their chunk numbers refer to
+    /// another stream clock, so they may be a replay of an earlier broadcast.
+    pub fn set_timeline(&mut self, timeline: Option<Timeline>) {
+        self.timeline = timeline;
+    }
+
+    /// Drops every segment and block, and the newest header. The window becomes empty.
+    pub fn clear_segments(&mut self) {
+        *self = Self { timeline: self.timeline, ..Self::new(self.verifying_key) };
     }
 
     /// Moves the window, in either direction, to the chunks from `first` to `last` inclusive, and
@@ -137,34 +178,38 @@ impl<S: StreamCrypto> SegmentStore<S> {
             (None, None)
         };
         let Some(bytes) = bytes else { return InsertOutcome::Pending };
-        match Segment::parse::<S>(chunk, stripe, bytes) {
-            Some(segment) if self.verify_segment(slot_index, &segment) => {
-                let segment = S::share_segment(segment);
-                self.insert_segment(now, Arc::clone(&segment));
-                InsertOutcome::Complete(segment)
-            }
-            _ => {
-                self.slots[slot_index].isolated_mask |= u32::from(sole_source.is_none()) << stripe;
-                InsertOutcome::Corrupt { sole_source }
-            }
+        let parsed = Segment::parse::<S>(chunk, stripe, bytes);
+        let Some((root, segment)) = parsed.and_then(|s| Some((self.verify_segment(slot, &s)?, s)))
+        else {
+            self.slots[slot_index].isolated_mask |= u32::from(sole_source.is_none()) << stripe;
+            return InsertOutcome::Corrupt { sole_source };
+        };
+        let segment = S::share_segment(segment);
+        if !self.insert_segment(now, Arc::clone(&segment)) {
+            self.assemblies.remove_segment(chunk, stripe);
+            return InsertOutcome::OutOfWindow;
         }
+        self.slots[slot_index].verified.get_or_insert((stripe as u8, root));
+        InsertOutcome::Complete(segment)
     }
 
     /// Stores a segment that the caller has signed. Returns false if its chunk is outside the
-    /// window or the store already has it.
+    /// window or the timeline, or the store already has a segment for its chunk and stripe.
     pub fn insert_segment(&mut self, now: Instant, segment: Arc<Segment>) -> bool {
         let (header, stripe) = (*segment.get_header(), segment.get_stripe());
         let Some(slot_index) = self.get_slot_index(header.chunk) else { return false };
         let slot = &mut self.slots[slot_index];
-        if slot.complete_mask >> stripe & 1 == 1 {
+        let is_foreign = self.timeline.is_some_and(|timeline| timeline != header.epoch.timeline);
+        if is_foreign || slot.complete_mask >> stripe & 1 == 1 {
             return false;
         }
-        slot.segments[stripe] = Some(segment);
-        slot.complete_mask |= 1 << stripe;
-        if header.layout.count_complete_layers(slot.complete_mask) > 0 {
-            slot.base_received_at.get_or_insert(now);
-        }
-        if self.newest_header.is_none_or(|newest| newest.chunk < header.chunk) {
+        slot.insert_segment(now, segment);
+        // Only stripe 0 changes the epoch, so that the layout is the one that plays.
+        let is_newest = |newest: ChunkHeader| match stripe {
+            0 => newest.chunk <= header.chunk,
+            _ => newest.chunk < header.chunk && newest.epoch == header.epoch,
+        };
+        if self.newest_header.is_none_or(is_newest) {
             self.newest_header = Some(header);
         }
         self.assemblies.remove_segment(header.chunk, stripe);
@@ -192,6 +237,11 @@ impl<S: StreamCrypto> SegmentStore<S> {
         self.get_slot(chunk).map_or(0, |slot| slot.complete_mask)
     }
 
+    /// Returns those of the complete stripes of `chunk` that share the epoch of the lowest.
+    pub fn get_playable_mask(&self, chunk: u32) -> StripeMask {
+        self.get_slot(chunk).map_or(0, ChunkSlot::get_playable_mask)
+    }
+
     /// Returns the blocks to request from `source` to complete a partly received segment.
     ///
     /// `None` means that the segment is complete, or that all its blocks are needed. The source
@@ -209,9 +259,9 @@ impl<S: StreamCrypto> SegmentStore<S> {
             .or_else(|| self.assemblies.get_missing_blocks(source, chunk, stripe))
     }
 
-    /// Returns the header of `chunk`, if the store has any of its segments.
+    /// Returns the header of the lowest stripe of `chunk` that the store has.
     pub fn get_header(&self, chunk: u32) -> Option<&ChunkHeader> {
-        self.get_slot(chunk)?.get_any_segment().map(Segment::get_header)
+        self.get_slot(chunk)?.get_header()
     }
 
     /// Returns when the base layer of `chunk` became complete.
@@ -229,19 +279,21 @@ impl<S: StreamCrypto> SegmentStore<S> {
         self.newest_header.map(|header| header.layout)
     }
 
-    /// Checks the signature for the first segment of a chunk, and compares the others with it.
-    fn verify_segment(&mut self, slot_index: usize, segment: &Segment) -> bool {
-        let slot = &mut self.slots[slot_index];
-        let root = segment.compute_root::<S>();
-        if let Some((verified_root, verified)) = slot.verified_root.zip(slot.get_any_segment()) {
+    /// Returns the Merkle root of `segment` if it is authentic. It checks the signature for the
+    /// first segment of a chunk, and compares the others of that epoch with it.
+    fn verify_segment(&self, slot: &ChunkSlot, segment: &Segment) -> Option<Digest> {
+        let (header, root) = (segment.get_header(), segment.compute_root::<S>());
+        let is_valid = if let Some((stripe, verified_root)) = slot.verified
+            && let Some(verified) = &slot.segments[usize::from(stripe)]
+            && verified.get_header().epoch == header.epoch
+        {
             // The signature bytes are compared too: this peer relays them, and answers for them.
-            return root == verified_root
-                && segment.get_shared_prefix() == verified.get_shared_prefix();
-        }
-        let message = merkle::build_signed_message(segment.get_header(), &root);
-        let is_valid = S::verify_signature(&self.verifying_key, &message, segment.get_signature());
-        slot.verified_root = is_valid.then_some(root);
-        is_valid
+            root == verified_root && segment.get_shared_prefix() == verified.get_shared_prefix()
+        } else {
+            let message = merkle::build_signed_message(header, &root);
+            S::verify_signature(&self.verifying_key, &message, segment.get_signature())
+        };
+        is_valid.then_some(root)
     }
 
     fn get_slot_index(&self, chunk: u32) -> Option<usize> {

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use super::{
-    ALL_SWITCH_POINTS, ChunkError, ChunkHeader, Layout, Segment, SigningKey, StreamCrypto,
+    ALL_SWITCH_POINTS, ChunkError, ChunkHeader, Epoch, Layout, Segment, SigningKey, StreamCrypto,
     get_chunk_time, sign_chunk,
 };
 use crate::{CHUNK_DURATION, Duration, LAYER_COUNT};
@@ -45,10 +45,11 @@ impl<S: StreamCrypto> SyntheticSource<S> {
         chunk.is_multiple_of(self.keyframe_period)
     }
 
-    /// Returns the header of `chunk`, published on schedule and not the last.
+    /// Returns the header of `chunk`, published on schedule in the default epoch, and not the last.
     pub fn build_header(&self, chunk: u32, layout: Layout) -> ChunkHeader {
         ChunkHeader {
             chunk,
+            epoch: Epoch::default(),
             publication_time: get_chunk_time(chunk),
             layout,
             switch_mask: if self.is_keyframe(chunk) { ALL_SWITCH_POINTS } else { 0 },

@@ -17,6 +17,8 @@ pub use tree_path::{PeerTag, TreePath};
 
 use crate::Duration;
 use crate::audience::AudienceSummary;
+pub use crate::clock::ClockReport;
+pub use crate::feed::{EpochState, FeedStatus};
 use crate::link::Report;
 use crate::session::{Contact, PublicKey};
 
@@ -63,10 +65,12 @@ pub enum Message<'a> {
     Pong(Pong),
     /// The address at which the sender sees the receiver.
     ObservedAddress(SocketAddr),
-    /// The sum over the sender's base subtree, or from the publisher, over all viewers.
+    /// A viewer's report or withdrawal, an origin's share, or the publisher's total.
     Audience(Box<AudienceSummary>),
     /// Ends the session.
     Close,
+    /// The epoch and the clock of a publisher, or an origin's answer.
+    Feed(FeedStatus),
 }
 
 /// A part of a segment.
@@ -114,13 +118,13 @@ pub struct Query {
     pub offer_count: u8,
 }
 
-/// The answer of an origin or the publisher to a ping.
+/// The answer of an origin to a ping.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pong {
     /// The `sent_at` of the ping.
     pub ping_sent_at: Duration,
     /// Absent until the origin has heard from the publisher.
-    pub stream_time: Option<Duration>,
+    pub clock: Option<ClockReport>,
     /// For the expiry of tokens.
     pub unix_time: Option<Duration>,
     /// Whether the sender has stopped receiving chunks from the publisher.
@@ -182,6 +186,7 @@ impl<'a> Message<'a> {
             | Self::Pong(_)
             | Self::ObservedAddress(_)
             | Self::Audience(_)
+            | Self::Feed(_)
             | Self::Close => true,
         }
     }

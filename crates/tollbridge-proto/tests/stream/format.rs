@@ -2,9 +2,9 @@
 
 use proptest::prelude::*;
 use tollbridge_proto::stream::{
-    ChunkError, ChunkHeader, InsertOutcome, Layout, LayoutError, MAX_BLOCK_BYTES, MAX_BLOCK_COUNT,
-    MAX_STRIPE_COUNT, StreamCrypto, TREE_PATH_BYTES, count_elided_bytes, get_max_layer_bytes,
-    join_layer, sign_chunk,
+    ChunkError, ChunkHeader, Epoch, InsertOutcome, Layout, LayoutError, MAX_BLOCK_BYTES,
+    MAX_BLOCK_COUNT, MAX_STRIPE_COUNT, StreamCrypto, TREE_PATH_BYTES, Timeline, count_elided_bytes,
+    get_max_layer_bytes, join_layer, sign_chunk,
 };
 use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT, StandardSuite};
 
@@ -50,10 +50,11 @@ fn invalid_layouts_are_refused() {
 /// Detects an accidental change of the encoding, the hashes or the synthetic payloads.
 #[test]
 fn manifest_bytes_are_stable() {
-    let segment = &generate_chunk::<StandardSuite>(&create_header(5))[3];
-    assert_eq!(segment.get_wire_bytes() - segment.get_payload().len(), 144);
-    let hex: String = segment.get_block(0)[..24].iter().map(|byte| format!("{byte:02x}")).collect();
-    assert_eq!(hex, "1f2c01bc027805280a9411e8030000003db72a74c957acb8");
+    let epoch = Epoch { number: 0x0102, timeline: Timeline(0x0304) };
+    let segment = &generate_chunk::<StandardSuite>(&ChunkHeader { epoch, ..create_header(5) })[3];
+    assert_eq!(segment.get_wire_bytes() - segment.get_payload().len(), 156);
+    let hex: String = segment.get_block(0)[..36].iter().map(|byte| format!("{byte:02x}")).collect();
+    assert_eq!(hex, "1f2c01bc027805280a9411e8030000000201000000000000040300007d0e25f31dea09c4");
 }
 
 #[test]
@@ -94,10 +95,13 @@ prop_compose! {
         base_stripe_count in 1..=2_usize,
         switch_mask in 0..32_u8,
         is_last: bool,
+        number: u64,
+        timeline: u32,
     ) -> ChunkHeader {
         let rates = std::array::from_fn(|layer| base_kbps + steps[..layer].iter().sum::<u32>());
         let layout = Layout::with_base_stripe_count(rates, base_stripe_count).expect("the rates are valid");
-        ChunkHeader { chunk, publication_time: Duration::from_millis(millis), layout, switch_mask, is_last }
+        let epoch = Epoch { number, timeline: Timeline(timeline) };
+        ChunkHeader { chunk, epoch, publication_time: Duration::from_millis(millis), layout, switch_mask, is_last }
     }
 }
 

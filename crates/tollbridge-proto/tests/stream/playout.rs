@@ -15,7 +15,13 @@ struct Viewer {
 
 impl Viewer {
     fn new() -> Self {
-        Self { store: create_store(), playout: Playout::new(PLAYOUT_DELAY) }
+        Self::join_at(Duration::ZERO)
+    }
+
+    fn join_at(stream_time: Duration) -> Self {
+        let mut viewer = Self { store: create_store(), playout: Playout::new(PLAYOUT_DELAY) };
+        assert!(viewer.poll_events(stream_time).is_empty());
+        viewer
     }
 
     fn receive_stripes(&mut self, header: &ChunkHeader, stripe_mask: u32) {
@@ -142,6 +148,18 @@ fn end_is_reported_once_whenever_the_last_header_is_known() {
     assert_eq!(viewer.play_on_time(4), "1100");
     viewer.receive_stripes(&last_header, 1);
     assert_eq!(viewer.play_on_time(10), "E");
+}
+
+#[test]
+fn broadcast_that_ended_before_the_join_neither_plays_nor_ends() {
+    let mut viewer = Viewer::join_at(Duration::from_millis(500));
+    viewer.playout.set_last_chunk(2);
+    viewer.receive_layers("11");
+    assert!(viewer.poll_events(PLAYOUT_DELAY).is_empty());
+    assert_eq!(viewer.playout.poll_timeout(&viewer.store), None);
+    assert!(viewer.poll_events(PLAYOUT_DELAY * 3).is_empty());
+    viewer.receive_stripes(&create_header(50), 1);
+    assert_eq!(viewer.play_on_time(2), "10");
 }
 
 proptest! {

@@ -3,7 +3,7 @@
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
-use tollbridge_proto::{Phase, SkipReason};
+use tollbridge_proto::{Duration, Phase, SkipReason};
 use tollbridge_sim::Options;
 
 use crate::harness::{
@@ -34,7 +34,7 @@ fn publisher_outage_is_a_run_of_explicit_skips_that_leaves_the_trees_intact() {
         let session_count = run.sum_statuses(&origins, |status| status.neighbour_count as u64);
         peak_session_count = peak_session_count.max(session_count);
     }
-    run.simulation.start_publisher();
+    run.simulation.start_publisher_with_clock(Duration::from_secs(365 * 86_400));
     run.run_until(restart_s + 2.0);
 
     // In a stampede, each viewer would dial all ten origins and bid for each of its stripes.
@@ -89,7 +89,7 @@ fn loss_of_nine_origins_keeps_the_base_layer() {
 }
 
 #[test]
-fn broadcast_ends_at_every_viewer_including_late_and_paused_ones() {
+fn broadcast_ends_at_playing_and_paused_viewers_and_later_ones_wait_for_the_next() {
     let mut scenario = build_audience(100, 40.0);
     scenario.events = vec![
         build_join(0.0, 0.7, 5.0),
@@ -103,6 +103,9 @@ fn broadcast_ends_at_every_viewer_including_late_and_paused_ones() {
     let duration_s = 8.0;
     let wake_s = EVENT_S - 1.0 + duration_s;
     run.simulation.apply_operation(paused, Operation::Pause { duration_s });
+    // These viewers have time to learn the clock before the end.
+    run.run_until(EVENT_S - 0.5);
+    let present = run.list_links(PeerRole::Viewer);
     run.run_until(EVENT_S);
     run.simulation.end_broadcast();
 
@@ -110,7 +113,11 @@ fn broadcast_ends_at_every_viewer_including_late_and_paused_ones() {
     assert!(playing.iter().all(|&link| run.get_log(link).has_ended));
     run.assert_no_skip(playing, 10.0..EVENT_S + 0.1);
     run.run_until(EVENT_S + 14.0);
-    for link in run.list_links(PeerRole::Viewer) {
+    let mut waiting = run.list_links(PeerRole::Viewer);
+    waiting.retain(|link| !run.get_log(*link).has_ended);
+    assert!(waiting.len() >= 20, "{} viewers wait", waiting.len());
+    assert!(waiting.iter().all(|&link| run.get_status(link).phase == Phase::Waiting));
+    for link in present {
         let log = run.get_log(link);
         assert!(log.has_ended, "{link:?}");
         // A viewer that wakes reports the time of its pause before an origin can tell it the end.
@@ -122,6 +129,10 @@ fn broadcast_ends_at_every_viewer_including_late_and_paused_ones() {
         assert!(log.iter_lines(&(EVENT_S + 0.1..f64::MAX)).all(is_pause), "{link:?}");
     }
     assert_eq!(run.get_status(LinkId(0)).phase, Phase::Ended);
+
+    run.simulation.start_publisher_with_clock(Duration::ZERO);
+    run.play_until(EVENT_S + 21.0);
+    run.assert_no_skip(&waiting, EVENT_S + 17.0..EVENT_S + 21.0);
 }
 
 #[test]

@@ -10,7 +10,8 @@ use tollbridge_netem::scenario::{self, EventKind};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
 use tollbridge_proto::stream::{Segment, get_chunk_time};
 use tollbridge_proto::{
-    Event, Instant, LAYER_COUNT, Peer, PeerConfig, SkipReason, Status, Transmit, ViewerLimits,
+    Event, Instant, LAYER_COUNT, Peer, PeerConfig, SigningState, SkipReason, Status, Transmit,
+    ViewerLimits,
 };
 use tollbridge_sim::{Options, SimulatedPeer, SimulatedSuite, Simulation};
 
@@ -125,6 +126,10 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
 
     fn get_status(&self, now: Instant) -> Status {
         self.peer.get_status(now)
+    }
+
+    fn get_signing_state(&self, now: Instant) -> Option<SigningState> {
+        self.peer.get_signing_state(now)
     }
 
     fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {

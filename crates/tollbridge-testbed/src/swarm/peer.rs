@@ -147,11 +147,10 @@ fn run_publisher(
     let _service = start_service(&node)?;
     let publisher = Publisher {
         signing_key: keys::derive_signing_key(stream),
-        state: None,
         schedule,
         layout,
         adapts_layer_rates: specification.adapts_layer_rates,
-        last_chunk: None,
+        duration: None,
     };
     Ok(publisher.run(node, &mut LayoutReporter { source, layout })?)
 }
@@ -180,6 +179,18 @@ impl ChunkSource for LayoutReporter {
 
     fn set_layout(&mut self, layout: Layout) -> Result<(), SourceError> {
         self.source.set_layout(layout)
+    }
+
+    fn set_schedule(&mut self, schedule: Schedule) {
+        self.source.set_schedule(schedule);
+    }
+
+    fn request_keyframe(&mut self) {
+        self.source.request_keyframe();
+    }
+
+    fn request_end(&mut self) {
+        self.source.request_end();
     }
 }
 

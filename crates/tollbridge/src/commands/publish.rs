@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail};
 use clap::builder::BoolishValueParser;
 use tollbridge_node::files::PublisherState;
 use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
-use tollbridge_node::read_clock;
+use tollbridge_node::{OriginResolver, read_clock, read_unix_time};
 use tollbridge_proto::session::SecretKey;
-use tollbridge_proto::stream::{Layout, SigningKey, SyntheticSource, get_chunk_at, get_chunk_time};
+use tollbridge_proto::stream::{Layout, SigningKey, SyntheticSource, get_chunk_time};
 use tollbridge_proto::{LAYER_COUNT, Mechanisms, PeerConfig, Role, ViewerLimits};
 
 use crate::node_options::NodeOptions;
@@ -30,7 +30,7 @@ Examples:
   tollbridge publish match/stream.toml --source srt://0.0.0.0:9000 --ingest-secret-file srt.txt
   curl -X POST http://127.0.0.1:7482/end      ends the broadcast; SIGTERM only interrupts it";
 
-/// Encode and sign a feed, and send it to the origins
+/// Encode and sign a feed and send it to the origins, or stand by while another publisher does
 #[derive(Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
@@ -47,7 +47,8 @@ pub struct Arguments {
     /// The secret feed key [default: feed.key beside the descriptor]
     #[arg(long, env = "TOLLBRIDGE_FEED_KEY", value_name = "FILE")]
     feed_key: Option<PathBuf>,
-    /// The record of used chunk numbers [default: publisher.state beside the descriptor]
+    /// The stream clock to use if no origin has one [default: publisher.state beside the
+    /// descriptor, if it exists]
     #[arg(long, env = "TOLLBRIDGE_STATE", value_name = "FILE")]
     state: Option<PathBuf>,
     /// The cumulative payload rates of the five layers
@@ -101,17 +102,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         read_matching_key(&path, derive_verifying_key, files.verifying_key, "verifying_key")?;
     let path = locate(&arguments.feed_key, FEED_KEY_FILE)?;
     let feed_key = read_matching_key(&path, derive_session_key, files.feed_key, "feed_key")?;
-    let descriptor = files.resolve_origins()?;
-    let state =
-        PublisherState::open(&locate(&arguments.state, STATE_FILE)?, descriptor.verifying_key)?;
+    let resolver = OriginResolver::start(&files);
+    let descriptor = resolver.get_stream_descriptor();
+    let state = match locate(&arguments.state, STATE_FILE) {
+        Ok(path) if path.exists() => PublisherState::load(&path, descriptor.verifying_key)?,
+        Ok(path) if arguments.state.is_some() => bail!("--state: {} is missing", path.display()),
+        _ => PublisherState::new(descriptor.verifying_key),
+    };
 
-    let (now, first_chunk) = (read_clock(), state.get_next_chunk());
-    let first_chunk_at = now + get_chunk_time(first_chunk) - state.get_stream_time(now);
-    let schedule = Schedule { first_chunk, first_chunk_at };
+    let (started_at, stream_time) = (read_clock(), state.get_stream_time(read_unix_time()));
+    let schedule = Schedule::from_stream_time(started_at, stream_time);
     let mut source = start_source(&arguments, schedule)?;
 
     let config = PeerConfig {
-        role: Role::Publisher { stream_time: state.get_stream_time(read_clock()) },
+        role: Role::Publisher { stream_time: stream_time + (read_clock() - started_at) },
         descriptor,
         secret_key: SecretKey(feed_key),
         token: None,
@@ -119,15 +123,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         mechanisms: Mechanisms::default(),
     };
     let (node, service) = arguments.node.start_node(config, 0)?;
-    tracing::info!(first_chunk, "publishing");
-    let chunk_count = arguments.duration.map(|duration| get_chunk_at((*duration).into()));
+    resolver.forward_changes(node.get_handle())?;
     let publisher = Publisher {
         signing_key: SigningKey(signing_key),
-        state: Some(state),
         schedule,
         layout: arguments.layer_kbps,
         adapts_layer_rates: arguments.adapt_rates.unwrap_or(arguments.source != SYNTHETIC_SOURCE),
-        last_chunk: chunk_count.map(|count| first_chunk.saturating_add(count.saturating_sub(1))),
+        duration: arguments.duration.map(|duration| (*duration).into()),
     };
     let result = publisher.run(node, source.as_mut());
     drop(source);
@@ -169,7 +171,7 @@ fn start_video_source(
 
 #[cfg(not(feature = "encoder"))]
 fn start_video_source(_: &Arguments, _: Schedule) -> anyhow::Result<Box<dyn ChunkSource>> {
-    anyhow::bail!("--source: this build lacks the `encoder` feature, so it has only `synthetic`")
+    bail!("--source: this build lacks the `encoder` feature, so it has only `synthetic`")
 }
 
 fn parse_layout(text: &str) -> anyhow::Result<Layout> {

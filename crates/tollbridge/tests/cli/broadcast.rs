@@ -63,14 +63,6 @@ fn stream_that_is_a_year_old_carries_a_second_broadcast_after_the_first_has_ende
 }
 
 #[test]
-fn viewer_that_joins_after_the_end_exits() {
-    let stream = Stream::create(&["127.0.0.1"], "");
-    let _origin = stream.start_origin(0, "");
-    assert!(stream.start_publisher("--duration 2s").wait_for_exit().success());
-    assert!(stream.start_viewer("").wait_for_exit().success());
-}
-
-#[test]
 fn only_a_valid_token_gets_media() {
     let [stream, other] = [(); 2].map(|()| Stream::create(&["127.0.0.1"], "--require-token"));
     for (name, issuer, valid_for) in

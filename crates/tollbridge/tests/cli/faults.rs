@@ -1,13 +1,10 @@
 //! Broadcasts in which a process is killed, paused or not read.
 
-use std::cell::Cell;
-use std::fs::{self, File};
 use std::time::Duration;
 
 use rustix::process::Signal;
-use serde_json::Value;
 
-use crate::harness::{NodeProcess, Stream, wait_until};
+use crate::harness::{Stream, wait_until};
 use crate::player::Player;
 
 #[test]
@@ -32,38 +29,6 @@ fn restarted_publisher_continues_the_broadcast_with_explicit_skips() {
         assert_eq!(line.seed, Some(seed));
         player.read_until_all_layers();
     }
-}
-
-#[test]
-fn publisher_reuses_no_number_after_a_reboot_that_sets_the_wall_clock_back() {
-    let stream = Stream::create(&["127.0.0.1"], "");
-    let _origin = stream.start_origin(0, "");
-    let viewer = stream.start_viewer("");
-    let mut player = Player::read_digests(&viewer);
-    let publisher = stream.start_publisher("--seed 1");
-    player.read_until_all_layers();
-    let second = stream.run_command("publish stream.toml --source synthetic");
-    assert!(String::from_utf8_lossy(&second.stderr).contains("another publisher is running"));
-
-    drop(publisher);
-    let last_signed = Cell::new(0);
-    player.read_until("the signed chunks have played", |line| {
-        last_signed.set(line.seed.map_or(last_signed.get(), |_| line.chunk));
-        line.skip.is_some()
-    });
-    // The record now appears to come from an earlier boot, and from the far future.
-    let path = stream.get_path("publisher.state");
-    let state = fs::read_to_string(&path).unwrap().replace("boot_id = \"", "boot_id = \"earlier-");
-    fs::write(&path, state.replace("unix_time_us = ", "unix_time_us = 1")).unwrap();
-
-    let mut command = stream.build_command("publish stream.toml --source synthetic --seed 2");
-    let log = stream.get_path("publisher.log");
-    command.args(["--log-level=info", "--log-format=json"]).stderr(File::create(&log).unwrap());
-    let _publisher = NodeProcess::start(command);
-    player.read_until("the second publisher's chunks play", |line| line.seed == Some(2));
-    let first_chunk = (fs::read_to_string(log).unwrap().lines())
-        .find_map(|line| serde_json::from_str::<Value>(line).unwrap()["first_chunk"].as_u64());
-    assert!(first_chunk.unwrap() > last_signed.get().into());
 }
 
 #[test]

@@ -48,6 +48,7 @@ impl Stream {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tollbridge"));
         command.args(arguments.split_whitespace()).current_dir(self.directory.path());
         command.env("TOLLBRIDGE_LOG_LEVEL", "error").env("TOLLBRIDGE_HTTP", "127.0.0.1:0");
+        command.env("XDG_STATE_HOME", self.get_path("state"));
         command
     }
 

@@ -10,5 +10,6 @@ mod http;
 mod layer_rates;
 mod output;
 mod player;
+mod publishers;
 mod records;
 mod swarm;

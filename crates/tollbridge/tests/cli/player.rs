@@ -27,6 +27,7 @@ pub struct Player {
 #[serde(deny_unknown_fields)]
 pub struct Line {
     pub chunk: u32,
+    pub epoch: Option<u64>,
     #[serde(default)]
     pub layers: Vec<String>,
     pub base_received_ms: Option<u64>,
@@ -52,6 +53,7 @@ impl Player {
         assert_eq!(line.chunk, expected_chunk, "a chunk was omitted or repeated");
         assert_eq!(line.skip.is_some(), line.layers.is_empty());
         assert_eq!(line.skip.is_some(), line.base_received_ms.is_none());
+        assert_eq!(line.skip.is_some(), line.epoch.is_none());
         if line.skip.is_none() {
             line.seed = SEEDS.into_iter().find(|&seed| self.matches_source(&line, seed));
             assert!(line.seed.is_some(), "chunk {} differs from the source", line.chunk);

@@ -6,13 +6,14 @@ use arbitrary::{Result, Unstructured};
 use tollbridge_proto::Duration;
 use tollbridge_proto::audience::AudienceSummary;
 use tollbridge_proto::session::{Contact, PublicKey};
+use tollbridge_proto::stream::{Epoch, Timeline};
 use tollbridge_proto::wire::{
-    Advertisement, Bid, Block, Claim, Message, PeerTag, Pong, Query, Reachability, StripeSet,
-    TreePath,
+    Advertisement, Bid, Block, Claim, ClockReport, EpochState, FeedStatus, Message, PeerTag, Pong,
+    Query, Reachability, StripeSet, TreePath,
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 22;
+pub const MESSAGE_CODE_COUNT: u8 = 23;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
 /// appear only inside messages: no test here opens a socket.
@@ -78,7 +79,20 @@ impl<'a> Generator<'a, '_> {
             18 => Message::Pong(self.generate_pong()?),
             19 => Message::ObservedAddress(self.generate_address()?),
             20 => Message::Audience(Box::new(self.generate_audience()?)),
-            _ => Message::Close,
+            21 => Message::Close,
+            _ => Message::Feed(FeedStatus {
+                sent_at: self.generate_duration()?,
+                echo: Some(self.generate_duration()?),
+                clock: Some(self.generate_clock_report()?),
+                epoch: Some((
+                    Epoch { number: self.generate_number()?, timeline: Timeline(chunk) },
+                    *self.input.choose(&[
+                        EpochState::Live,
+                        EpochState::Silent,
+                        EpochState::Ended,
+                    ])?,
+                )),
+            }),
         })
     }
 
@@ -183,10 +197,18 @@ impl<'a> Generator<'a, '_> {
         Ok(advertisement)
     }
 
+    fn generate_clock_report(&mut self) -> Result<ClockReport> {
+        Ok(ClockReport {
+            timeline: Timeline(self.generate_number()? as u32),
+            stream_time: self.generate_duration()?,
+            feed_age: self.generate_duration()?,
+        })
+    }
+
     fn generate_pong(&mut self) -> Result<Pong> {
         Ok(Pong {
             ping_sent_at: self.generate_duration()?,
-            stream_time: Some(self.generate_duration()?),
+            clock: Some(self.generate_clock_report()?),
             unix_time: self.input.arbitrary::<Option<u64>>()?.map(Duration::from_micros),
             is_feed_stalled: self.input.arbitrary()?,
             has_ended: self.input.arbitrary()?,

@@ -9,11 +9,12 @@ use tollbridge_proto::session::{
     Sessions,
 };
 use tollbridge_proto::stream::{
-    Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time, join_layer,
+    ChunkHeader, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time,
+    join_layer,
 };
 use tollbridge_proto::{
     Duration, Event, Instant, MAX_DATAGRAM_BYTES, Mechanisms, Peer, PeerConfig, Role,
-    StreamDescriptor, ViewerLimits,
+    SigningPermission, StreamDescriptor, ViewerLimits,
 };
 
 use super::generator::FORBIDDEN_ADDRESSES;
@@ -46,6 +47,7 @@ pub struct Swarm {
     hostile: Sessions<TestSuite>,
     source: SyntheticSource<TestSuite>,
     layout: Layout,
+    epoch: Epoch,
     /// The source, the destination and the bytes.
     in_flight: Vec<(usize, usize, Vec<u8>)>,
 }
@@ -72,6 +74,7 @@ impl Swarm {
             hostile: create_hostile_sessions(HOSTILE as u8, now),
             source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
             layout: Layout::new([100, 150, 200, 250, 300]).expect("the rates increase"),
+            epoch: Epoch::default(),
             in_flight: Vec::new(),
         }
     }
@@ -94,7 +97,8 @@ impl Swarm {
 
     /// Returns the signed segments of `chunk`, in stripe order.
     pub fn generate_segments(&self, chunk: u32) -> Vec<Arc<Segment>> {
-        let header = self.source.build_header(chunk, self.layout);
+        let header =
+            ChunkHeader { epoch: self.epoch, ..self.source.build_header(chunk, self.layout) };
         self.source.generate_segments(&SIGNING_KEY, &header).expect("the chunk fits")
     }
 
@@ -103,7 +107,12 @@ impl Swarm {
     pub fn run_step(&mut self) -> Vec<(usize, Vec<u8>)> {
         self.now += STEP;
         self.foreign_destinations.clear();
-        if self.now - Instant::ZERO >= get_chunk_time(self.next_chunk) {
+        if self.now - Instant::ZERO >= get_chunk_time(self.next_chunk)
+            && let Some(state) = self.nodes[PUBLISHER].peer.get_signing_state(self.now)
+            && let SigningPermission::Start(epoch) | SigningPermission::Continue(epoch) =
+                state.permission
+        {
+            self.epoch = epoch;
             let segments = self.generate_segments(self.next_chunk);
             self.nodes[PUBLISHER].peer.publish_chunk(self.now, segments);
             self.next_chunk += 1;

@@ -61,6 +61,7 @@ pub fn create_config(number: usize) -> SessionConfig {
         token_key: None,
         token: None,
         exempt_keys: Vec::new(),
+        shared_key: None,
         limits: SessionLimits::VIEWER,
     }
 }

@@ -84,6 +84,7 @@ impl World {
         let issue_token =
             || ViewerToken::issue::<TestSuite>(&issuer_key, &stream_key, expiry, [4; 32]);
         let config = SessionConfig {
+            shared_key: None,
             secret_key: SecretKey([number as u8 + 1; 32]),
             stream_key,
             token_key: self.has_tokens.then(|| TestSuite::derive_verifying_key(&issuer_key)),

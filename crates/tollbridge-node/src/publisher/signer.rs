@@ -1,0 +1,204 @@
+//! The loop that signs a source's chunks for as long as the origins permit it.
+
+use pollster::block_on;
+use tollbridge_proto::audience::LayerRateController;
+use tollbridge_proto::stream::{ChunkHeader, Epoch, get_chunk_time, sign_chunk};
+use tollbridge_proto::{
+    CHUNK_DURATION, Duration, Instant, LAYER_COUNT, Phase, SigningPermission, StandardSuite,
+};
+
+use super::{ChunkSource, PublishError, Publisher, Schedule, SourceOutput};
+use crate::{NodeHandle, NodeStopped, read_clock, sleep_until};
+
+/// The time for which a chunk waits for a pending permission. The encoder buffers this much.
+const MAX_PENDING_DURATION: Duration = Duration::from_millis(400);
+const PENDING_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+type Payloads = Box<[Vec<u8>; LAYER_COUNT]>;
+
+pub(super) struct Signer<'a> {
+    /// Its schedule and its layout are kept current.
+    publisher: Publisher,
+    node: &'a NodeHandle,
+    source: &'a mut dyn ChunkSource,
+    /// A chunk whose successor is not due before this time is the last.
+    ends_at: Instant,
+    /// The lowest number that the source has not used on the current schedule.
+    next_chunk: u32,
+    has_source_ended: bool,
+    /// The epoch for whose start a keyframe has been requested.
+    requested_epoch: Option<Epoch>,
+    rate_controller: LayerRateController,
+}
+
+impl<'a> Signer<'a> {
+    pub fn new(
+        publisher: Publisher,
+        node: &'a NodeHandle,
+        source: &'a mut dyn ChunkSource,
+    ) -> Self {
+        Self {
+            ends_at: publisher.schedule.first_chunk_at
+                + publisher.duration.unwrap_or(Duration::MAX),
+            next_chunk: publisher.schedule.first_chunk,
+            has_source_ended: false,
+            requested_epoch: None,
+            rate_controller: LayerRateController::new(publisher.layout, read_clock()),
+            publisher,
+            node,
+            source,
+        }
+    }
+
+    /// Runs until the broadcast or the source has ended, or the node has stopped.
+    pub fn run(mut self) -> Result<(), PublishError> {
+        loop {
+            let chunk = self.wait_for_chunk()?;
+            let header = chunk.as_ref().map(|(header, _)| header);
+            let Ok((permission, schedule)) = self.wait_for_permission(header) else {
+                return Ok(());
+            };
+            let is_last = header.is_some_and(|header| header.is_last);
+            let epoch = header.and_then(|header| self.select_epoch(header, permission, &schedule));
+            if let Some((epoch, (header, payloads))) = epoch.zip(chunk)
+                && self.publish_chunk(&ChunkHeader { epoch, ..header }, &payloads)?
+            {
+                if permission == SigningPermission::Start(epoch) {
+                    tracing::info!(first_chunk = header.chunk, epoch = epoch.number, "publishing");
+                }
+                if is_last {
+                    tracing::info!(chunk = header.chunk, "published the last chunk");
+                    // Origins may still request its blocks until it is played.
+                    std::thread::sleep(self.node.get_playout_delay().into());
+                    return Ok(());
+                }
+                continue;
+            }
+            match permission {
+                SigningPermission::Ended => {
+                    tracing::info!("another publisher has ended the broadcast");
+                    return Ok(());
+                }
+                SigningPermission::Denied if is_last => return self.stop_without_signing(),
+                SigningPermission::Continue(_) => continue,
+                SigningPermission::Start(epoch) => {
+                    if self.requested_epoch.replace(epoch) != Some(epoch) {
+                        self.source.request_keyframe();
+                    }
+                }
+                SigningPermission::Pending | SigningPermission::Denied => {
+                    self.requested_epoch = None
+                }
+            }
+            (self.publisher.schedule, self.next_chunk) = (schedule, schedule.first_chunk);
+            self.source.set_schedule(schedule);
+        }
+    }
+
+    /// Returns the source's next chunk, an empty last chunk, or `None` for an interval without one.
+    fn wait_for_chunk(&mut self) -> Result<Option<(ChunkHeader, Payloads)>, PublishError> {
+        if self.node.is_end_requested() {
+            self.source.request_end();
+        }
+        let output = match self.has_source_ended {
+            true => SourceOutput::End,
+            false => self.source.wait_for_output()?,
+        };
+        let schedule = self.publisher.schedule;
+        let is_last = |chunk| schedule.get_publication_time(chunk) + CHUNK_DURATION >= self.ends_at;
+        let due_chunk = schedule.get_due_chunk(read_clock()).max(self.next_chunk);
+        let (header, payloads) = match output {
+            SourceOutput::Chunk(header, payloads) => (
+                ChunkHeader { is_last: header.is_last || is_last(header.chunk), ..header },
+                payloads,
+            ),
+            SourceOutput::Idle if !is_last(due_chunk) => return Ok(None),
+            SourceOutput::Idle | SourceOutput::End => {
+                self.has_source_ended = true;
+                sleep_until(schedule.get_publication_time(due_chunk));
+                let header = ChunkHeader {
+                    chunk: due_chunk,
+                    epoch: Epoch::default(),
+                    publication_time: get_chunk_time(due_chunk),
+                    layout: self.publisher.layout,
+                    switch_mask: 0,
+                    is_last: true,
+                };
+                (header, Box::default())
+            }
+        };
+        (self.publisher.layout, self.next_chunk) = (header.layout, header.chunk.saturating_add(1));
+        Ok(Some((header, payloads)))
+    }
+
+    /// Returns the permission for the chunk with `header`, and the schedule of the node's clock.
+    fn wait_for_permission(
+        &self,
+        header: Option<&ChunkHeader>,
+    ) -> Result<(SigningPermission, Schedule), NodeStopped> {
+        let deadline = header.map_or(Instant::ZERO, |header| {
+            self.publisher.schedule.get_publication_time(header.chunk) + MAX_PENDING_DURATION
+        });
+        loop {
+            let (now, state) = block_on(self.node.get_signing_state(header.is_some()))?;
+            if state.permission != SigningPermission::Pending || now >= deadline {
+                return Ok((state.permission, Schedule::from_stream_time(now, state.stream_time)));
+            }
+            sleep_until(now + PENDING_POLL_INTERVAL);
+        }
+    }
+
+    /// Returns the epoch in which to sign the chunk with `header`, or `None` to drop the chunk.
+    fn select_epoch(
+        &self,
+        header: &ChunkHeader,
+        permission: SigningPermission,
+        schedule: &Schedule,
+    ) -> Option<Epoch> {
+        let lateness = read_clock() - self.publisher.schedule.get_publication_time(header.chunk);
+        let playout_delay = self.node.get_playout_delay();
+        match permission {
+            SigningPermission::Continue(epoch) => (lateness < playout_delay).then_some(epoch),
+            SigningPermission::Start(epoch) => {
+                let is_on_schedule = lateness < playout_delay / 2
+                    && self.publisher.schedule.is_aligned_with(schedule);
+                (is_on_schedule && (header.is_keyframe() || header.is_last)).then_some(epoch)
+            }
+            SigningPermission::Pending | SigningPermission::Denied | SigningPermission::Ended => {
+                None
+            }
+        }
+    }
+
+    /// Returns whether the chunk was signed, and the node accepted it.
+    fn publish_chunk(
+        &mut self,
+        header: &ChunkHeader,
+        payloads: &Payloads,
+    ) -> Result<bool, PublishError> {
+        let is_published =
+            match sign_chunk::<StandardSuite>(&self.publisher.signing_key, header, payloads) {
+                Ok(segments) => block_on(self.node.publish_chunk(segments)) == Ok(true),
+                Err(error) => {
+                    tracing::warn!(%error, chunk = header.chunk, "dropped a chunk");
+                    false
+                }
+            };
+        if self.publisher.adapts_layer_rates && header.is_keyframe() {
+            let audience = block_on(self.node.get_status()).audience;
+            if let Some(layout) = self.rate_controller.propose_layout(read_clock(), &audience) {
+                tracing::info!(layer_kbps = ?layout.get_cumulative_kbps(), "changing the rates");
+                self.source.set_layout(layout)?;
+            }
+        }
+        Ok(is_published)
+    }
+
+    fn stop_without_signing(&self) -> Result<(), PublishError> {
+        if block_on(self.node.get_status()).phase == Phase::Unreachable {
+            return Err(PublishError::Unreachable);
+        }
+        tracing::warn!("this standby's source has ended; the broadcast continues without it");
+        Ok(())
+    }
+}

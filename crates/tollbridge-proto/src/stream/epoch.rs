@@ -1,0 +1,20 @@
+//! The part of a chunk's identity that is not its number.
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies one stream clock, and with it the meaning of chunk numbers.
+///
+/// A publisher draws a random one only if no origin has a clock.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timeline(pub u32);
+
+/// One uninterrupted run of signing by one publisher. It starts at a keyframe chunk.
+///
+/// Of two epochs that are live at the same time, origins follow the greater.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Exceeds every number that the publisher knew by a random 32-bit step, so it is unique.
+    pub number: u64,
+    /// The clock on which the chunks are numbered.
+    pub timeline: Timeline,
+}

@@ -1,0 +1,201 @@
+//! Broadcasts with several publishers, wrong clocks and early viewers, in virtual time.
+
+mod network;
+
+use network::{Line, Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, VIEWERS};
+use tollbridge_proto::{Instant, LAYER_COUNT, Phase};
+
+/// The longest time from a fault or a heal to the first chunk that plays after it.
+const RECOVERY_S: f64 = 3.0;
+const DAY_S: u64 = 86_400;
+
+/// Returns a network in which every viewer plays the primary publisher's chunks.
+fn start_broadcast() -> Network {
+    let mut network = Network::default();
+    network.start_origins();
+    network.start_publisher(PRIMARY, DAY_S);
+    network.start_viewers();
+    assert_recovery(&mut network, PRIMARY);
+    network
+}
+
+/// The same with a standby whose own clock reads `stream_time_s`.
+fn start_broadcast_with_standby(stream_time_s: u64) -> Network {
+    let mut network = start_broadcast();
+    network.start_publisher(STANDBY, stream_time_s);
+    assert_playback(&mut network, PRIMARY);
+    assert_eq!([PRIMARY, STANDBY].map(|i| network.get_phase(i)), [Phase::Live, Phase::Standby]);
+    network
+}
+
+/// Asserts that every viewer plays each chunk that `publisher` signs from [`RECOVERY_S`] on.
+#[track_caller]
+fn assert_recovery(network: &mut Network, publisher: usize) {
+    network.run_for(RECOVERY_S + PLAYOUT_DELAY_S);
+    assert_playback(network, publisher);
+}
+
+/// Asserts that for 20 s every viewer plays only chunks of `publisher`, and in the end all layers.
+#[track_caller]
+fn assert_playback(network: &mut Network, publisher: usize) {
+    let start_s = network.get_time_s();
+    network.run_for(20.0);
+    for viewer in VIEWERS {
+        let lines = &network.nodes[&viewer].lines;
+        let recent: Vec<_> = lines.iter().filter(|line| line.time_s > start_s).collect();
+        let is_played = |line: &&Line| line.played.is_some_and(|(signer, _)| signer == publisher);
+        assert!(recent.len() >= 99 && recent.iter().all(is_played), "{viewer}: {recent:?}");
+        assert_eq!(recent[recent.len() - 1].played, Some((publisher, LAYER_COUNT)), "{viewer}");
+    }
+}
+
+/// Asserts that each viewer's chunk numbers are consecutive except at `jump_count` lines.
+#[track_caller]
+fn assert_jump_count(network: &Network, jump_count: usize) {
+    for viewer in VIEWERS {
+        let pairs = network.nodes[&viewer].lines.array_windows();
+        let jumps = pairs.filter(|[earlier, later]| later.chunk != earlier.chunk + 1);
+        assert_eq!(jumps.count(), jump_count, "viewer {viewer}");
+    }
+}
+
+#[test]
+fn standby_with_any_clock_takes_over_from_a_crash_and_keeps_the_stream() {
+    for stream_time_s in [0, DAY_S + 26, 365 * DAY_S] {
+        let mut network = start_broadcast_with_standby(stream_time_s);
+        network.nodes.remove(&PRIMARY);
+        assert_recovery(&mut network, STANDBY);
+        network.start_publisher(PRIMARY, DAY_S);
+        assert_playback(&mut network, STANDBY);
+        assert_eq!(network.get_phase(PRIMARY), Phase::Standby);
+        assert_jump_count(&network, 0);
+    }
+}
+
+#[test]
+fn paused_publisher_stands_by_when_it_wakes() {
+    for pause_s in [1.4, 3.0, 20.0] {
+        let mut network = start_broadcast_with_standby(0);
+        network.get_node(PRIMARY).socket_buffer = Some(Vec::new());
+        network.run_for(pause_s);
+        network.resume_node(PRIMARY);
+        network.run_for(RECOVERY_S + PLAYOUT_DELAY_S - pause_s);
+        assert_playback(&mut network, STANDBY);
+        assert_eq!(network.get_phase(PRIMARY), Phase::Standby);
+        assert_jump_count(&network, 0);
+    }
+}
+
+#[test]
+fn split_gives_two_epochs_and_converges_after_the_heal_without_a_ban() {
+    let mut network = start_broadcast_with_standby(0);
+    network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
+    network.run_for(20.0);
+    assert_eq!([PRIMARY, STANDBY].map(|index| network.get_phase(index)), [Phase::Live; 2]);
+    network.cuts.clear();
+    assert_recovery(&mut network, STANDBY);
+    assert_eq!(network.get_phase(PRIMARY), Phase::Standby);
+    assert_jump_count(&network, 0);
+    for (index, node) in &network.nodes {
+        assert_eq!(
+            node.peer.get_status(Instant::ZERO).counters.corrupt_segment_count,
+            0,
+            "{index}"
+        );
+    }
+}
+
+#[test]
+fn publishers_that_start_in_a_split_converge_on_one_clock() {
+    let mut network = Network::default();
+    network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
+    network.start_origins();
+    network.start_publisher(PRIMARY, DAY_S);
+    network.start_publisher(STANDBY, 2 * DAY_S);
+    network.start_viewers();
+    network.run_for(20.0);
+    network.cuts.clear();
+    network.run_for(RECOVERY_S + PLAYOUT_DELAY_S);
+    let winner = if network.get_phase(PRIMARY) == Phase::Live { PRIMARY } else { STANDBY };
+    assert_playback(&mut network, winner);
+}
+
+#[test]
+fn restart_of_every_origin_keeps_the_publisher_and_the_clock() {
+    for outage_s in [0.0, 10.3] {
+        let mut network = start_broadcast_with_standby(0);
+        network.nodes.retain(|index, _| !ORIGINS.contains(index));
+        network.run_for(outage_s);
+        network.start_origins();
+        assert_recovery(&mut network, PRIMARY);
+        assert_jump_count(&network, 0);
+    }
+}
+
+#[test]
+fn viewers_follow_a_new_clock_after_every_origin_and_publisher_restarts() {
+    for (clock_error_s, jump_count) in [(0, 0), (-60, 1), (-3_600, 1), (365 * DAY_S as i64, 1)] {
+        let mut network = start_broadcast();
+        network.nodes.retain(|index, _| VIEWERS.contains(index));
+        network.run_for(10.0);
+        network.start_origins();
+        let stream_time_s = DAY_S + network.get_time_s() as u64;
+        network.start_publisher(PRIMARY, stream_time_s.saturating_add_signed(clock_error_s));
+        assert_recovery(&mut network, PRIMARY);
+        assert_jump_count(&network, jump_count);
+        assert!(VIEWERS.into_iter().all(|viewer| network.nodes[&viewer].lines.len() < 400));
+    }
+}
+
+#[test]
+fn origin_with_the_clock_of_an_earlier_broadcast_disturbs_no_viewer() {
+    let mut network = start_broadcast();
+    network.get_node(PRIMARY).is_ending = true;
+    network.run_for(10.0);
+    let stale_origin = network.nodes.remove(&ORIGINS.start);
+    network.start_origins();
+    network.nodes.extend(stale_origin.map(|origin| (ORIGINS.start, origin)));
+    network.cuts.insert((PRIMARY, ORIGINS.start));
+    network.start_publisher(PRIMARY, 5);
+    network.start_viewers();
+    network.run_for(2.0);
+    assert_recovery(&mut network, PRIMARY);
+    network.cuts.clear();
+    assert_playback(&mut network, PRIMARY);
+    assert_jump_count(&network, 0);
+}
+
+#[test]
+fn viewers_that_join_after_an_end_wait_for_the_next_broadcast() {
+    for delay_s in [0.5, 20.0] {
+        let mut network = start_broadcast_with_standby(0);
+        network.get_node(PRIMARY).is_ending = true;
+        network.run_for(delay_s);
+        assert_eq!(network.get_phase(STANDBY), Phase::Ended);
+        assert_eq!(network.nodes[&VIEWERS.start].has_ended, delay_s > PLAYOUT_DELAY_S);
+        network.start_viewers();
+        network.run_for(10.0);
+        for viewer in VIEWERS {
+            assert_eq!(network.get_phase(viewer), Phase::Waiting);
+            assert!(network.nodes[&viewer].lines.is_empty());
+        }
+        network.start_publisher(PRIMARY, 0);
+        assert_recovery(&mut network, PRIMARY);
+    }
+}
+
+#[test]
+fn nodes_tell_silent_origins_from_a_broadcast_that_has_not_started() {
+    let mut network = Network::default();
+    network.start_publisher(PRIMARY, 0);
+    network.start_viewers();
+    network.run_for(6.0);
+    assert_eq!([PRIMARY, VIEWERS.start].map(|i| network.get_phase(i)), [Phase::Unreachable; 2]);
+    network.nodes.remove(&PRIMARY);
+    network.start_origins();
+    network.run_for(2.0);
+    for _ in 0..100 {
+        network.run_for(0.2);
+        assert_eq!(network.get_phase(VIEWERS.start), Phase::Waiting);
+    }
+}

@@ -1,0 +1,183 @@
+//! Broadcasts with several publishers, wrong clocks and early viewers.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tollbridge_proto::Phase;
+
+use crate::harness::{NodeProcess, Stream};
+use crate::player::{Line, Player};
+
+/// 3 s of stream time, so the limit does not depend on how fast this test reads.
+const MAX_GAP_CHUNK_COUNT: u32 = 15;
+const YEAR_US: u64 = 365 * 86_400 * 1_000_000;
+
+/// Writes a state file `name` whose clock is `offset_us` ahead of the stream's.
+fn write_state(stream: &Stream, name: &str, offset_us: u64) {
+    let state = fs::read_to_string(stream.get_path("publisher.state")).unwrap();
+    let state = state.replace("stream_time_us = 0", &format!("stream_time_us = {offset_us}"));
+    fs::write(stream.get_path(name), state).unwrap();
+}
+
+fn wait_for_phase(node: &NodeProcess, phase: Phase) {
+    node.wait_for_status(&format!("the phase is {phase:?}"), |status| status.phase == phase);
+}
+
+/// Reads from the played line `last` to the first line of `seed`, which must start a new epoch
+/// within 3 s of the previous played chunk.
+fn read_takeover(player: &mut Player, mut last: Line, seed: u64) -> Line {
+    loop {
+        let line = player.read_until("a chunk plays", |line| line.skip.is_none());
+        assert!(line.chunk - last.chunk <= MAX_GAP_CHUNK_COUNT, "{last:?} to {line:?}");
+        assert_eq!(line.seed != last.seed, line.epoch != last.epoch, "{last:?} to {line:?}");
+        if line.seed == Some(seed) {
+            return line;
+        }
+        last = line;
+    }
+}
+
+/// Asserts that the next 6 s, which outlast the viewer's buffer, all play in the epoch of `first`.
+fn assert_same_epoch(player: &mut Player, first: &Line) -> Line {
+    let lines = (0..30).map(|_| player.read_line().unwrap());
+    lines.inspect(|line| assert_eq!(line.epoch, first.epoch, "{line:?}")).last().unwrap()
+}
+
+#[test]
+fn standby_with_any_state_takes_over_from_a_crash_a_pause_and_a_drain() {
+    let stream = Stream::create(&["127.0.0.1"; 2], "");
+    write_state(&stream, "future.state", YEAR_US);
+    let _origins = [0, 1].map(|index| stream.start_origin(index, ""));
+    let first = stream.start_publisher("--seed 1");
+    let viewer = stream.start_viewer("--max-layer 1");
+    let mut player = Player::read_digests(&viewer);
+    let line = player.read_until("a chunk plays", |line| line.skip.is_none());
+
+    let second = stream.start_publisher("--seed 2 --state future.state");
+    wait_for_phase(&second, Phase::Standby);
+    assert_eq!(second.get_text("/health").0, 200);
+    let line = assert_same_epoch(&mut player, &line);
+    first.send_signal(Signal::STOP);
+    let line = read_takeover(&mut player, line, 2);
+    first.send_signal(Signal::CONT);
+    wait_for_phase(&first, Phase::Standby);
+    let line = assert_same_epoch(&mut player, &line);
+
+    drop(second);
+    let line = read_takeover(&mut player, line, 1);
+    fs::remove_file(stream.get_path("publisher.state")).unwrap();
+    let mut third = stream.start_publisher("--seed 3");
+    wait_for_phase(&third, Phase::Standby);
+    first.send_signal(Signal::TERM);
+    read_takeover(&mut player, line, 3);
+
+    let mut standby = stream.start_publisher("--seed 2");
+    wait_for_phase(&standby, Phase::Standby);
+    assert_eq!(viewer.get_status().counters.corrupt_segment_count, 0);
+    assert_eq!(third.send_request("POST", "/end", &[], "").status(), 202);
+    assert!(player.read_to_end().iter().all(|line| line.seed == Some(3)));
+    assert!(third.wait_for_exit().success() && standby.wait_for_exit().success());
+}
+
+#[test]
+fn restarted_publisher_takes_the_clock_from_the_origin() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    write_state(&stream, "hour.state", 3_600_000_000);
+    write_state(&stream, "year.state", YEAR_US);
+    let _origin = stream.start_origin(0, "");
+    let mut publisher = stream.start_publisher("--seed 1 --state hour.state");
+    let viewer = stream.start_viewer("--max-layer 0");
+    let mut player = Player::read_digests(&viewer);
+    let mut line = player.read_until("a chunk plays", |line| line.skip.is_none());
+    for (seed, state) in [(2, "publisher.state"), (3, "year.state")] {
+        drop(publisher);
+        publisher = stream.start_publisher(&format!("--seed {seed} --state {state}"));
+        line = read_takeover(&mut player, line, seed);
+    }
+}
+
+#[test]
+fn viewer_that_joins_after_an_end_waits_for_the_next_broadcast() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let _origin = stream.start_origin(0, "");
+    assert!(stream.start_publisher("--duration 2s").wait_for_exit().success());
+    let viewer = stream.start_viewer("");
+    wait_for_phase(&viewer, Phase::Waiting);
+    let mut player = Player::read_digests(&viewer);
+    let _publisher = stream.start_publisher("--seed 2");
+    assert_eq!(player.read_line().unwrap().seed, Some(2));
+}
+
+#[test]
+fn nodes_without_an_origin_are_unreachable_until_one_starts() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let nodes = [stream.start_publisher(""), stream.start_viewer("")];
+    assert!(!stream.start_publisher("--duration 1s").wait_for_exit().success());
+    for node in &nodes {
+        wait_for_phase(node, Phase::Unreachable);
+        assert_eq!((node.get_text("/health").0, node.get_status().neighbour_count), (503, 0));
+    }
+    let _origin = stream.start_origin(0, "");
+    nodes.iter().for_each(|node| wait_for_phase(node, Phase::Live));
+}
+
+#[cfg(feature = "encoder")]
+mod video {
+    use std::net::TcpListener;
+    use std::process::{Child, Command, Stdio};
+
+    use super::*;
+
+    /// Starts a publisher that listens for RTMP, and returns it with its URL.
+    fn start_rtmp_publisher(stream: &Stream, flags: &str) -> (NodeProcess, String) {
+        let url =
+            format!("rtmp://{}", TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+        let arguments = format!("publish stream.toml --source {url} --max-height 360 {flags}");
+        (stream.start_node(&arguments), url)
+    }
+
+    fn start_ffmpeg(arguments: &str) -> Child {
+        let mut ffmpeg = Command::new("ffmpeg");
+        ffmpeg.args(["-v", "error", "-nostdin"]).args(arguments.split_whitespace());
+        ffmpeg.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    /// Sends `duration_s` seconds of the filter graph `picture` to `url` in real time.
+    fn start_feed(url: &str, picture: &str, duration_s: u32) -> Child {
+        start_ffmpeg(&format!(
+            "-re -f lavfi -i {picture} -t {duration_s} -c:v libx264 \
+             -preset ultrafast -tune zerolatency -f flv {url}/live/key"
+        ))
+    }
+
+    #[test]
+    fn real_time_video_continues_after_a_dead_feed_and_ends_with_the_last_picture() {
+        let stream = Stream::create(&["127.0.0.1"], "");
+        write_state(&stream, "future.state", YEAR_US + 70_000);
+        let _origin = stream.start_origin(0, "");
+        let viewer = stream.start_viewer("");
+        let decoder = start_ffmpeg(&format!(
+            "-i {} -fps_mode passthrough -vf scale=1:1:flags=area -pix_fmt gray -f rawvideo -",
+            viewer.get_url("/live.webm")
+        ));
+        let (mut first, url) = start_rtmp_publisher(&stream, "");
+        let mut first_feed = start_feed(&url, "color=black:320x180:25", 8);
+        wait_for_phase(&first, Phase::Live);
+
+        let (second, url) = start_rtmp_publisher(&stream, "--state future.state");
+        wait_for_phase(&second, Phase::Stalled);
+        assert_eq!(second.get_text("/health").0, 503, "a standby without a feed is not healthy");
+        let picture = "color=gray:320x180:25,drawbox=c=white:t=fill:enable='gte(t,12)'";
+        let mut second_feed = start_feed(&url, picture, 14);
+        assert!(first_feed.wait().unwrap().success() && second_feed.wait().unwrap().success());
+        assert_eq!(second.send_request("POST", "/end", &[], "").status(), 202);
+
+        let output = decoder.wait_with_output().unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        let runs: Vec<_> =
+            output.stdout.chunk_by(|a, b| a / 86 == b / 86).map(<[u8]>::len).collect();
+        assert!(runs.len() == 3 && runs[2] >= 45, "black, grey and white pictures: {runs:?}");
+        assert!(viewer.get_status().counters.skipped_chunk_count <= MAX_GAP_CHUNK_COUNT.into());
+        assert!(first.wait_for_exit().success());
+    }
+}
