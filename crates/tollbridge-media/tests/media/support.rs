@@ -86,7 +86,7 @@ pub fn mux_chunks(chunks: &[EncodedChunk], get_layer_count: impl Fn(u32) -> usiz
 /// Returns a checksum of each picture that `decoder` outputs, at its own size.
 pub fn hash_pictures(decoder: &str, container: &[u8]) -> Vec<String> {
     let arguments =
-        format!("-c:v {decoder} -i - -map 0:v -autoscale 0 -fps_mode passthrough -f framemd5 -");
+        format!("-c:v {decoder} -i - -map 0:v -noautoscale -fps_mode passthrough -f framemd5 -");
     let listing = String::from_utf8(run_ffmpeg(&arguments, container)).unwrap();
     let rows = listing.lines().filter(|line| !line.starts_with('#'));
     rows.map(|row| row.rsplit(' ').next().unwrap().to_owned()).collect()

@@ -63,7 +63,7 @@ pub(super) fn build_command(config: &DecoderConfig, max_height: u32) -> Command 
             ]);
             // Timestamps and sizes pass through, so that the buffer sees gaps and size changes.
             command.args(
-                "-fps_mode passthrough -enc_time_base 1:1000 -autoscale 0 -c:v rawvideo".split(' '),
+                "-fps_mode passthrough -enc_time_base 1:1000 -noautoscale -c:v rawvideo".split(' '),
             );
             // A threaded encoder would hold pictures.
             command.args(["-threads", "1"])

@@ -26,6 +26,7 @@ struct DecoderState {
     /// When the input that is being written was queued.
     queue_time: Option<Instant>,
     messages: Vec<String>,
+    is_stream_missing: bool,
     is_cancelled: bool,
 }
 
@@ -96,8 +97,7 @@ impl Decoder {
 
     /// Returns whether the input has no stream of this decoder's kind.
     pub(super) fn is_stream_missing(&self) -> bool {
-        let messages = &lock_mutex(&self.state).messages;
-        messages.iter().any(|message| message.contains("matches no streams"))
+        lock_mutex(&self.state).is_stream_missing
     }
 
     /// Explains why the process has ended or has no output.
@@ -213,6 +213,7 @@ fn read_log(
             continue;
         };
         tracing::debug!("ffmpeg: {line}");
+        lock_mutex(state).is_stream_missing |= message.contains("matches no streams");
         let (messages, message) = (&mut lock_mutex(state).messages, message.trim().to_owned());
         if !messages.contains(&message) {
             messages.push(message);

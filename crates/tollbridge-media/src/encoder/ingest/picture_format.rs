@@ -65,8 +65,8 @@ impl PictureFormat {
             "settb=1/1000,select='gte(pts,{first_ms})',showinfo=checksum=0,{deinterlacer}\
              select='not(lt(t-prev_selected_t,0.028))',\
              scale=w='2*ceil({height}*min(dar,16/9)/2-0.01)':h='2*ceil({height}*min(1,16/9/dar)/2-0.01)':\
-             out_range=tv:{},\
-             format=yuv420p,setsar=1,pad=w='{height}*16/9':h='{height}':x=-1:y=-1",
+             eval=frame:out_range=tv:{},\
+             format=yuv420p,setsar=1,pad=w='{height}*16/9':h='{height}':x=-1:y=-1:eval=frame",
             self.build_colour_conversion()
         )
     }
@@ -173,4 +173,50 @@ impl FormatMonitor {
 
 fn find_field<'a>(line: &'a str, label: &str) -> Option<&'a str> {
     line.split_once(label)?.1.split_whitespace().next()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UNTAGGED: &str = "color_space:unknown color_primaries:unknown color_trc:unknown";
+
+    fn read_picture(
+        monitor: &mut FormatMonitor,
+        geometry: &str,
+        colour: &str,
+    ) -> Option<PictureFormat> {
+        let lines = [
+            format!(
+                "[info] n:   1 pts:    120 pts_time:0.12 fmt:yuv420p {geometry} iskey:1 type:I"
+            ),
+            "[info]   side data - User Data Unregistered:".into(),
+            format!("[info] color_range:tv {colour}"),
+        ];
+        let change = lines.iter().find_map(|line| monitor.read_line(line))?;
+        assert_eq!(change.time_ms, 120);
+        Some(change.format)
+    }
+
+    #[test]
+    fn untagged_properties_follow_from_the_tagged_ones() {
+        let mut monitor = FormatMonitor::new(PictureFormat::default());
+        let geometry = "sar:1/1 s:1280x720 i:P";
+        assert_eq!(read_picture(&mut monitor, geometry, UNTAGGED), None);
+        let colour = "color_space:unknown color_primaries:unknown color_trc:smpte2084";
+        let format = read_picture(&mut monitor, geometry, colour).unwrap();
+        assert_eq!((format.matrix, format.primaries), (Matrix::Bt2020, Primaries::Bt2020));
+    }
+
+    #[test]
+    fn alternating_field_order_and_size_need_one_new_decoder() {
+        let geometries = ["sar:1/1 s:1920x1080 i:T", "sar:1/1 s:640x360 i:P"];
+        let mut monitor = FormatMonitor::new(PictureFormat::default());
+        let format = read_picture(&mut monitor, geometries[0], UNTAGGED).unwrap();
+        assert_eq!((format.is_interlaced, format.get_thread_count()), (true, 3));
+        let mut monitor = FormatMonitor::new(format);
+        for geometry in geometries.repeat(2) {
+            assert_eq!(read_picture(&mut monitor, geometry, UNTAGGED), None);
+        }
+    }
 }

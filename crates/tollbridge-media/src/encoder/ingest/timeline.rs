@@ -14,7 +14,7 @@ pub(super) const FILE_TOLERANCE_MS: i64 = 2000;
 const MAX_REORDER_MS: i64 = 200;
 /// How far a multiplexer may send one track ahead of the other.
 const MAX_SKEW_MS: i64 = 2000;
-/// How much of a track may repeat so that it stays in sync with the other across a jump.
+/// How much of a track may repeat or be omitted, so that it stays in sync with the other.
 const MAX_OVERLAP_MS: i64 = 1000;
 /// A presentation time further than this after the decode time is corrupt.
 const MAX_PRESENTATION_DELAY_MS: i64 = 10_000;
@@ -24,7 +24,12 @@ const MAX_PRESENTATION_DELAY_MS: i64 = 10_000;
 struct TrackState {
     /// The timeline's time minus the sender's.
     offset_ms: i64,
+    /// When `offset_ms` last changed.
+    splice_ms: i64,
+    /// The decode time.
     time_ms: i64,
+    /// The latest presentation time since `splice_ms`.
+    presentation_ms: i64,
     arrival_ms: i64,
     /// The shorter of the last two steps, which is not a gap.
     interval_ms: i64,
@@ -56,33 +61,58 @@ impl Timeline {
         timestamps: Timestamps,
         arrival_ms: i64,
     ) -> Timestamps {
-        let offset_ms = self.choose_offset(kind, timestamps.decode_ms, arrival_ms);
-        let time_ms = timestamps.decode_ms + offset_ms;
+        let Timestamps { decode_ms, presentation_ms } = timestamps;
+        let is_valid =
+            (-MAX_REORDER_MS..=MAX_PRESENTATION_DELAY_MS).contains(&(presentation_ms - decode_ms));
+        let presentation_ms = if is_valid { presentation_ms } else { decode_ms };
+        let offset_ms =
+            self.choose_offset(kind, Timestamps { decode_ms, presentation_ms }, arrival_ms);
+        let (time_ms, presentation_ms) = (decode_ms + offset_ms, presentation_ms + offset_ms);
+
         let track = &mut self.tracks[kind as usize];
+        let unspliced = track.filter(|track| track.offset_ms == offset_ms);
         let step_ms = track.map_or(0, |track| (time_ms - track.time_ms).max(0));
-        let interval_ms = track.map_or(0, |track| track.step_ms.min(step_ms));
-        *track = Some(TrackState { offset_ms, time_ms, arrival_ms, interval_ms, step_ms });
-        let delay_ms = Some(timestamps.presentation_ms - timestamps.decode_ms)
-            .filter(|delay_ms| (-MAX_REORDER_MS..=MAX_PRESENTATION_DELAY_MS).contains(delay_ms));
-        Timestamps { decode_ms: time_ms, presentation_ms: time_ms + delay_ms.unwrap_or(0) }
+        *track = Some(TrackState {
+            offset_ms,
+            splice_ms: unspliced.map_or(time_ms, |track| track.splice_ms),
+            time_ms,
+            presentation_ms: unspliced
+                .map_or(presentation_ms, |track| track.presentation_ms.max(presentation_ms)),
+            arrival_ms,
+            interval_ms: track.map_or(0, |track| track.step_ms.min(step_ms)),
+            step_ms,
+        });
+        Timestamps { decode_ms: time_ms, presentation_ms }
     }
 
-    fn choose_offset(&self, kind: TrackKind, decode_ms: i64, arrival_ms: i64) -> i64 {
+    fn choose_offset(&self, kind: TrackKind, timestamps: Timestamps, arrival_ms: i64) -> i64 {
+        let Timestamps { decode_ms, presentation_ms } = timestamps;
         let (own, other) = (self.tracks[kind as usize], self.tracks[1 - kind as usize]);
         let predictions = [own, other].into_iter().flatten();
         let Some(latest_ms) = predictions.map(|track| track.predict_time(arrival_ms)).max() else {
             return self.start_ms - decode_ms;
         };
         let is_continuous = |own: &TrackState| {
-            let range = own.time_ms - MAX_REORDER_MS..=latest_ms + self.tolerance_ms;
+            let decode_range = own.time_ms - MAX_REORDER_MS..=latest_ms + self.tolerance_ms;
+            // A change of the frame rate or the reordering depth steps the decode times only.
+            let presentation_range = 1..=arrival_ms - own.arrival_ms + self.tolerance_ms;
             // After a pause, a track must also be near the other, which may have jumped meanwhile.
             let is_stale = other.is_some_and(|other| {
                 other.offset_ms != own.offset_ms && other.time_ms - own.time_ms > MAX_SKEW_MS
             });
-            range.contains(&(decode_ms + own.offset_ms)) && !is_stale
+            !is_stale
+                && (decode_range.contains(&(decode_ms + own.offset_ms))
+                    || presentation_range
+                        .contains(&(presentation_ms + own.offset_ms - own.presentation_ms)))
         };
         if let Some(own) = own.filter(is_continuous) {
-            return own.offset_ms;
+            // A small step that the other track has not followed was the sender's sync correction.
+            let reference = other.filter(|other| {
+                (own.offset_ms - other.offset_ms).abs() <= MAX_OVERLAP_MS
+                    && own.splice_ms > other.splice_ms
+                    && other.time_ms - own.splice_ms > MAX_SKEW_MS
+            });
+            return reference.unwrap_or(own).offset_ms;
         }
         let is_adoptable = |other: &TrackState| {
             let time_ms = decode_ms + other.offset_ms;
@@ -128,7 +158,7 @@ mod tests {
 
     #[test]
     fn jumps_are_removed_from_one_or_both_tracks() {
-        for jump_ms in [-90_000_000, -5000, -600, 1500, 7000, 3_600_000] {
+        for jump_ms in [-90_000_000, -5000, -1200, 1500, 7000, 3_600_000] {
             for skew_ms in [0, 360, 800] {
                 for steady_kind in [None, Some(TrackKind::Video), Some(TrackKind::Audio)] {
                     assert_true_times(skew_ms, |kind, time_ms| {
@@ -137,6 +167,37 @@ mod tests {
                     });
                 }
             }
+        }
+    }
+
+    #[test]
+    fn small_jump_of_both_tracks_is_removed() {
+        assert_true_times(360, |_, time_ms| Some(time_ms - time_ms / 6000 * 600));
+    }
+
+    #[test]
+    fn small_step_of_one_track_is_a_sync_correction() {
+        for step_ms in [-800, -300, 300, 800] {
+            let mut timeline = Timeline::new(0, LIVE_TOLERANCE_MS);
+            for time_ms in (0..8000).step_by(40) {
+                let audio_ms = time_ms + if time_ms < 3000 { 0 } else { step_ms };
+                let tracks = [(TrackKind::Video, time_ms), (TrackKind::Audio, audio_ms)];
+                for (kind, decode_ms) in tracks {
+                    let timestamps = Timestamps { decode_ms, presentation_ms: decode_ms };
+                    let mapped = timeline.map_timestamps(kind, timestamps, time_ms);
+                    assert!(mapped == timestamps || (3000..5200).contains(&time_ms), "{mapped:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn change_of_the_reordering_delay_is_no_jump() {
+        let mut timeline = Timeline::new(0, LIVE_TOLERANCE_MS);
+        for time_ms in (0..9000).step_by(40) {
+            let delay_ms = [0, 2000, 80][time_ms as usize / 3000];
+            let timestamps = Timestamps { decode_ms: time_ms - delay_ms, presentation_ms: time_ms };
+            assert_eq!(timeline.map_timestamps(TrackKind::Video, timestamps, time_ms), timestamps);
         }
     }
 

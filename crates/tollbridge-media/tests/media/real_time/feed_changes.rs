@@ -226,7 +226,7 @@ fn resolution_follows_the_feed_up_and_down() {
     let parts = ["-s 640x360", "-s 1920x1080", "-s 320x240"].map(|options| build_part(2, options));
     run_cases(["udp", "rtmp"], |protocol| {
         let chunks = play_parts(protocol, &parts);
-        let arguments = "-i - -map 0:v -autoscale 0 -fps_mode passthrough -f framecrc -";
+        let arguments = "-i - -map 0:v -noautoscale -fps_mode passthrough -f framecrc -";
         let listing =
             String::from_utf8(run_ffmpeg(arguments, &mux_chunks(&chunks, |_| 5))).unwrap();
         let rows = listing.lines().filter(|line| !line.starts_with('#'));
@@ -236,6 +236,30 @@ fn resolution_follows_the_feed_up_and_down() {
         assert_eq!(byte_counts, [360, 540, 360].map(Picture::get_byte_count));
         assert_pulses(&chunks, &[1, 2, 3, 4, 5], &[1, 2, 3, 4, 5]);
     });
+}
+
+#[test]
+fn reordered_pictures_stay_in_sync_when_the_frame_rate_changes() {
+    let parts = ["25", "5", "25"].map(|frame_rate| Part { frame_rate, ..build_part(2, "-bf 3") });
+    assert_pulses(&play_parts("file", &parts), &[1, 2, 3, 4, 5], &[1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn letterboxing_follows_the_sample_aspect_ratio() {
+    let parts =
+        ["-vf setsar=1", "-vf setsar=3/4", "-vf setsar=1"].map(|options| build_part(1, options));
+    let stream = mux_chunks(&play_parts("file", &parts), |_| 5);
+    let edges = run_ffmpeg("-i - -vf crop=16:16:0:0,scale=1:1,format=gray -f rawvideo -", &stream);
+    let mut is_black: Vec<_> = edges.iter().map(|&level| level < 40).collect();
+    is_black.dedup();
+    assert_eq!(is_black, [false, true, false]);
+}
+
+#[test]
+fn first_program_with_video_is_played() {
+    let programs =
+        "-map 0:a -map 0:v -map 0:a -program program_num=1:st=0 -program program_num=2:st=1:st=2";
+    assert_pulses(&play_parts("file", &[build_part(3, programs)]), &[1, 2], &[1, 2]);
 }
 
 #[test]
