@@ -1,7 +1,9 @@
-//! Tests of the addresses and the send rate of nodes that run as processes.
+//! Tests of how nodes that run as processes reach each other, and what they send.
 #![allow(clippy::unwrap_used)]
 
 mod addresses;
 #[allow(dead_code)]
 #[path = "../cli/harness.rs"]
 mod harness;
+mod health;
+mod host_names;
