@@ -79,6 +79,7 @@ test("the dashboard shows viewers without a picture, and what its figures lack",
   const { page, errors } = await openBrowserPage(context);
   const publisher = await broadcast.startPublisher("synthetic");
   await page.goto(publisher.url);
+  await page.getByText("No origin answers").waitFor();
   await page.getByText("No origin reports, so the audience is unknown").waitFor();
   assert.equal(await page.textContent("#audience-value"), "–");
 

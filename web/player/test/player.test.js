@@ -1,21 +1,27 @@
 // Follows one broadcast in Chromium from before its start to its end. The steps run in order.
 
 import assert from "node:assert/strict";
+import { copyFileSync, mkdirSync, readdirSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { Broadcast, killNode } from "./broadcast.js";
-import { assertMovingPictures, openBrowserPage, waitForState } from "./browser.js";
+import { assertMovingPictures, openBrowserPage, openPage, waitForState } from "./browser.js";
+
+const PLAYOUT_DELAY_MS = 3000;
 
 test("the player follows a broadcast", { timeout: 300_000 }, async (context) => {
   const broadcast = await Broadcast.create(context);
   const viewer = await broadcast.startViewer();
-  const { page, errors } = await openBrowserPage(context);
+  const { browser, page, errors } = await openBrowserPage(context);
   /** @type {Set<string>} */
   const origins = new Set();
   page.on("request", (request) => origins.add(new URL(request.url()).origin));
 
   await page.goto(viewer.url);
+  await page.getByText("No origin answers").waitFor();
   await broadcast.startOrigin();
+  await page.getByText("The broadcast has not started yet").waitFor();
   let publisher = await broadcast.startPublisher();
 
   await context.test("it plays, and shows the layer and the parent", async () => {
@@ -45,6 +51,25 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
     await waitForState(page, "skipping");
     await page.getByText("The broadcaster is not sending").waitFor();
     publisher = await broadcast.startPublisher();
+    await assertMovingPictures(page);
+  });
+
+  await context.test("it plays on when a standby publisher takes over", async () => {
+    const directory = join(broadcast.directory, "standby");
+    mkdirSync(directory);
+    for (const name of readdirSync(broadcast.directory).filter((name) => name.includes("."))) {
+      copyFileSync(join(broadcast.directory, name), join(directory, name));
+    }
+    const standby = await broadcast.startPublisher("test", directory);
+    const { page: dashboard } = await openPage(browser);
+    await dashboard.goto(standby.url);
+    await dashboard.getByText("Standing by").waitFor();
+    await killNode(publisher);
+    publisher = standby;
+    await dashboard.locator("#state", { hasText: /^Live/ }).waitFor();
+    await dashboard.close();
+    // The viewer still holds a playout delay of the first publisher's chunks.
+    await page.waitForTimeout(PLAYOUT_DELAY_MS + 1000);
     await assertMovingPictures(page);
   });
 
