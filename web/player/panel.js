@@ -21,8 +21,11 @@ export class DetailsPanel {
     if (!status) return clearFigures();
     showQuality(status, playback);
     showParents(status.stripes);
-    setText("downlink", formatEstimate(status.downlink_estimate_kbps));
-    setText("uplink", formatEstimate(status.uplink_estimate_kbps));
+    // Without traffic to measure, an estimate is only its initial value.
+    const { media, probe } = status.counters.sent;
+    const hasDownload = status.stripes.length > 0;
+    setText("downlink", hasDownload ? formatEstimate(status.downlink_estimate_kbps) : NO_VALUE);
+    setText("uplink", media + probe > 0 ? formatEstimate(status.uplink_estimate_kbps) : NO_VALUE);
     setText("child-count", String(status.child_count));
     this.#showTransfer(status);
   }

@@ -20,6 +20,7 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
 
   await page.goto(viewer.url);
   await page.getByText("No origin answers").waitFor();
+  assert.deepEqual(await page.locator("#downlink, #uplink").allTextContents(), ["–", "–"]);
   await broadcast.startOrigin();
   await page.getByText("The broadcast has not started yet").waitFor();
   let publisher = await broadcast.startPublisher();
@@ -27,6 +28,7 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
   await context.test("it plays, and shows the layer and the parent", async () => {
     await assertMovingPictures(page);
     await page.locator("#layer-label", { hasText: /^Layer [1-4] · \d+p$/ }).waitFor();
+    await page.locator("#downlink", { hasText: "bit/s" }).waitFor();
     await page.locator("#parents td", { hasText: /^127\.0\.0\.1:\d+$/ }).waitFor();
   });
 
