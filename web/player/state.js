@@ -15,6 +15,7 @@ const SKIP_DETAILS = {
   no_capacity: "The network has no capacity left for another viewer. The viewer keeps trying.",
   no_feed: "The broadcaster is not sending. Playback resumes when the feed returns.",
   suspended: "This computer was paused or overloaded. The viewer is catching up.",
+  epoch_change: "The broadcast has moved to another publisher. Playback resumes in a moment.",
 };
 
 /**

@@ -21,7 +21,7 @@ function getChangedState(statusChanges, changes = {}) {
 }
 
 test("each skip reason has its own explanation, and an unknown one is shown as it is", () => {
-  const reasons = ["late", "disconnected", "no_capacity", "no_feed", "suspended"];
+  const reasons = ["late", "disconnected", "no_capacity", "no_feed", "suspended", "epoch_change"];
   const states = reasons.map((reason) => getChangedState({ skip_reason: reason }));
   assert.ok(states.every((state) => state.name === "skipping" && state.detail.endsWith(".")));
   assert.equal(new Set(states.map((state) => state.detail)).size, reasons.length);
