@@ -1,8 +1,13 @@
 //! Broadcasts with several publishers, wrong clocks and early viewers.
 
 use std::fs;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use rustix::process::Signal;
+use tollbridge_node::files::Descriptor;
 use tollbridge_proto::Phase;
 
 use crate::harness::{NodeProcess, Stream};
@@ -17,6 +22,38 @@ fn write_state(stream: &Stream, name: &str, offset_us: u64) {
     let state = fs::read_to_string(stream.get_path("publisher.state")).unwrap();
     let state = state.replace("stream_time_us = 0", &format!("stream_time_us = {offset_us}"));
     fs::write(stream.get_path(name), state).unwrap();
+}
+
+/// Starts a publisher whose datagrams to and from origin `index` are lost while `is_cut` is set.
+/// The forwarding thread ends when the caller drops `is_cut`.
+fn start_publisher_behind_proxy(
+    stream: &Stream,
+    index: usize,
+    is_cut: &Arc<AtomicBool>,
+    seed: u64,
+) -> NodeProcess {
+    let path = stream.get_path("stream.toml");
+    let origin =
+        Descriptor::load(path.to_str().unwrap()).unwrap().origins[index].address.to_string();
+    let proxy = UdpSocket::bind("127.0.0.1:0").unwrap();
+    proxy.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let text = fs::read_to_string(path)
+        .unwrap()
+        .replace(&origin, &proxy.local_addr().unwrap().to_string());
+    fs::write(stream.get_path(&format!("{seed}.toml")), text).unwrap();
+    let (origin, is_cut): (SocketAddr, _) = (origin.parse().unwrap(), Arc::downgrade(is_cut));
+    std::thread::spawn(move || {
+        let (mut buffer, mut publisher) = ([0; 2_048], origin);
+        while let Some(is_cut) = is_cut.upgrade() {
+            let Ok((size, source)) = proxy.recv_from(&mut buffer) else { continue };
+            let destination = if source == origin { publisher } else { origin };
+            publisher = if source == origin { publisher } else { source };
+            if !is_cut.load(Ordering::Relaxed) {
+                proxy.send_to(&buffer[..size], destination).unwrap();
+            }
+        }
+    });
+    stream.start_node(&format!("publish {seed}.toml --source synthetic --seed {seed}"))
 }
 
 fn wait_for_phase(node: &NodeProcess, phase: Phase) {
@@ -77,6 +114,44 @@ fn standby_with_any_state_takes_over_from_a_crash_a_pause_and_a_drain() {
     assert_eq!(third.send_request("POST", "/end", &[], "").status(), 202);
     assert!(player.read_to_end().iter().all(|line| line.seed == Some(3)));
     assert!(third.wait_for_exit().success() && standby.wait_for_exit().success());
+}
+
+#[test]
+fn split_publishers_converge_after_the_heal() {
+    let stream = Stream::create(&["127.0.0.1"; 2], "");
+    let origins = [0, 1].map(|index| stream.start_origin(index, "--max-upload 3Mbit"));
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let first = start_publisher_behind_proxy(&stream, 0, &is_cut, 1);
+    wait_for_phase(&first, Phase::Live);
+    let second = start_publisher_behind_proxy(&stream, 1, &is_cut, 2);
+    wait_for_phase(&second, Phase::Standby);
+    let viewers = [(); 4].map(|()| stream.start_viewer("--max-layer 2"));
+    viewers.iter().for_each(|viewer| wait_for_phase(viewer, Phase::Live));
+
+    std::thread::scope(|scope| {
+        let (healed_chunk, is_cut) = (Arc::new(OnceLock::<u32>::new()), &is_cut);
+        for viewer in &viewers {
+            let (mut player, healed_chunk) = (Player::read_digests(viewer), healed_chunk.clone());
+            scope.spawn(move || {
+                let is_converged = |line: &Line| {
+                    healed_chunk
+                        .get()
+                        .is_some_and(|chunk| line.chunk >= chunk + MAX_GAP_CHUNK_COUNT)
+                };
+                let line = player.read_until("3 s have passed since the heal", is_converged);
+                assert_eq!(line.seed, Some(2));
+                assert_same_epoch(&mut player, &line);
+                player.read_until("three layers play", |line| line.layers.len() == 3);
+            });
+        }
+        is_cut.store(true, Ordering::Relaxed);
+        wait_for_phase(&second, Phase::Live);
+        std::thread::sleep(Duration::from_secs(6));
+        assert_eq!(first.get_status().phase, Phase::Live);
+        is_cut.store(false, Ordering::Relaxed);
+        healed_chunk.set((origins[0].get_status().stream_time_ms.unwrap() / 200) as u32).unwrap();
+    });
+    assert_eq!(first.get_status().phase, Phase::Standby);
 }
 
 #[test]
