@@ -22,7 +22,7 @@ pub struct FeedStatus {
 /// Whether an epoch produces chunks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EpochState {
-    /// Its newest chunk is younger than [`EPOCH_TIMEOUT`](super::EPOCH_TIMEOUT).
+    /// Its newest chunk is younger than `EPOCH_TIMEOUT`.
     Live,
     /// Its newest chunk is older.
     Silent,
