@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Serialize;
-use tollbridge_proto::{Phase, Role, SkipReason, Status};
+use tollbridge_proto::{Phase, Role, SigningPermission, SkipReason, Status};
 
 use crate::NodeHandle;
 use crate::limits::LimitSet;
@@ -43,8 +43,15 @@ pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, S
 }
 
 pub(super) async fn post_end(State(node): State<NodeHandle>) -> (StatusCode, &'static str) {
+    let state = node.get_signing_state(false).await;
+    if state.is_ok_and(|(_, state)| state.permission == SigningPermission::Denied) {
+        return (
+            StatusCode::CONFLICT,
+            "this publisher does not sign: it stands by, or no origin answers\n",
+        );
+    }
     node.request_end();
-    (StatusCode::ACCEPTED, "the next chunk ends the broadcast\n")
+    (StatusCode::ACCEPTED, "the broadcast ends after the buffered input\n")
 }
 
 /// Returns why the node does not carry the stream, unless it does, stands by, or the broadcast has

@@ -32,6 +32,7 @@ fn health_and_log_tell_an_absent_origin_from_an_absent_feed_and_a_standby() {
     let standby =
         LoggedNode::start(&stream, "standby.log", &format!("{publish} --state copy.state"));
     standby.wait_for_report(200, "ok", "standing by");
+    assert_eq!(standby.process.send_request("POST", "/end", &[], "").status(), 409);
 
     drop(origin);
     for node in [&viewer, &publisher, &standby] {
