@@ -102,7 +102,8 @@ connected sender. Its output is Matroska, since two raw pipes would lose the tim
 frame rate filters would turn a timestamp jump of an hour into an hour of filler.
 
 A new ffmpeg delivers its probing backlog in a burst. Starting in that burst could cut content without a skip,
-so the buffer now waits for the burst to end.
+so the buffer now waits for the burst to end. [Ingest timing](ingest-timing.md) later replaced that one
+process with one per track.
 
 ## Playback
 
