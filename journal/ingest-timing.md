@@ -59,6 +59,9 @@ BT.601, full range and HLG.
 - Restarting the decoder for a new sample aspect ratio changed nothing, because the filters take their
   geometry from the first replayed picture. `eval=frame` works in ffmpeg 5.1. ffmpeg 9 reports the first
   ratio for every picture.
+- The raw encoder's `-threads 1` also limited the filters. 6 s of 1080p50 HLG took 9.3 s, and the live
+  picture froze. With `-filter_threads 0` it takes 2.9 s.
+- A feed that ended after a stall published the decoders' last frames as one more chunk after a skip.
 - `-autoscale 0` is an output file named `0` in ffmpeg 9. `-noautoscale` works in both.
 - On a host with a load average near its 32 cores, a late audio track once lost its first 0.2 s. That was
   before the probing was shortened; the decoder's start still has to fit in about 350 ms.

@@ -100,6 +100,8 @@ impl FeedBuffer {
             self.position_ms = self.position_ms.max(first_ms.unwrap_or(i64::MIN));
         }
         let span_ms = match (self.has_ended, self.is_live) {
+            // The frames that the decoders held since a stall are not worth a chunk after a skip.
+            (true, true) if self.arrivals.get_last_arrival().is_none() => None,
             (true, _) => (self.position_ms < self.media.get_end_time()).then_some(CHUNK_MS),
             (false, true) => self.plan_live_read(now_ms),
             (false, false) => self.plan_file_read(),

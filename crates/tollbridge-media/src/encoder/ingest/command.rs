@@ -65,8 +65,9 @@ pub(super) fn build_command(config: &DecoderConfig, max_height: u32) -> Command 
             command.args(
                 "-fps_mode passthrough -enc_time_base 1:1000 -noautoscale -c:v rawvideo".split(' '),
             );
-            // A threaded encoder would hold pictures.
-            command.args(["-threads", "1"])
+            // A threaded encoder would hold pictures. The filters, whose threads work on slices,
+            // would inherit its limit.
+            command.args(["-threads", "1", "-filter_threads", "0"])
         }
         TrackKind::Audio => command
             .args("-map 0:a:0 -c:a pcm_s16le -ac 1 -ar".split(' '))

@@ -173,3 +173,23 @@ fn packets_that_decode_to_nothing_are_an_underrun() {
         .collect();
     assert_eq!((chunk_times.first(), chunk_times.last()), (Some(&800), Some(&3800)));
 }
+
+#[test]
+fn end_follows_the_buffered_media_but_not_a_stall() {
+    for (end_ms, expected_count) in [(1000, 5), (4000, 0)] {
+        let mut buffer = FeedBuffer::new(true);
+        buffer.start_session(0);
+        for index in 0..24 {
+            buffer.record_input(TrackKind::Video, index * FRAME_MS, index * FRAME_MS);
+            push_frame(&mut buffer, TrackKind::Video, index);
+        }
+        for now_ms in (1000..end_ms).step_by(CHUNK_MS as usize) {
+            buffer.read_chunk(now_ms);
+        }
+        // The decoder holds the last picture until its input is closed.
+        push_frame(&mut buffer, TrackKind::Video, 24);
+        buffer.end_feed();
+        let reads = std::iter::repeat_with(|| buffer.read_chunk(end_ms));
+        assert_eq!(reads.take_while(|read| !matches!(read, FeedRead::End)).count(), expected_count);
+    }
+}
