@@ -25,6 +25,10 @@ the job. The parser accepts its units, so stored configurations keep their meani
 | `1.500 kbit`, `1.500 MB` | error | Here the thousands reading is the plausible one, and 0.1.0 took the other. |
 | `1,5` | error | Nobody means 1.5 kbit/s, but the default unit says so. |
 
+The last two errors at first applied to the configuration too, so files that 0.1.0 opened stopped a node from
+starting. Flags, variables and the configuration now read a single point as TOML does. The page keeps the
+errors: its text is typed in the user's locale, and nothing stores it.
+
 ## Precedence
 
 | Rule | Fails when |

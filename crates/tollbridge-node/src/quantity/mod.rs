@@ -20,6 +20,15 @@ pub struct InvalidQuantity {
     reason: String,
 }
 
+/// Selects the reading of a number with a point.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Notation {
+    /// Text from a form, in the user's locale: `1.500 MB` and a fraction without a unit are errors.
+    Localized,
+    /// A flag, a variable or a configuration value: a point always precedes decimals, as in TOML.
+    Setting,
+}
+
 /// What differs between reading a rate and reading a size.
 struct Dimension {
     description: &'static str,
@@ -46,12 +55,34 @@ const SIZE: Dimension = Dimension {
 /// Parses a rate such as `2 Mbit`, `2Mb/s`, `1,5 Mbps`, `250 kB/s` or `800`, which is in kbit/s.
 /// The result is rounded down to whole kbit/s, and is at least 1 kbit/s.
 pub fn parse_rate(text: &str) -> Result<Bitrate, InvalidQuantity> {
-    let kbps = RATE.parse_quantity(text, |value, unit| {
+    parse_rate_in(text, Notation::Localized)
+}
+
+/// Parses a rate in a flag or a configuration file. Unlike [`parse_rate`], it reads every single
+/// point as a decimal point, as in `1.500 kbit` and `800.5`.
+pub fn parse_rate_setting(text: &str) -> Result<Bitrate, InvalidQuantity> {
+    parse_rate_in(text, Notation::Setting)
+}
+
+/// Parses a size such as `5 GB`, `1,5 GiB`, `500M` or `1000`, which is in bytes. The result is
+/// rounded down to whole bytes.
+pub fn parse_size(text: &str) -> Result<u64, InvalidQuantity> {
+    parse_size_in(text, Notation::Localized)
+}
+
+/// Parses a size in a flag or a configuration file. Unlike [`parse_size`], it reads every single
+/// point as a decimal point, as in `1.500 MB` and `1000.5`.
+pub fn parse_size_setting(text: &str) -> Result<u64, InvalidQuantity> {
+    parse_size_in(text, Notation::Setting)
+}
+
+fn parse_rate_in(text: &str, notation: Notation) -> Result<Bitrate, InvalidQuantity> {
+    let kbps = RATE.parse_quantity(text, notation, |value, unit| {
         let bps = value * unit.prefix_factor.unwrap_or(1.0);
         let bps = match (unit.base, unit.per_second_suffix) {
             _ if unit == Unit::default() => value * KILO,
             (Some(BaseUnit::Bit | BaseUnit::LowercaseB), _) => bps,
-            (Some(BaseUnit::UppercaseB), None | Some("ps")) | (None, _) => {
+            (Some(BaseUnit::UppercaseB), None | Some("ps" | "ps/s")) | (None, _) => {
                 let (as_bits, as_bytes) = (bps / MEGA, bps * BITS_PER_BYTE / MEGA);
                 return Err(format!(
                     "could count bits or bytes; write {as_bits} Mbit/s or {as_bytes} Mbit/s"
@@ -63,15 +94,16 @@ pub fn parse_rate(text: &str) -> Result<Bitrate, InvalidQuantity> {
         if bps.round() < KILO {
             return Err("is too low; expected at least 1 kbit/s".into());
         }
-        Ok((bps.round() / KILO).floor())
+        Ok(bps.round() / KILO)
     })?;
     Ok(Bitrate::from_kbps(kbps))
 }
 
-/// Parses a size such as `5 GB`, `1,5 GiB`, `500M` or `1000`, which is in bytes. Returns bytes.
-pub fn parse_size(text: &str) -> Result<u64, InvalidQuantity> {
-    SIZE.parse_quantity(text, |value, unit| {
+fn parse_size_in(text: &str, notation: Notation) -> Result<u64, InvalidQuantity> {
+    SIZE.parse_quantity(text, notation, |value, unit| {
         let count = value * unit.prefix_factor.unwrap_or(1.0);
+        // The product can be one rounding error below a whole number, as for `2.01 kB`.
+        let count = if count.fract() == 0.0 { count } else { count.next_up().next_up() };
         match (unit.base, unit.per_second_suffix) {
             (_, Some(_)) => Err(format!("is a rate; expected {SIZE}")),
             (Some(BaseUnit::Bit), None) => Ok(count / BITS_PER_BYTE),
@@ -82,23 +114,27 @@ pub fn parse_size(text: &str) -> Result<u64, InvalidQuantity> {
 }
 
 impl Dimension {
-    /// Passes the number and the unit in `text` to `convert`, and rounds its result.
+    /// Passes the number and the unit in `text` to `convert`, and rounds its result down.
     fn parse_quantity(
         &self,
         text: &str,
+        notation: Notation,
         convert: impl FnOnce(f64, Unit) -> Result<f64, String>,
     ) -> Result<u64, InvalidQuantity> {
-        (self.split_quantity(text).and_then(|(value, unit)| convert(value, unit)))
-            .map(|result| result.round() as u64)
+        (self.split_quantity(text, notation).and_then(|(value, unit)| convert(value, unit)))
+            .map(|result| result as u64)
             .map_err(|reason| InvalidQuantity { text: text.into(), reason })
     }
 
-    fn split_quantity(&self, text: &str) -> Result<(f64, Unit), String> {
+    fn split_quantity(&self, text: &str, notation: Notation) -> Result<(f64, Unit), String> {
         let (digits, name) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
         let (digits, name) = (digits.trim(), name.trim());
         let number = parse_number(digits).ok_or_else(|| format!("is not {self}"))?;
         let unit = parse_unit(name)
             .ok_or_else(|| format!("has the unknown unit {name:?}; expected {self}"))?;
+        if notation == Notation::Setting && !digits.contains(',') {
+            return Ok((number.value, unit));
+        }
         if let Some(separator) = number.ambiguous_separator
             && (separator == ',' || unit.prefix_factor.unwrap_or(1.0) <= self.max_grouped_prefix)
         {
@@ -139,7 +175,7 @@ mod tests {
             ("2000|2000.0|2 000|2000kbit|2000 Kbps|2 Mbit|2Mb/s|2 Mbps|2mb|2 MBIT/S", 2000),
             (" 2\u{a0}MBit / s |2 megabits per second|2 Mbits/sec|0.002gbit|2,000,000 bps", 2000),
             ("250 kB/s|250 KB/s|0,25 MByte/s|250000 B/s", 2000),
-            ("1,5 Mbit/s|1.5Mbit|1.500 Mbit|1500.9 kbit", 1500),
+            ("1,5 Mbit/s|1.5Mbit|1.5Mbps/s|1.500 Mbit|1500.9 kbit", 1500),
             ("1 MiB/s|8 Mibit", 8388),
             ("1.001Mbit", 1001),
         ] {
@@ -200,7 +236,31 @@ mod tests {
         }
     }
 
+    #[test]
+    fn point_in_a_setting_always_precedes_decimals() {
+        for (text, kbps) in [("1.500 kbit", 1), ("800.5", 800), ("512.000", 512), ("1,5Mbit", 1500)]
+        {
+            assert_eq!(parse_rate_setting(text), Ok(Bitrate::from_kbps(kbps)), "{text}");
+        }
+        for (text, bytes) in [("1.500 MB", 1_500_000), ("1000.9", 1000), ("1.125KiB", 1152)] {
+            assert_eq!(parse_size_setting(text), Ok(bytes), "{text}");
+        }
+        for text in ["1,500 kbit", "1,5"] {
+            assert!(
+                parse_rate_setting(text).is_err() && parse_size_setting(text).is_err(),
+                "{text}"
+            );
+        }
+    }
+
     proptest! {
+        #[test]
+        fn size_setting_is_exact(count in 0..10_000_000u64, power in 1..4u32) {
+            let prefix = ["k", "M", "G"][power as usize - 1];
+            let text = format!("{}.{:03} {prefix}B", count / 1000, count % 1000);
+            prop_assert_eq!(parse_size_setting(&text), Ok(count * 1000u64.pow(power - 1)));
+        }
+
         #[test]
         fn rate_in_decimal_megabits_is_exact(kbps in 1..100_000_000u64) {
             let text = format!("{} Mbit/s", kbps as f64 / KILO);

@@ -9,7 +9,8 @@ const PREFIXES: [(&str, &str, &str); 6] = [
     ("p", "peta", "pebi"),
     ("e", "exa", "exbi"),
 ];
-const PER_SECOND_SUFFIXES: [&str; 5] = ["/s", "/sec", "/second", "persecond", "ps"];
+/// `ps/s` is the redundant ending of `Mbps/s`.
+const PER_SECOND_SUFFIXES: [&str; 6] = ["ps/s", "/s", "/sec", "/second", "persecond", "ps"];
 
 /// A unit as it was typed. The default is the absence of a unit.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use tollbridge_node::OriginResolver;
 use tollbridge_node::files::read_key_file;
-use tollbridge_node::quantity::parse_rate;
+use tollbridge_node::quantity::parse_rate_setting;
 use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::{Bitrate, Mechanisms, PeerConfig, Role, ViewerLimits};
 
@@ -28,7 +28,8 @@ pub struct Arguments {
     #[arg(long, env = "TOLLBRIDGE_KEY", value_name = "FILE")]
     key: PathBuf,
     /// The highest rate to send at, such as 900Mbit [default: the measured uplink]
-    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE", value_parser = parse_rate)]
+    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE")]
+    #[arg(value_parser = parse_rate_setting)]
     max_upload: Option<Bitrate>,
 }
 

@@ -134,6 +134,26 @@ fn configuration_keys_and_used_state_carry_a_second_broadcast() {
     }
 }
 
+/// The expected values are those that the released binary returns for the same files.
+#[test]
+fn configured_limits_with_a_decimal_point_keep_their_values() {
+    let fixtures = Fixtures::copy();
+    for (rate, size, kbps, bytes) in [
+        ("'1.500 kbit'", "'1.500 MB'", 1, 1_500_000),
+        ("800.5", "1000.9", 800, 1000),
+        ("'512.000'", "'2.010 KiB'", 512, 2058),
+        ("2e3", "5e9", 2000, 5_000_000_000_u64),
+    ] {
+        let text = format!(
+            "[origin]\nmax_upload = {rate}\n[view]\nmax_upload = {rate}\nupload_quota = {size}\n"
+        );
+        fs::write(fixtures.0.path().join("limits.toml"), &text).unwrap();
+        let viewer = fixtures.start_node("view test-only-open/stream.toml --config limits.toml");
+        let expected = json!({"max_upload_kbps": kbps, "upload_quota_bytes": bytes});
+        assert_includes(&get_json(&viewer, "/limits"), &expected, &text);
+    }
+}
+
 #[test]
 fn tokens_and_fresh_state_carry_a_restricted_broadcast() {
     let (fixtures, _lock) = (Fixtures::copy(), lock_port(TOKEN_STREAM_PORT));

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use tollbridge_node::files::Descriptor;
 use tollbridge_node::limits::{LimitSet, LimitsLocation, LimitsStore};
-use tollbridge_node::quantity::{parse_rate, parse_size};
+use tollbridge_node::quantity::{parse_rate_setting, parse_size_setting};
 use tollbridge_proto::{Bitrate, LAYER_COUNT, Role};
 
 use crate::node_options::get_http_port;
@@ -15,7 +15,8 @@ use crate::node_options::get_http_port;
 #[derive(Debug, clap::Args)]
 pub struct LimitOptions {
     /// The highest rate to send at, such as 800kbit or 2Mbit [default: the measured uplink]
-    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE", value_parser = parse_rate)]
+    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE")]
+    #[arg(value_parser = parse_rate_setting)]
     max_upload: Option<Bitrate>,
     /// The highest layer to receive; 0 is the base layer [default: 4]
     #[arg(long, env = "TOLLBRIDGE_MAX_LAYER", value_name = "LAYER")]
@@ -25,7 +26,8 @@ pub struct LimitOptions {
     #[arg(long, env = "TOLLBRIDGE_NO_RELAY", value_parser = clap::builder::BoolishValueParser::new())]
     no_relay: bool,
     /// Stop relaying after this much has been sent, such as 500MB or 5GB
-    #[arg(long, env = "TOLLBRIDGE_UPLOAD_QUOTA", value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, env = "TOLLBRIDGE_UPLOAD_QUOTA", value_name = "SIZE")]
+    #[arg(value_parser = parse_size_setting)]
     upload_quota: Option<u64>,
     /// The file that keeps the limits set on the page [default: in ~/.local/state/tollbridge]
     #[arg(long, env = "TOLLBRIDGE_LIMITS_FILE", value_name = "FILE")]
