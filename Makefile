@@ -2,7 +2,7 @@
 
 BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev
 RUN_PACKAGES := ffmpeg fonts-dejavu-core
-TEST_PACKAGES := chromium curl iproute2 jq nftables procps python3-venv shellcheck
+TEST_PACKAGES := chromium curl iproute2 jq nftables procps python3-venv shellcheck strace
 
 VENV := .venv/installed
 PROMTOOL := .venv/bin/promtool

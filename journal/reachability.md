@@ -47,4 +47,10 @@ and a slow one. Logging at the first `slow_reader` skip would miss the stalled o
 `keygen` wrote its files one by one and never replaces a file, so a full disk left files that blocked the retry. It now
 flushes all contents to temporary files, renames them without replacement, and removes them after any error,
 including a failure to print the URL. Renaming a whole directory would be atomic, but `--output` may exist
-and hold other files. What remains is a kill between the first rename and the last, with no flush in between.
+and hold other files.
+
+A kill between the first rename and the last still blocked the retry. The files are now staged in a hidden
+directory with a manifest of their digests, and the next run removes the unchanged files of a set whose staging
+directory still holds one. A marker that is deleted after the last rename was rejected: a kill just before that
+deletion leaves a usable stream, whose keys a later run would destroy. Hard links would need no digests, but
+FAT has none. A kill after the last rename leaves a complete stream, with its URL in `stream.url`.

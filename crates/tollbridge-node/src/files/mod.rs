@@ -2,6 +2,7 @@
 
 mod address;
 mod descriptor;
+mod file_set;
 mod host_port;
 mod publisher_state;
 mod writing;
@@ -15,9 +16,10 @@ use serde::de::DeserializeOwned;
 
 pub use address::{InvalidAddress, OriginAddress};
 pub use descriptor::{Descriptor, DescriptorError, KeyBytes, Origin};
+pub use file_set::{CreatedFiles, NewFile, create_files};
 pub use host_port::{HostPort, InvalidHostPort};
 pub use publisher_state::PublisherState;
-pub use writing::{CreatedFiles, NewFile, create_files, replace_file};
+pub use writing::replace_file;
 
 /// The permissions of a file that only its owner may read.
 pub const SECRET_FILE_MODE: u32 = 0o600;

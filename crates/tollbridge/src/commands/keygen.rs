@@ -1,9 +1,10 @@
 //! `tollbridge keygen`.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use tollbridge_node::files::{
     Descriptor, NewFile, Origin, OriginAddress, PUBLIC_FILE_MODE, PublisherState, SECRET_FILE_MODE,
     create_files, format_key_file,
@@ -58,12 +59,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     files.add_file(DESCRIPTOR_FILE.into(), descriptor.format_toml(), PUBLIC_FILE_MODE);
 
     let directory = &arguments.output;
-    for NewFile { name, .. } in &files.0 {
-        let path = directory.join(name);
-        let is_absent = path.symlink_metadata().is_err();
-        ensure!(is_absent, "{}: already exists; choose another --output", path.display());
-    }
-    let created = create_files(directory, &files.0)?;
+    let created = create_files(directory, &files.0).map_err(|error| match error.cause.kind() {
+        ErrorKind::AlreadyExists => anyhow!("{error}; choose another --output"),
+        _ => error.into(),
+    })?;
     print_line(url)?;
     created.keep_files();
     tracing::info!(directory = %directory.display(), file_count = files.0.len(), "created a stream");

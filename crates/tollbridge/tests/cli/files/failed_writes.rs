@@ -1,7 +1,10 @@
 //! Commands whose writes fail.
 
 use std::fs;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Output};
+
+use rustix::process::Signal;
 
 use crate::harness::Stream;
 
@@ -31,6 +34,27 @@ fn failed_keygen_leaves_no_file_of_the_stream_and_its_retry_succeeds() {
         let origin = "origin new/stream.toml --key new/origin-7.key --listen 127.0.0.1:0";
         assert_eq!(stream.start_node(origin).get_text("/status").0, 200);
     }
+}
+
+#[test]
+fn keygen_that_is_killed_at_any_rename_can_be_repeated() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let arguments = "keygen --output new --origin 127.0.0.1:1";
+    // The stream has six files. Each run also has to roll back the previous one.
+    for rename_number in 1..=6 {
+        let mut strace = Command::new("strace");
+        strace.args(["-o", "/dev/null", "-e"]);
+        strace.arg(format!("inject=renameat2:signal=KILL:when={rename_number}"));
+        strace.arg(env!("CARGO_BIN_EXE_tollbridge")).args(arguments.split(' '));
+        let output = strace.current_dir(stream.get_path("")).output().unwrap();
+        assert_eq!(output.status.signal(), Some(Signal::KILL.as_raw()), "{output:?}");
+    }
+    assert!(stream.get_path("new/signing.key").exists());
+    assert!(stream.run_command(arguments).status.success());
+    assert_eq!(fs::read_dir(stream.get_path("new")).unwrap().count(), 6);
+    assert_eq!(stream.run_command(arguments).status.code(), Some(2));
+    let origin = "origin new/stream.toml --key new/origin-0.key --listen 127.0.0.1:0";
+    assert_eq!(stream.start_node(origin).get_text("/status").0, 200);
 }
 
 #[test]
