@@ -29,6 +29,8 @@ pub fn install_subscriber(arguments: &Arguments) {
         .with_writer(std::io::stderr)
         // The report of a failed write would go to standard error too, and panic.
         .log_internal_errors(false)
+        // A workspace build enables the `ansi` feature, and with it escape codes even in files.
+        .with_ansi(false)
         .with_target(false)
         .with_max_level(arguments.log_level);
     match arguments.log_format {
