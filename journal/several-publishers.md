@@ -47,3 +47,14 @@ cases; the gaps were printed from three runs of it.
 
 After a 30 s outage and a wall clock an hour slow or a year fast, playback resumed 3.5 s and 3.2 s after the
 publisher's start, of which 3 s are the playout delay.
+
+## A picture that stops while the sound continues
+The publisher repeated the last picture and stayed healthy, with one log line. A broadcaster with a standby
+wants the better feed, and one without wants the commentary to go on. The options were compared by reasoning.
+
+| Option | Fails when |
+|---|---|
+| Treat it as a dead feed | There is no standby, or both share the camera: viewers lose the sound too. A screen capture that sends no frames for a still slide goes off the air. |
+| Stop signing for one takeover interval, then resume | There is no standby: each pause of the picture costs over a second of sound. |
+| Yield only to a standby that has pictures | Not built. The live publisher does not know of standbys, so `Feed` would have to carry their state. |
+| **Keep signing, and fail `/health` after 2 s** | Chosen. The documented alert fires, but an operator or a supervisor has to restart the publisher. |

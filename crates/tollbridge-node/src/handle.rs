@@ -39,6 +39,7 @@ struct Shared {
     playout: watch::Receiver<PlayoutLog>,
     final_status: OnceLock<(Status, ViewerLimits)>,
     is_end_requested: AtomicBool,
+    is_picture_frozen: AtomicBool,
 }
 
 impl NodeHandle {
@@ -56,6 +57,7 @@ impl NodeHandle {
             playout,
             final_status: OnceLock::new(),
             is_end_requested: AtomicBool::new(false),
+            is_picture_frozen: AtomicBool::new(false),
         }))
     }
 
@@ -145,6 +147,15 @@ impl NodeHandle {
 
     pub(crate) fn is_end_requested(&self) -> bool {
         self.0.is_end_requested.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_picture_frozen(&self, is_frozen: bool) {
+        self.0.is_picture_frozen.store(is_frozen, Ordering::Relaxed);
+    }
+
+    /// Returns whether a publisher's source repeats its last picture.
+    pub(crate) fn is_picture_frozen(&self) -> bool {
+        self.0.is_picture_frozen.load(Ordering::Relaxed)
     }
 
     /// Locks the log against the event loop: release it at once.

@@ -52,6 +52,8 @@ pub enum Output {
 pub struct EncoderStatus {
     /// Whether the last chunk interval had media.
     pub has_feed: bool,
+    /// Whether the feed continues but has had no new picture for 2 s.
+    pub is_picture_frozen: bool,
     /// Picture height of the top layer, or 0 before the first chunk.
     pub height: u32,
     /// Pictures per second in the last chunk.

@@ -86,7 +86,12 @@ impl Worker {
             FeedRead::End => return Ok(Output::End),
         };
         let has_feed = matches!(output, Output::Chunk(_));
-        let had_feed = std::mem::replace(&mut lock_mutex(&self.controls).status.has_feed, has_feed);
+        let is_picture_frozen = self.ingest.is_picture_frozen();
+        let had_feed = {
+            let status = &mut lock_mutex(&self.controls).status;
+            status.is_picture_frozen = is_picture_frozen;
+            std::mem::replace(&mut status.has_feed, has_feed)
+        };
         match (had_feed, has_feed) {
             (false, true) => tracing::info!(chunk, "the feed is live"),
             (true, false) => tracing::warn!(chunk, "the feed has stalled"),

@@ -36,7 +36,7 @@ pub(super) async fn get_status(State(node): State<NodeHandle>) -> Json<StatusBod
 }
 
 pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, String) {
-    match check_health(&node.get_status().await) {
+    match check_health(&node.get_status().await, node.is_picture_frozen()) {
         Ok(()) => (StatusCode::OK, "ok\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }
@@ -54,10 +54,13 @@ pub(super) async fn post_end(State(node): State<NodeHandle>) -> (StatusCode, &'s
     (StatusCode::ACCEPTED, "the broadcast ends after the buffered input\n")
 }
 
-/// Returns why the node does not carry the stream, unless it does, stands by, or the broadcast has
-/// ended.
-pub(super) fn check_health(status: &Status) -> Result<(), String> {
+/// Returns why the node does not carry a moving picture, unless it does, stands by with one, or the
+/// broadcast has ended.
+pub(super) fn check_health(status: &Status, is_picture_frozen: bool) -> Result<(), String> {
     match (status.phase, status.base_age_ms) {
+        (Phase::Live | Phase::Standby, _) if is_picture_frozen => {
+            Err("the picture is frozen: the feed continues without new pictures".into())
+        }
         (Phase::Ended | Phase::Standby, _) => Ok(()),
         (Phase::Unreachable, _) => Err("no origin answers".into()),
         (Phase::Waiting, _) => Err("the broadcast has not started yet".into()),
@@ -94,7 +97,7 @@ mod tests {
             (Phase::Ended, Some(60_000), Ok(())),
         ] {
             let status = Status { phase, base_age_ms, ..Status::default() };
-            assert_eq!(check_health(&status), expected.map_err(String::from), "{phase:?}");
+            assert_eq!(check_health(&status, false), expected.map_err(String::from), "{phase:?}");
         }
     }
 }

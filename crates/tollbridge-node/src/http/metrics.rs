@@ -10,16 +10,19 @@ use super::control::{check_health, get_role_name};
 use crate::NodeHandle;
 
 pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Response {
-    match format_metrics(node.get_role(), &node.get_status().await) {
+    let status = node.get_status().await;
+    let is_healthy = check_health(&status, node.is_picture_frozen()).is_ok();
+    match format_metrics(node.get_role(), &status, is_healthy) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
 
-fn format_metrics(role: Role, status: &Status) -> Result<String> {
+fn format_metrics(role: Role, status: &Status, is_healthy: bool) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("tollbridge".into()), None)?);
     let labels = [("role", get_role_name(role)), ("version", env!("CARGO_PKG_VERSION"))];
     metrics.add_sample("build_info", "The node's role and version.", &labels, 1.0)?;
+    metrics.add_sample("healthy", "1 while /health succeeds.", &[], is_healthy.into())?;
     add_stream_metrics(&metrics, status)?;
     add_link_metrics(&metrics, status)?;
     add_counters(&metrics, &status.counters)?;
@@ -30,8 +33,6 @@ fn format_metrics(role: Role, status: &Status) -> Result<String> {
 }
 
 fn add_stream_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
-    let is_healthy = f64::from(check_health(status).is_ok());
-    metrics.add_sample("healthy", "1 while /health succeeds.", &[], is_healthy)?;
     if let Some(age_ms) = status.base_age_ms {
         let help = "Time since the newest base segment arrived.";
         metrics.add_sample("base_age_seconds", help, &[], age_ms as f64 / 1e3)?;

@@ -42,6 +42,12 @@ pub trait ChunkSource: Send {
     /// Asks the source to yield the input that it holds, and then a chunk that is marked as the
     /// last or [`SourceOutput::End`]. It may be called repeatedly.
     fn request_end(&mut self);
+
+    /// Returns whether the chunks repeat one picture because the feed has no new one. The node's
+    /// health check then fails.
+    fn is_picture_frozen(&self) -> bool {
+        false
+    }
 }
 
 /// What a [`ChunkSource`] has for one publication time.

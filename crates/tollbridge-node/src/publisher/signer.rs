@@ -104,6 +104,7 @@ impl<'a> Signer<'a> {
             true => SourceOutput::End,
             false => self.source.wait_for_output()?,
         };
+        self.node.set_picture_frozen(self.source.is_picture_frozen());
         let schedule = self.publisher.schedule;
         let is_last = |chunk| schedule.get_publication_time(chunk) + CHUNK_DURATION >= self.ends_at;
         let due_chunk = schedule.get_due_chunk(read_clock()).max(self.next_chunk);

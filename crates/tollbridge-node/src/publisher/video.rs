@@ -75,4 +75,8 @@ impl ChunkSource for VideoSource {
     fn request_end(&mut self) {
         self.encoder.end_feed();
     }
+
+    fn is_picture_frozen(&self) -> bool {
+        self.encoder.get_status().is_picture_frozen
+    }
 }

@@ -202,6 +202,7 @@ mod video {
     use std::process::{Child, Command, Stdio};
 
     use super::*;
+    use crate::harness::wait_until;
 
     /// Starts a publisher that listens for RTMP, and returns it with its URL.
     fn start_rtmp_publisher(stream: &Stream, flags: &str) -> (NodeProcess, String) {
@@ -254,5 +255,52 @@ mod video {
         assert!(runs.len() == 3 && runs[2] >= 45, "black, grey and white pictures: {runs:?}");
         assert!(viewer.get_status().counters.skipped_chunk_count <= MAX_GAP_CHUNK_COUNT.into());
         assert!(first.wait_for_exit().success());
+    }
+
+    #[test]
+    fn real_time_frozen_picture_fails_the_health_check_while_the_sound_is_published() {
+        let stream = Stream::create(&["127.0.0.1"], "");
+        let _origin = stream.start_origin(0, "");
+        let viewer = stream.start_viewer("");
+        let (publisher, url) = start_rtmp_publisher(&stream, "");
+        let picture = "color=gray:320x180:25,select='not(between(t,2,7))'";
+        let options = "-re -f lavfi -i sine -fps_mode passthrough -max_interleave_delta 100000";
+        let mut feed = start_feed(&url, &format!("{picture} {options}"), 12);
+        wait_for_phase(&publisher, Phase::Live);
+        for (expected_text, expected_metric) in [("the picture is frozen", 0), ("ok\n", 1)] {
+            wait_until(expected_text, || {
+                publisher.get_text("/health").1.starts_with(expected_text)
+            });
+            let metrics = publisher.get_text("/metrics").1;
+            assert!(
+                metrics.contains(&format!("tollbridge_healthy {expected_metric}")),
+                "{metrics}"
+            );
+        }
+        let status = viewer.get_status();
+        assert_eq!((status.phase, status.counters.skipped_chunk_count), (Phase::Live, 0));
+        assert!(feed.wait().unwrap().success());
+    }
+
+    #[test]
+    fn refused_codec_is_the_only_cause_in_the_log() {
+        let stream = Stream::create(&["127.0.0.1"], "");
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let arguments = format!("publish stream.toml --source rtmp://{address} --log-level warn");
+        let mut command = stream.build_command(&arguments);
+        command.stderr(fs::File::create(stream.get_path("log")).unwrap());
+        let _publisher = NodeProcess::start(command);
+        // An FLV header, and two video tags with a frame of the codec `vvc1`.
+        let tag = b"\x09\0\0\x06\0\0\0\0\0\0\0\x91vvc1x\0\0\0\x11";
+        let path = stream.get_path("feed.flv");
+        fs::write(&path, [&b"FLV\x01\x01\0\0\0\x09\0\0\0\0"[..], tag, tag].concat()).unwrap();
+        let arguments = format!(
+            "-f data -i {} -map 0 -c copy -f data rtmp://{address}/live/key",
+            path.display()
+        );
+        start_ffmpeg(&arguments).wait().unwrap();
+        let read_log = || fs::read_to_string(stream.get_path("log")).unwrap();
+        wait_until("the log names the codec", || read_log().contains("`vvc1` is not supported"));
+        assert!(!read_log().contains("no video stream"), "{}", read_log());
     }
 }

@@ -22,7 +22,7 @@ const MAX_LAG_MS: i64 = 2000;
 const STALL_TIMEOUT_MS: i64 = 1200;
 /// A feed has also stalled if this much of it has given neither picture nor sound.
 const DECODE_TIMEOUT_MS: i64 = 3000;
-/// A picture that is repeated for this long is reported in the log.
+/// A picture that is repeated for this long counts as frozen.
 const FROZEN_PICTURE_MS: i64 = 2000;
 /// Reading a file starts once this much input is available.
 const FILE_START_LEVEL_MS: i64 = 800;
@@ -171,6 +171,11 @@ impl FeedBuffer {
             self.position_ms = next_ms;
         }
         Some(CHUNK_MS)
+    }
+
+    /// Returns whether the last chunk repeated a picture that is over [`FROZEN_PICTURE_MS`] old.
+    pub(super) fn is_picture_frozen(&self) -> bool {
+        self.is_picture_frozen && !self.is_filling
     }
 
     fn report_frozen_picture(&mut self) {

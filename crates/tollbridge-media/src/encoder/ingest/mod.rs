@@ -133,6 +133,10 @@ impl Ingest {
         self.feed.height_limit.store(height, Ordering::Relaxed);
     }
 
+    pub(super) fn is_picture_frozen(&self) -> bool {
+        lock_mutex(&self.feed.buffer).is_picture_frozen()
+    }
+
     /// Ends the feed after the input that has been sent so far.
     pub(super) fn close_source(&self) {
         self.feed.close_time.get_or_init(|| Instant::now() + CLOSE_DELAY);

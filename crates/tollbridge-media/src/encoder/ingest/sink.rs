@@ -32,6 +32,7 @@ pub(super) struct FeedSink {
     has_picture: bool,
     /// Why the last video decoder had no output.
     failure_cause: Option<String>,
+    is_refused: bool,
     report_time: Instant,
 }
 
@@ -54,6 +55,7 @@ impl FeedSink {
             time_ms: 0,
             has_picture: false,
             failure_cause: None,
+            is_refused: false,
             report_time: Instant::now() + FIRST_PICTURE_TIMEOUT,
         }
     }
@@ -74,6 +76,12 @@ impl FeedSink {
     pub(super) fn write_packet(&mut self, packet: Packet) -> Result<(), EncoderError> {
         self.route_packet(packet);
         self.supervise_decoders()
+    }
+
+    /// Records that the caller closes the connection and logs the cause, so that the missing
+    /// picture is not reported with another cause.
+    pub(super) fn mark_refused(&mut self) {
+        self.is_refused = true;
     }
 
     /// Blocks while the decoders or the buffer are full.
@@ -147,12 +155,13 @@ impl FeedSink {
     }
 
     fn explain_missing_picture(&self) -> Option<String> {
-        let cause = self.failure_cause.as_deref().unwrap_or("it has no video stream");
+        let cause =
+            self.failure_cause.as_deref().unwrap_or("it has no video stream of a known type");
         (!self.has_picture).then(|| cause.into())
     }
 
     fn report_missing_picture(&self) {
-        if let Some(cause) = self.explain_missing_picture() {
+        if let Some(cause) = self.explain_missing_picture().filter(|_| !self.is_refused) {
             let sender = self.sender.map(tracing::field::display);
             tracing::error!(sender, "cannot decode the feed: {cause}");
         }

@@ -114,6 +114,26 @@ fn sound_continues_while_the_picture_pauses() {
 }
 
 #[test]
+fn picture_is_frozen_from_two_seconds_into_its_pause_until_the_next_one() {
+    let mut buffer = FeedBuffer::new(true);
+    buffer.start_session(0);
+    let mut frozen_times_ms = Vec::new();
+    for now_ms in (0..10_000).step_by(FRAME_MS as usize) {
+        let has_video = !(3000..7000).contains(&now_ms);
+        for kind in has_video.then_some(TrackKind::Video).into_iter().chain([TrackKind::Audio]) {
+            buffer.record_input(kind, now_ms, now_ms);
+            push_frame(&mut buffer, kind, now_ms / FRAME_MS);
+        }
+        if now_ms % CHUNK_MS == 0 {
+            buffer.read_chunk(now_ms);
+            frozen_times_ms.extend(buffer.is_picture_frozen().then_some(now_ms));
+        }
+    }
+    // A read ends 600 ms behind the arrivals.
+    assert_eq!(frozen_times_ms, Vec::from_iter((5600..7600).step_by(CHUNK_MS as usize)));
+}
+
+#[test]
 fn falling_frame_rate_causes_no_underrun_and_adds_no_delay() {
     for interval_ms in [80, 200, 1000] {
         let (output, underrun_count) = play_feed(20_000, |kind, time_ms| {

@@ -94,9 +94,16 @@ impl Server<'_> {
     /// Returns the reason for which the connection ends, which is `UnexpectedEof` for a disconnect.
     fn serve_client(&self, stream: &TcpStream, address: SocketAddr) -> io::Result<()> {
         let mut session = Session::accept(ClientSocket::new(self, stream)?)?;
-        let result = self.handle_events(&mut session, address);
-        if let Err(error) = &result
-            && error.kind() != io::ErrorKind::UnexpectedEof
+        let mut publication = None;
+        let result = self.handle_events(&mut session, &mut publication, address);
+        let refusal =
+            result.as_ref().err().filter(|error| error.kind() != io::ErrorKind::UnexpectedEof);
+        if let Some(mut publication) = publication
+            && refusal.is_some()
+        {
+            publication.sink.mark_refused();
+        }
+        if let Some(error) = refusal
             && session.send_refusal(&error.to_string()).is_ok()
         {
             session.get_socket().close_gracefully();
@@ -104,17 +111,17 @@ impl Server<'_> {
         result
     }
 
-    fn handle_events(
-        &self,
+    fn handle_events<'a>(
+        &'a self,
         session: &mut Session<ClientSocket>,
+        publication: &mut Option<Publication<'a>>,
         address: SocketAddr,
     ) -> io::Result<()> {
-        let mut publication: Option<Publication> = None;
         loop {
             match session.read_event()? {
                 Event::Publish { stream_key } => {
                     drop(publication.take());
-                    publication = Some(self.start_publication(&stream_key, address)?);
+                    *publication = Some(self.start_publication(&stream_key, address)?);
                     session.get_socket().set_publishing(true);
                     session.accept_publication()?;
                 }
@@ -124,7 +131,7 @@ impl Server<'_> {
                     }
                 }
                 Event::Media(message) => {
-                    if let Some(publication) = &mut publication {
+                    if let Some(publication) = publication {
                         publication.write_message(&message)?;
                     }
                 }
