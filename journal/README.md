@@ -13,9 +13,16 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Sessions](sessions.md) | Which handshake and transport? |
 | [Segment verification](segment-verification.md) | Verify each block, or each segment? |
 | [Publisher state](publisher-state.md) | How is a chunk number never signed twice? |
+| [Several publishers](several-publishers.md) | How can a standby take over without two contents for one chunk? Supersedes "Publisher state". |
 | [Video layers](video-layers.md) | Which layer structure, rate control and ingest? |
+| [Ingest timing](ingest-timing.md) | How does a feed change its streams, timing and colour without a reconnect? |
+| [RTMP ingest](rtmp-ingest.md) | Why is the RTMP server written from the specification, and how does Enhanced RTMP reach ffmpeg 5.1? |
+| [Viewer limits](viewer-limits.md) | How is typed text read, and which limit applies after a restart? |
+| [Reachability](reachability.md) | How does a node outlast moved origins, several addresses, stalled clients and failed writes? |
+| [Monitoring](monitoring.md) | How do the dashboard, the player and the report count what does not work? |
 | [Cost per peer](cost-per-peer.md) | Where do a node's CPU time and memory go? |
 | [Simulator](simulator.md) | How does a parallel simulation stay deterministic? |
+| [Evaluation](evaluation.md) | On which audiences is the protocol measured, and against which optimum? |
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |

@@ -1,5 +1,7 @@
 # The publisher's state
 
+Superseded by [Several publishers](several-publishers.md).
+
 ## Problem
 Viewers verify a signature, not a history. If a restarted publisher signs new bytes under a number that
 it has used, both versions verify, and two viewers can play different bytes for one chunk. The number
