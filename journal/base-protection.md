@@ -58,7 +58,7 @@ One stripe, with both mechanisms.
   large subtree either one is enough. It stays because its cost does not show in the overhead.
 - **Two stripes lose.** A viewer needs both, so it depends on twice as many relays. They cost 9 kbit/s
   of a thin downlink's 50 spare, and 0.5 s of first picture. Stall detection and standbys watch only
-  stripe 0, so this variant is less tuned. It stays behind `--base-stripes 2`.
+  stripe 0, so this variant is less tuned. It is deleted; commit `e71ec7e` has it as `--base-stripes 2`.
 
 ## What the large subtree showed
 The figures are from single runs during development, each after the changes above it.

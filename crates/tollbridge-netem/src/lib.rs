@@ -6,6 +6,7 @@
 
 mod address;
 mod driver;
+mod fault;
 pub mod generator;
 mod link;
 mod nat;
@@ -18,6 +19,7 @@ pub use address::{LinkId, PEER_PORT};
 pub use driver::{
     Action, ActionKind, Driver, EmptySelectionError, Host, Ranking, TrueState, convert_seconds,
 };
+pub use fault::{Fault, falsify_report};
 pub use link::{Link, LinkCounters, LinkSettings, UNLIMITED_RATE};
 pub use nat::{MAPPING_TIMEOUT, Nat};
 pub use placement::Placement;

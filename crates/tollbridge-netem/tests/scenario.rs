@@ -5,8 +5,10 @@ use std::path::Path;
 
 use tollbridge_netem::records::{PeerRole, PeerState};
 use tollbridge_netem::scenario::{Amount, EventKind};
-use tollbridge_netem::{Action, ActionKind, Driver, Host, LinkId, Scenario, convert_seconds};
-use tollbridge_proto::{Fault, Instant};
+use tollbridge_netem::{
+    Action, ActionKind, Driver, Fault, Host, LinkId, Scenario, convert_seconds,
+};
+use tollbridge_proto::Instant;
 
 const AUDIENCE: &str = r#"
 name = "test"

@@ -7,7 +7,8 @@ use std::os::unix::net::UnixDatagram;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::sync::{mpsc, watch};
 use tollbridge_proto::{
-    Duration, Event, Instant, Peer, PeerConfig, Phase, Role, StandardSuite, Status, ViewerLimits,
+    Duration, Event, Instant, Peer, PeerConfig, Phase, PlaintextHook, Role, StandardSuite, Status,
+    ViewerLimits,
 };
 
 use crate::batcher::Batcher;
@@ -141,10 +142,10 @@ impl<S: DatagramSocket> Node<S> {
         &mut self.socket
     }
 
-    /// Starts or ends misbehaviour.
-    #[cfg(feature = "fault-injection")]
-    pub fn set_fault(&mut self, fault: Option<tollbridge_proto::Fault>) {
-        self.peer.set_fault(fault);
+    /// Lets `hook` change or drop each outgoing plaintext, for a testbed that injects faults.
+    #[doc(hidden)]
+    pub fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
+        self.peer.set_plaintext_hook(hook);
     }
 
     /// While datagrams keep arriving, sleeps to the next tick and ignores the socket, so that one

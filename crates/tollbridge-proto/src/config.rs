@@ -77,48 +77,18 @@ impl Default for ViewerLimits {
 /// Switches that measure what each mechanism gains. All are on by default, and in production.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Mechanisms {
-    /// Uplink prices enter the path cost and decide where a viewer bids.
+    /// Uplink prices decide where a viewer bids, and which bids a relay accepts.
     pub prices: bool,
-    /// A relay refuses bids beyond its measured uplink.
-    pub admission: bool,
-    /// Voluntary moves and upgrades are randomized, need a margin and back off.
-    pub damping: bool,
-    /// A peer with spare uplink may take a leaf's slot and become that leaf's parent.
-    pub insertion: bool,
-    /// Viewers keep warm sessions to standby base parents.
-    pub standby: bool,
-    /// Viewers request overdue segments from neighbours other than the parent.
-    pub neighbour_repair: bool,
+    /// Viewers subscribe to stripes. Without it, they request every segment.
+    pub push: bool,
+    /// Viewers request segments from any holder. Without it, they ask only their parents.
+    pub pull: bool,
+    /// The receive window limits requests and withdraws credit.
+    pub window: bool,
 }
 
 impl Default for Mechanisms {
     fn default() -> Self {
-        Self {
-            prices: true,
-            admission: true,
-            damping: true,
-            insertion: true,
-            standby: true,
-            neighbour_repair: true,
-        }
+        Self { prices: true, push: true, pull: true, window: true }
     }
-}
-
-/// Misbehaviour that a testbed injects with the `fault-injection` feature.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Fault {
-    /// Flips a byte in relayed blocks.
-    Corrupt,
-    /// Grants subscriptions and sends heartbeats, but no media.
-    Withhold,
-    /// Sends old segments in place of new ones.
-    Replay,
-    /// Advertises and grants uplink that it lacks.
-    FalseCapacity,
-    /// Claims a huge subtree in its bids.
-    FalseSubtree,
-    /// Reports false arrival times to its parents.
-    FalseFeedback,
-    /// Puts false send times on its packets.
-    FalseClock,
 }

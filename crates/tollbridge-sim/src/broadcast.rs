@@ -67,8 +67,7 @@ impl Broadcast {
             token_key: None,
         };
         let keyframe_interval = Duration::from_secs_f64(scenario.keyframe_interval_s);
-        let layout =
-            Layout::with_base_stripe_count(scenario.layer_kbps, options.base_stripe_count)?;
+        let layout = Layout::new(scenario.layer_kbps)?;
         Ok(Self {
             seed,
             mechanisms: options.mechanisms,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
-    Event, Fault, Instant, Peer, PeerConfig, SigningState, Status, Transmit, ViewerLimits,
+    Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, Status, Transmit, ViewerLimits,
 };
 
 use crate::SimulatedSuite;
@@ -28,7 +28,7 @@ pub trait SimulatedPeer: Send + 'static {
         None
     }
     fn set_limits(&mut self, _now: Instant, _limits: ViewerLimits) {}
-    fn set_fault(&mut self, _fault: Option<Fault>) {}
+    fn set_plaintext_hook(&mut self, _hook: Option<PlaintextHook>) {}
     fn start_drain(&mut self, _now: Instant) {}
     fn is_drained(&self) -> bool {
         true
@@ -76,8 +76,8 @@ impl SimulatedPeer for Peer<SimulatedSuite> {
         self.set_limits(now, limits);
     }
 
-    fn set_fault(&mut self, fault: Option<Fault>) {
-        self.set_fault(fault);
+    fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
+        self.set_plaintext_hook(hook);
     }
 
     fn start_drain(&mut self, now: Instant) {

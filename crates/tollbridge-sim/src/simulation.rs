@@ -27,8 +27,6 @@ pub struct Options {
     pub thread_count: usize,
     /// The mechanisms of every peer.
     pub mechanisms: Mechanisms,
-    /// Number of stripes in the base layer.
-    pub base_stripe_count: usize,
     /// Lets the publisher fit the three middle layer rates to the audience. It is off by default
     /// because a run is scored against the scenario's rates; `journal/layer-rates.md` has the gain.
     pub adapt_layer_rates: bool,
@@ -39,7 +37,6 @@ impl Default for Options {
         Self {
             thread_count: std::thread::available_parallelism().map_or(1, NonZero::get),
             mechanisms: Mechanisms::default(),
-            base_stripe_count: 1,
             adapt_layer_rates: false,
         }
     }
@@ -318,6 +315,5 @@ fn get_base_subtree_size<P: SimulatedPeer>(
 ) -> Option<u64> {
     let status =
         engine.inspect_node(link, |node| Some(node.process.as_ref()?.get_status(now)))??;
-    let base_stripes = status.stripes.iter().filter(|stripe| stripe.layer == 0);
-    base_stripes.map(|stripe| stripe.subtree_size.into()).max()
+    status.stripes.iter().find(|stripe| stripe.layer == 0).map(|base| base.subtree_size.into())
 }

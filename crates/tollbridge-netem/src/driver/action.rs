@@ -2,10 +2,10 @@
 
 use std::net::SocketAddrV4;
 
-use tollbridge_proto::{Bitrate, Fault, Instant};
+use tollbridge_proto::{Bitrate, Instant};
 
-use crate::LinkId;
 use crate::records::{PeerRole, PeerState, TimelineRow};
+use crate::{Fault, LinkId};
 
 /// One change to one peer. Each action is one row of the timeline.
 #[derive(Debug, Clone, PartialEq)]

@@ -2,13 +2,13 @@
 
 use fastrand::Rng;
 use smol_str::SmolStr;
-use tollbridge_proto::{Duration, Fault, Instant};
+use tollbridge_proto::{Duration, Instant};
 
 use super::{Action, ActionKind, TrueState};
 use crate::plan::convert_kbps;
 use crate::records::{PeerRole, PeerState, TimelineRow};
 use crate::scenario::Range;
-use crate::{LinkId, LinkProfile, Scenario, SeedPurpose, derive_seed};
+use crate::{Fault, LinkId, LinkProfile, Scenario, SeedPurpose, derive_seed};
 
 /// Indexes the pairs of values that a link has for its two directions.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,15 +1,13 @@
 //! Optional additions to a generated scenario.
 
-use tollbridge_proto::Fault;
-
 use super::classes::{TECHNOLOGY_COUNT, normalize_shares};
 use super::events::{LAST_CHANGE_S, build_selector};
 use super::random::{Random, round_decimals};
-use crate::Scenario;
 use crate::records::convert_to_payload_kbps;
 use crate::scenario::{
     Amount, Event, EventKind, LinkClass, MISBEHAVIOUR_MODES, Operation, Range, Select,
 };
+use crate::{Fault, Scenario};
 
 const DISTANT_DELAY_MS: [f64; 2] = [100.0, 160.0];
 const DISTANT_SHARE: [f64; 2] = [0.05, 0.4];

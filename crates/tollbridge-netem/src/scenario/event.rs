@@ -2,12 +2,12 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tollbridge_proto::Fault;
 
 use super::Scenario;
 use super::validation::{
     FACTOR_BOUNDS, KeyError, MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition,
 };
+use crate::Fault;
 
 /// The values of the key `mode` of a `misbehave` event.
 pub const MISBEHAVIOUR_MODES: [(&str, Fault); 6] = [

@@ -1,8 +1,9 @@
 //! Describes a scenario in the run records.
 
-use tollbridge_proto::{CHUNK_DURATION, Fault};
+use tollbridge_proto::CHUNK_DURATION;
 
 use super::{Event, EventKind, Operation, Scenario};
+use crate::Fault;
 use crate::records::{EventMarker, RunInfo, Runner};
 
 impl Scenario {

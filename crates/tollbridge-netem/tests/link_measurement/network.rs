@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use fastrand::Rng;
-use tollbridge_netem::{Link as EmulatedLink, LinkSettings};
+use tollbridge_netem::{Link as EmulatedLink, LinkSettings, falsify_report};
 use tollbridge_proto::link::{Link, LinkLoad, LinkPath, PacketKind, Priority, Report, Stamp};
 use tollbridge_proto::{Bitrate, CHUNK_DURATION, Duration, Instant};
 
@@ -352,7 +352,7 @@ impl Network {
         let mut stamp = node.link.stamp_packet(local_time, path, wire_bytes, kind);
         match (node.fault, &mut report) {
             (Fault::FalseStamps, _) => stamp = Stamp::from_bytes(self.rng.u32(..).to_le_bytes()),
-            (Fault::FalseReports, Some(report)) => report.falsify(&mut self.rng),
+            (Fault::FalseReports, Some(report)) => falsify_report(report, &mut self.rng),
             _ => {}
         }
         let is_media = matches!(kind, PacketKind::Media { .. });

@@ -15,6 +15,8 @@ use super::{FileError, OriginAddress, normalize_pasted_text, parse_toml, read_te
 use crate::OriginResolver;
 
 const CHECKSUM_BYTES: usize = 4;
+/// The least `playout_delay_ms` that files and URLs of format version 1 can hold.
+const MIN_STORED_PLAYOUT_DELAY_MS: u64 = 1_000;
 
 /// What the broadcaster hands to origins and viewers. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +84,9 @@ impl Descriptor {
     pub const VERSION: u32 = 1;
     /// The start of every stream URL.
     pub const URL_PREFIX: &str = "tollbridge://";
-    /// The valid values of `playout_delay_ms`.
-    pub const PLAYOUT_DELAY_RANGE_MS: RangeInclusive<u64> = 1_000..=10_000;
+    /// The valid values of `playout_delay_ms`. A shorter delay cannot absorb the queues that
+    /// keyframes build at each saturated hop.
+    pub const PLAYOUT_DELAY_RANGE_MS: RangeInclusive<u64> = 2_000..=10_000;
     /// The valid numbers of origin entries.
     pub const ORIGIN_COUNT_RANGE: RangeInclusive<u64> = 1..=64;
 
@@ -121,6 +124,19 @@ impl Descriptor {
         check_range("playout_delay_ms", playout_delay_ms, Self::PLAYOUT_DELAY_RANGE_MS)
     }
 
+    /// Returns the delay to run with for the `playout_delay_ms` of a file or URL. A delay that only
+    /// earlier releases accepted is raised to the least valid one, with a warning in the log.
+    pub fn upgrade_playout_delay(playout_delay_ms: u64) -> Result<u64, DescriptorError> {
+        let min_delay_ms = *Self::PLAYOUT_DELAY_RANGE_MS.start();
+        if (MIN_STORED_PLAYOUT_DELAY_MS..min_delay_ms).contains(&playout_delay_ms) {
+            tracing::warn!(
+                "playout_delay_ms: {playout_delay_ms} is below the minimum; using {min_delay_ms}"
+            );
+            return Ok(min_delay_ms);
+        }
+        Self::validate_playout_delay(playout_delay_ms).map(|()| playout_delay_ms)
+    }
+
     /// Returns the contents of the descriptor file.
     pub fn format_toml(&self) -> String {
         toml::to_string(self).expect("every field has a TOML representation")
@@ -150,6 +166,12 @@ impl Descriptor {
         }
     }
 
+    /// Returns a stored descriptor with the values to run with, if they are valid.
+    fn upgrade_fields(mut self) -> Result<Self, DescriptorError> {
+        self.playout_delay_ms = Self::upgrade_playout_delay(self.playout_delay_ms.into())? as u32;
+        self.validate_fields().map(|()| self)
+    }
+
     fn parse_file(path: &Path, text: &str) -> Result<Self, DescriptorError> {
         /// Read first, because another version may have other fields.
         #[derive(Deserialize)]
@@ -158,7 +180,7 @@ impl Descriptor {
         }
         check_version(parse_toml::<Header>(path, text)?.version)?;
         let descriptor: Self = parse_toml(path, text)?;
-        descriptor.validate_fields().map(|()| descriptor)
+        descriptor.upgrade_fields()
     }
 
     fn parse_url_body(body: &str) -> Result<Self, DescriptorError> {
@@ -172,7 +194,7 @@ impl Descriptor {
         }
         check_version(postcard::from_bytes(fields).map_err(|_| DamagedUrl)?)?;
         let descriptor: Self = postcard::from_bytes(fields).map_err(|_| DamagedUrl)?;
-        descriptor.validate_fields().map(|()| descriptor)
+        descriptor.upgrade_fields()
     }
 }
 
@@ -275,11 +297,28 @@ mod tests {
     }
 
     #[test]
+    fn stored_playout_delay_below_the_minimum_is_raised_in_files_and_urls() {
+        for (playout_delay_ms, expected_ms) in [
+            (999, None),
+            (1_000, Some(2_000)),
+            (1_999, Some(2_000)),
+            (2_001, Some(2_001)),
+            (10_001, None),
+        ] {
+            let descriptor = Descriptor { playout_delay_ms, ..create_descriptor() };
+            for text in [descriptor.format_toml(), descriptor.format_url()] {
+                let delay_ms = load_text(&text).ok().map(|loaded| loaded.playout_delay_ms);
+                assert_eq!(delay_ms, expected_ms, "{text}");
+            }
+        }
+    }
+
+    #[test]
     fn errors_name_the_file_and_the_field() {
         let toml = create_descriptor().format_toml();
         for (from, to, expected) in [
             ("version = 1", "version = 2\nadded = 1", "version: 2 is not supported"),
-            ("= 3000", "= 30", "playout_delay_ms: expected 1000 to 10000, found 30"),
+            ("= 3000", "= 30", "playout_delay_ms: expected 2000 to 10000, found 30"),
             ("playout_delay_ms", "playout_delay", "unknown field `playout_delay`"),
             ("feed_key = \"02", "feed_key = \"", "feed_key"),
             ("[::1]:7401", "::1", "origin[1].address"),

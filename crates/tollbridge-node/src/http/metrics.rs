@@ -47,7 +47,7 @@ fn add_stream_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
     }
     for (name, help, count) in [
         ("played_layers", "Layers in the last reported chunk.", status.played_layer_count),
-        ("target_layers", "Layers that are received or bid for.", status.target_layer_count),
+        ("target_layers", "Layers that are received.", status.target_layer_count),
         ("neighbours", "Open sessions.", status.neighbour_count),
         ("children", "Stripe subscriptions that this node serves.", status.child_count),
     ] {

@@ -1,15 +1,17 @@
-//! The per-layer dual decomposition, as `docs/allocation.md` derives it.
-//!
-//! [`path_cost`] is a viewer's shortest-path step, [`Auction`] a relay's transportation step, and
-//! [`Price`] the subgradient update that couples them.
+//! Who relays which stripe to whom. `docs/allocation.md` derives each step.
 
-mod auction;
-mod demand;
-pub mod path_cost;
+mod layer_controller;
+mod parent_selector;
 mod price;
-mod subscription;
+mod supplier;
+mod uplink_allocator;
+pub mod value;
 
-pub use auction::{Auction, Child, Decision};
-pub use demand::{Demand, get_layers_wire_rate, get_stripe_wire_rate};
+pub use layer_controller::LayerController;
+pub use parent_selector::ParentSelector;
 pub use price::Price;
-pub use subscription::{Parent, PendingBid, Subscription};
+pub use supplier::{Need, Supplier};
+pub use uplink_allocator::{Child, UplinkAllocator};
+
+#[cfg(test)]
+mod tests;

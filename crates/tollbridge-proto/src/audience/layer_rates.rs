@@ -93,7 +93,7 @@ impl AttainableRates {
     /// Returns `None` if the base and top rates of `current` admit no valid steps between them.
     pub fn choose_layout(&self, current: &Layout) -> Option<Layout> {
         let rates = self.refine_rates(self.insert_rates(current)?);
-        Layout::with_base_stripe_count(rates.try_into().ok()?, current.get_stripes(0).len()).ok()
+        Layout::new(rates.try_into().ok()?).ok()
     }
 
     /// Starts from the base and top rates, and inserts the best rate three times.

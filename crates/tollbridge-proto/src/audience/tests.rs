@@ -190,9 +190,9 @@ proptest! {
 
     #[test]
     fn any_summary_yields_a_layout_with_the_same_base_and_top(summary in generate_summary()) {
-        let initial = Layout::with_base_stripe_count([250, 700, 1_400, 2_600, 6_000], 2)?;
+        let initial = Layout::new([250, 700, 1_400, 2_600, 6_000])?;
         let layout = AttainableRates::new(&summary).choose_layout(&initial).unwrap();
         let [base_kbps, .., top_kbps] = layout.get_cumulative_kbps();
-        prop_assert_eq!((base_kbps, top_kbps, layout.get_stripes(0)), (250, 6_000, 0..2));
+        prop_assert_eq!((base_kbps, top_kbps), (250, 6_000));
     }
 }

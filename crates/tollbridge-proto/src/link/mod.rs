@@ -6,7 +6,6 @@
 //! which measures the sender's uplink. `docs/link-measurement.md` describes the method.
 
 mod downlink;
-mod downlink_queue;
 mod path;
 mod report;
 mod stamp;
@@ -15,7 +14,6 @@ mod tests;
 mod uplink;
 
 use downlink::Downlink;
-pub use downlink_queue::DownlinkQueue;
 pub use path::LinkPath;
 pub use report::Report;
 pub use stamp::Stamp;
@@ -120,7 +118,7 @@ impl Link {
         self.uplink.handle_unstamped_packet(now, wire_bytes as u32);
     }
 
-    /// Measures a received packet. Losses are found from the stamps' sequence numbers.
+    /// Measures a received packet, and returns its queueing delay. Losses are found from the stamps' sequence numbers.
     pub fn handle_packet(
         &mut self,
         now: Instant,
@@ -128,12 +126,18 @@ impl Link {
         stamp: Stamp,
         wire_bytes: usize,
         is_media: bool,
-    ) {
+    ) -> Duration {
         self.assign_path_id(path);
         self.check_stall(now);
         let arrival = path.measure_arrival(now, stamp, wire_bytes as u32, is_media);
         self.downlink.handle_arrival(now, &arrival);
         path.handle_request(now, stamp, arrival.delay, self.downlink.get_busy_time(now));
+        arrival.delay
+    }
+
+    /// Accounts for a received packet that belongs to no open session.
+    pub fn handle_stray_packet(&mut self, now: Instant, wire_bytes: usize) {
+        self.downlink.handle_stray_packet(now, wire_bytes as u32);
     }
 
     /// Returns the report for `path` if one is due, and clears its deadline.
@@ -189,12 +193,6 @@ impl Link {
         self.uplink.get_budget()
     }
 
-    /// Returns whether the neighbours' reports have stopped within the last second, as they do when
-    /// the uplink collapses.
-    pub fn was_uplink_silent(&self, now: Instant) -> bool {
-        self.uplink.was_silent(now)
-    }
-
     /// Returns the smoothed queueing delay on the uplink.
     pub fn get_uplink_queue_delay(&self) -> Duration {
         self.uplink.get_queue_delay()
@@ -215,9 +213,10 @@ impl Link {
         self.downlink.get_limit()
     }
 
-    /// Returns whether this peer's own downlink explains late or missing packets.
-    pub fn is_downlink_congested(&self, now: Instant) -> bool {
-        self.downlink.is_congested(now)
+    /// Lowers the uplink's estimate to the downlink's. A fault that cuts the downlink also stops the
+    /// traffic that would measure the uplink, so a higher rate has to be measured again.
+    pub fn limit_uplink_to_downlink(&mut self, now: Instant) {
+        self.uplink.limit_estimate(now, self.downlink.get_capacity());
     }
 
     fn check_stall(&mut self, now: Instant) {

@@ -58,6 +58,8 @@ pub(super) struct Arrival {
     pub is_reordered: bool,
     /// The baseline is from few packets, and may contain a queue.
     pub is_path_new: bool,
+    /// When the first packet of the path arrived.
+    pub path_opened_at: Instant,
     /// The one-way delay less the path's baseline.
     pub delay: Duration,
     /// The part of `delay` that the sender predicted for its own uplink.
@@ -75,6 +77,7 @@ struct Baseline {
     window_ticks: u16,
     window_count: u8,
     window_end: Instant,
+    start: Instant,
 }
 
 impl LinkPath {
@@ -121,6 +124,7 @@ impl LinkPath {
             window_ticks: 0,
             window_count: 0,
             window_end: now + BASELINE_WINDOW,
+            start: now,
         });
         let delay = TICK * u64::from(baseline.measure_delay(now, one_way_ticks, sender_ticks));
         Arrival {
@@ -130,6 +134,7 @@ impl LinkPath {
             lost_count,
             is_reordered: !is_in_order,
             is_path_new: baseline.window_count < 2,
+            path_opened_at: baseline.start,
             delay,
             sender_delay,
         }

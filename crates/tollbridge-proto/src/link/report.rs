@@ -42,17 +42,6 @@ impl Report {
     pub(super) fn get_jitter(&self) -> Duration {
         TICK * u64::from(self.jitter_ticks)
     }
-
-    /// Replaces the reported delays by zero or by up to 1 s, as `random` decides.
-    #[cfg(feature = "fault-injection")]
-    pub fn falsify(&mut self, random: &mut fastrand::Rng) {
-        let max_delay_ms = if random.bool() { 1_000 } else { 0 };
-        for sample in [&mut self.first, &mut self.last].into_iter().flatten() {
-            let delay = Duration::from_millis(random.u64(..=max_delay_ms));
-            *sample = DelaySample::new(sample.sequence, delay, Duration::ZERO);
-        }
-        self.jitter_ticks = 0;
-    }
 }
 
 impl DelaySample {

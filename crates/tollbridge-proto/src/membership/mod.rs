@@ -1,13 +1,16 @@
-//! Whom a peer knows: its sessions, its view of further candidates, and its NAT.
+//! Whom a peer knows: its neighbours, how it finds more, its origin and its NAT.
 
 mod address;
-mod directory;
-mod nat;
-mod neighbour;
-mod view;
+mod discovery;
+mod neighbours;
+mod origin_selector;
+mod reachability;
 
 pub use address::AddressPolicy;
-pub use directory::Directory;
-pub use nat::NatDetector;
-pub use neighbour::{Neighbour, NeighbourKind, Neighbours};
-pub use view::{Candidate, View};
+pub use discovery::{Discovery, Urgency};
+pub use neighbours::Neighbours;
+pub use origin_selector::OriginSelector;
+pub use reachability::ReachabilityTester;
+
+#[cfg(test)]
+mod tests;

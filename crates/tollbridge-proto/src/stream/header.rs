@@ -16,8 +16,7 @@ pub(super) const MAX_PUBLICATION_TIME: Duration =
     Duration::from_millis((1 << (8 * TIME_BYTES)) - 1);
 
 const LAST_CHUNK_FLAG: u8 = 0x20;
-const TWO_BASE_STRIPES_FLAG: u8 = 0x40;
-const RESERVED_FLAG: u8 = 0x80;
+const RESERVED_FLAGS: u8 = 0xc0;
 
 /// What the publisher signs about a chunk, besides its payloads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,9 +52,6 @@ impl ChunkHeader {
         if self.is_last {
             bytes[0] |= LAST_CHUNK_FLAG;
         }
-        if self.layout.get_stripes(0).len() == 2 {
-            bytes[0] |= TWO_BASE_STRIPES_FLAG;
-        }
         let (rates, rest) = bytes[1..].split_at_mut(2 * LAYER_COUNT);
         let (time, epoch) = rest.split_at_mut(TIME_BYTES);
         let (number, timeline) = epoch.split_at_mut(size_of::<u64>());
@@ -71,7 +67,7 @@ impl ChunkHeader {
     /// Decodes the header at the start of `bytes`. Every header has exactly one encoding.
     pub(super) fn decode(chunk: u32, bytes: &[u8]) -> Option<Self> {
         let [flags, fields @ ..] = bytes.first_chunk::<HEADER_BYTES>()?;
-        if flags & RESERVED_FLAG != 0 {
+        if flags & RESERVED_FLAGS != 0 {
             return None;
         }
         let (rates, rest) = fields.split_at(2 * LAYER_COUNT);
@@ -79,7 +75,6 @@ impl ChunkHeader {
         let cumulative_kbps = std::array::from_fn(|layer| {
             u16::from_le_bytes([rates[2 * layer], rates[2 * layer + 1]]).into()
         });
-        let base_stripe_count = 1 + usize::from(flags & TWO_BASE_STRIPES_FLAG != 0);
         let mut millis = [0; 8];
         millis[..TIME_BYTES].copy_from_slice(time);
         Some(Self {
@@ -89,7 +84,7 @@ impl ChunkHeader {
                 timeline: Timeline(u32::from_le_bytes(*epoch.last_chunk()?)),
             },
             publication_time: Duration::from_millis(u64::from_le_bytes(millis)),
-            layout: Layout::with_base_stripe_count(cumulative_kbps, base_stripe_count).ok()?,
+            layout: Layout::new(cumulative_kbps).ok()?,
             switch_mask: flags & ALL_SWITCH_POINTS,
             is_last: flags & LAST_CHUNK_FLAG != 0,
         })

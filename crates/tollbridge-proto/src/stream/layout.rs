@@ -38,28 +38,11 @@ pub enum LayoutError {
         /// The rate of each of its stripes.
         stripe_kbps: u32,
     },
-    /// The base stripe count is out of range.
-    #[error("the base stripe count must be 1 or 2, but is {0}")]
-    BaseStripeCount(usize),
 }
 
 impl Layout {
-    /// The most stripes that the base layer can have.
-    pub const MAX_BASE_STRIPE_COUNT: usize = 2;
-
-    /// Creates a layout with one base stripe from cumulative payload rates in kbit/s.
+    /// Creates a layout from cumulative payload rates in kbit/s. The base layer is stripe 0.
     pub fn new(cumulative_kbps: [u32; LAYER_COUNT]) -> Result<Self, LayoutError> {
-        Self::with_base_stripe_count(cumulative_kbps, 1)
-    }
-
-    /// Creates a layout whose base layer has `base_stripe_count` stripes, 1 or 2.
-    pub fn with_base_stripe_count(
-        cumulative_kbps: [u32; LAYER_COUNT],
-        base_stripe_count: usize,
-    ) -> Result<Self, LayoutError> {
-        if !(1..=Self::MAX_BASE_STRIPE_COUNT).contains(&base_stripe_count) {
-            return Err(LayoutError::BaseStripeCount(base_stripe_count));
-        }
         if cumulative_kbps[0] == 0 || !cumulative_kbps.is_sorted_by(|lower, upper| lower < upper) {
             return Err(LayoutError::NotIncreasing(cumulative_kbps));
         }
@@ -67,7 +50,7 @@ impl Layout {
         for layer in 1..LAYER_COUNT {
             layer_kbps[layer] -= cumulative_kbps[layer - 1];
         }
-        let stripe_counts = count_stripes(layer_kbps, base_stripe_count as u32);
+        let stripe_counts = count_stripes(layer_kbps);
         let mut stripe_ends = [0; LAYER_COUNT];
         let mut stripe_end = 0;
         for layer in 0..LAYER_COUNT {
@@ -140,9 +123,9 @@ impl Layout {
 
 /// Adds stripes to the enhancement layer with the highest stripe rate until every rate is within
 /// [`TARGET_STRIPE_KBPS`] or no stripe is left. The lower layer wins a tie.
-fn count_stripes(layer_kbps: [u32; LAYER_COUNT], base_stripe_count: u32) -> [u32; LAYER_COUNT] {
+fn count_stripes(layer_kbps: [u32; LAYER_COUNT]) -> [u32; LAYER_COUNT] {
     let mut counts = layer_kbps.map(|kbps| kbps.div_ceil(TARGET_STRIPE_KBPS));
-    counts[0] = base_stripe_count;
+    counts[0] = 1;
     if counts.iter().sum::<u32>() <= MAX_STRIPE_COUNT as u32 {
         return counts;
     }

@@ -19,6 +19,8 @@ pub struct Playout {
     playout_delay: Duration,
     max_layer_count: usize,
     sustained_layer_count: usize,
+    /// The base chunks that must be held from a keyframe on, before playback starts with it.
+    start_chunk_count: u32,
     state: State,
     /// The next chunk to report; while waiting, the oldest chunk that is still playable.
     next_chunk: u32,
@@ -48,6 +50,7 @@ impl Playout {
             playout_delay,
             max_layer_count: LAYER_COUNT,
             sustained_layer_count: LAYER_COUNT,
+            start_chunk_count: 1,
             state: State::WaitingForKeyframe,
             next_chunk: 0,
             decodable_layer_count: 0,
@@ -73,6 +76,11 @@ impl Playout {
     /// buffer, but is not added: that would cost two switches for about a second of it.
     pub fn set_sustained_layer_count(&mut self, sustained_layer_count: usize) {
         self.sustained_layer_count = sustained_layer_count.max(1);
+    }
+
+    /// Sets how many consecutive base chunks, from a keyframe on, playback needs to start.
+    pub fn set_start_chunk_count(&mut self, start_chunk_count: u32) {
+        self.start_chunk_count = start_chunk_count;
     }
 
     /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk.
@@ -194,11 +202,15 @@ impl Playout {
     /// Returns the first playable keyframe chunk whose base layer is complete.
     fn find_keyframe<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
         let window = store.get_window();
-        let earlier_end = self.get_last_chunk(store).filter(|&last| !self.is_after_join(last));
+        let last_chunk = self.get_last_chunk(store);
+        let earlier_end = last_chunk.filter(|&last| !self.is_after_join(last));
         (window.start.max(self.next_chunk)..window.end).find(|&chunk| {
             Some(chunk) > earlier_end
                 && store.get_base_received_at(chunk).is_some()
                 && store.get_header(chunk).is_some_and(ChunkHeader::is_keyframe)
+                && (chunk..chunk.saturating_add(self.start_chunk_count))
+                    .take_while(|&next| last_chunk.is_none_or(|last| next <= last || chunk > last))
+                    .all(|next| store.get_base_received_at(next).is_some())
         })
     }
 

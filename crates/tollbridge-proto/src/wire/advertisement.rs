@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{PeerTag, StripeSet};
-use crate::{Bitrate, Duration};
+use super::{Demand, StripeSet};
+use crate::Duration;
 
-/// Resolution of a distance on the wire.
-const DISTANCE_UNIT: Duration = Duration::from_millis(20);
-/// The distance of a stripe that the peer does not offer.
-const NOT_OFFERED: u8 = u8::MAX;
+/// Resolution of a lag on the wire.
+const LAG_UNIT: Duration = Duration::from_millis(20);
+/// The lag of a stripe that the peer does not hold.
+const UNAVAILABLE: u8 = u8::MAX;
 
-/// A peer's spare uplink, its price, and its distance from the origins on each stripe.
+/// A peer's spare uplink, its price, and how soon it holds the segments of each stripe.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advertisement {
     /// The uplink that the peer may grant in all.
@@ -19,41 +19,38 @@ pub struct Advertisement {
     /// The part of it that is not granted.
     pub spare_kbps: u32,
     pub price: u16,
-    /// The rank of the child that a bid would have to outbid.
-    pub lowest_rank: Option<u16>,
-    /// The layer that the peer needs and finds no uplink for.
-    pub unmet_layer: Option<u8>,
-    /// The stripes on which the peer concentrates its uplink.
-    pub preferred: StripeSet,
-    /// The first relay on the peer's base path; peers with different roots fail independently.
-    pub base_root: PeerTag,
+    /// The value of the child that a bid would have to outbid.
+    pub lowest_value: Option<u16>,
+    /// The time that the uplink owes to requests which it has accepted.
+    pub debt_ms: u16,
+    /// The most valuable stripe for which the peer finds no parent.
+    pub unmet: Option<Demand>,
     pub reachability: Reachability,
-    distances: SmallVec<[u8; 16]>,
+    /// The stripes for which the peer takes bids.
+    pub subscribable: StripeSet,
+    /// At an origin, the stripes that no child relays.
+    pub unseeded: StripeSet,
+    lags: SmallVec<[u8; 16]>,
 }
 
 impl Advertisement {
     pub(super) fn is_valid(&self) -> bool {
-        self.distances.len() <= StripeSet::CAPACITY
+        self.lags.len() <= StripeSet::CAPACITY && self.unmet.is_none_or(Demand::is_valid)
     }
 
-    /// Returns the peer's distance from the origins on `stripe`, if it offers that stripe.
-    pub fn get_distance(&self, stripe: usize) -> Option<Duration> {
-        let units = self.distances.get(stripe).filter(|&&units| units != NOT_OFFERED)?;
-        Some(DISTANCE_UNIT * u64::from(*units))
+    /// Returns the age by which the peer usually holds a segment of `stripe`.
+    pub fn get_lag(&self, stripe: usize) -> Option<Duration> {
+        let units = self.lags.get(stripe).filter(|&&units| units != UNAVAILABLE)?;
+        Some(LAG_UNIT * u64::from(*units))
     }
 
-    /// Offers `stripe` at `distance`.
-    pub fn set_distance(&mut self, stripe: usize, distance: Duration) {
-        if self.distances.len() <= stripe {
-            self.distances.resize(stripe + 1, NOT_OFFERED);
+    /// Offers the segments of `stripe` from the age `lag` on.
+    pub fn set_lag(&mut self, stripe: usize, lag: Duration) {
+        if self.lags.len() <= stripe {
+            self.lags.resize(stripe + 1, UNAVAILABLE);
         }
-        let units = distance.as_micros() / DISTANCE_UNIT.as_micros();
-        self.distances[stripe] = units.min(u64::from(NOT_OFFERED - 1)) as u8;
-    }
-
-    /// Assumes that a bid for `rate` has been granted.
-    pub fn take_slot(&mut self, rate: Bitrate) {
-        self.spare_kbps = self.spare_kbps.saturating_sub(rate.as_kbps() as u32);
+        let units = lag.as_micros().div_ceil(LAG_UNIT.as_micros());
+        self.lags[stripe] = units.min(UNAVAILABLE.into()) as u8;
     }
 }
 

@@ -31,24 +31,16 @@ pub enum Message<'a> {
     Padding(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Arrival times, for the receiver's uplink estimate.
     Report(Report),
-    /// The parent is alive, and receives nothing itself on the `stalled` stripes.
-    Heartbeat { stalled: StripeSet },
-    /// Asks for a subscription.
-    Bid(Bid),
-    /// Accepts a bid. The child requests what it lacks up to `newest_chunk`.
-    Grant { stripe: u8, path: TreePath, newest_chunk: u32 },
-    /// Refuses a bid. `is_full` is false if the sender cannot supply the stripe to this bidder.
-    Refuse { stripe: u8, is_full: bool },
-    /// Ends a subscription. A draining parent goes on sending until the child has moved.
-    Revoke { stripe: u8, is_draining: bool },
     /// All that the sender holds or bids for at the receiver. Anything else is released.
-    Renew(SmallVec<[Claim; 4]>),
-    /// The child has the chunks before `first_chunk` from elsewhere, or has no room for them now.
-    Advance { stripe: u8, first_chunk: u32 },
+    Bids(Bids),
+    /// Accepts a bid.
+    Grant { stripe: u8, path: TreePath },
+    /// Refuses a bid or ends a subscription. A draining parent sends on until the child has moved.
+    Revoke { stripe: u8, is_draining: bool },
     /// Asks for the `blocks` of a segment, or with an empty mask, for all of it.
-    Request { stripe: u8, chunk: u32, blocks: u64 },
-    /// Declines a request.
-    Unavailable { stripe: u8, chunk: u32 },
+    Request { demand: Demand, chunk: u32, blocks: u64 },
+    /// Declines a request: for lack of uplink if `is_held`, and otherwise for lack of the segment.
+    Decline { stripe: u8, chunk: u32, is_held: bool },
     /// The sender's own uplink and stripes.
     Advertisement(Advertisement),
     /// Asks for neighbours of the receiver that would accept a bid.
@@ -59,6 +51,10 @@ pub enum Message<'a> {
     Introduce { key: PublicKey },
     /// A neighbour of the sender is about to connect to the receiver.
     Punch(Contact),
+    /// Asks an origin to have strangers connect to the sender, which tests its NAT's filter.
+    DialBackRequest,
+    /// From an origin: connect to this peer without an introduction.
+    DialBack(Contact),
     /// Asks for the stream clock.
     Ping { sent_at: Duration },
     /// Answers a ping.
@@ -86,34 +82,43 @@ pub struct Block<'a> {
     pub body: &'a [u8],
 }
 
-/// What a child states about one subscription.
+/// A stripe, and what it is worth to the sender.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Demand {
     pub stripe: u8,
-    /// Whether the child plays the stripe's layer, as opposed to upgrading to it.
-    pub is_playing: bool,
-    /// Peers that receive the stripe through the child, itself included.
-    pub subtree_size: u16,
+    /// In the unit of prices. The receiver limits it to the range of the stripe's layer.
+    pub value: u16,
 }
 
-/// A request for a subscription.
+impl Demand {
+    fn is_valid(self) -> bool {
+        StripeSet::can_hold(self.stripe)
+    }
+}
+
+/// The bids of one child at one parent.
+pub type Bids = SmallVec<[Bid; 4]>;
+
+/// A request for a subscription, or the renewal of one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bid {
-    pub claim: Claim,
-    /// Whether the bidder has a working parent, so that the move is voluntary.
-    pub is_voluntary: bool,
-    /// Further children that the bidder could serve on this stripe.
-    pub spare_slot_count: u8,
-    pub reachability: Reachability,
-    /// The parent pushes segments from this chunk on.
-    pub first_chunk: u32,
+    pub demand: Demand,
+    /// Peers that receive the stripe through the bidder, itself included.
+    pub subtree_size: u16,
+    /// Whether the bidder has children on the stripe, or uplink for some.
+    pub is_relay: bool,
+    /// The most that the bidder pays for a new subscription. A renewal has none.
+    pub max_price: Option<u16>,
+    /// The credit: the parent pushes from this chunk on, and nothing without one.
+    pub first_chunk: Option<u32>,
 }
 
 /// A request for offers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
-    /// The bid that the sender would make.
-    pub bid: Bid,
+    pub demand: Demand,
+    pub subtree_size: u16,
+    pub reachability: Reachability,
     /// Number of offers to send at most.
     pub offer_count: u8,
 }
@@ -156,30 +161,38 @@ impl<'a> Message<'a> {
         message.is_valid().then_some(message)
     }
 
+    /// Returns the share of a neighbour's rate limit that the message takes, as time. A message that
+    /// causes packets to third parties costs most.
+    pub(crate) fn get_work_cost(&self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Request { .. } | Self::Decline { .. } | Self::Revoke { .. } => 5,
+            Self::Bids(_) | Self::Grant { .. } => 20,
+            Self::Query(_) | Self::Introduce { .. } | Self::Punch(_) | Self::Ping { .. } => 50,
+            Self::DialBackRequest => 500,
+            _ => 0,
+        })
+    }
+
     /// Checks the ranges that the rest of the crate relies on.
     fn is_valid(&self) -> bool {
         match self {
             Self::Block(Block { stripe, path, .. }) | Self::Grant { stripe, path, .. } => {
                 StripeSet::can_hold(*stripe) && path.is_valid()
             }
-            Self::Bid(bid) | Self::Query(Query { bid, .. }) => {
-                StripeSet::can_hold(bid.claim.stripe)
+            Self::Request { demand, .. } | Self::Query(Query { demand, .. }) => demand.is_valid(),
+            Self::Revoke { stripe, .. } | Self::Decline { stripe, .. } => {
+                StripeSet::can_hold(*stripe)
             }
-            Self::Refuse { stripe, .. }
-            | Self::Revoke { stripe, .. }
-            | Self::Advance { stripe, .. }
-            | Self::Request { stripe, .. }
-            | Self::Unavailable { stripe, .. } => StripeSet::can_hold(*stripe),
-            Self::Renew(claims) => {
-                claims.len() <= StripeSet::CAPACITY
-                    && claims.iter().all(|claim| StripeSet::can_hold(claim.stripe))
+            Self::Bids(bids) => {
+                bids.len() <= StripeSet::CAPACITY && bids.iter().all(|bid| bid.demand.is_valid())
             }
             Self::Advertisement(advertisement) | Self::Offer { advertisement, .. } => {
                 advertisement.is_valid()
             }
             Self::Padding(_)
             | Self::Report(_)
-            | Self::Heartbeat { .. }
+            | Self::DialBackRequest
+            | Self::DialBack(_)
             | Self::Introduce { .. }
             | Self::Punch(_)
             | Self::Ping { .. }

@@ -41,11 +41,6 @@ impl TreePath {
         self.0.contains(&tag)
     }
 
-    /// Returns the relay next to the origin.
-    pub fn get_root(&self) -> Option<PeerTag> {
-        self.0.first().copied()
-    }
-
     /// Returns the path for the children of `tag`. A full path loses its oldest entry.
     pub fn append_tag(&self, tag: PeerTag) -> Self {
         let kept = &self.0[usize::from(self.is_full())..];

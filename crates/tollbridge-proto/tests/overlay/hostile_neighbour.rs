@@ -2,14 +2,16 @@
 
 use proptest::prelude::*;
 use tollbridge_proto::session::{Contact, PublicKey};
-use tollbridge_proto::stream::MAX_BLOCK_BYTES;
-use tollbridge_proto::wire::{Block, Message, TreePath};
+use tollbridge_proto::stream::{self, MAX_BLOCK_BYTES, Segment, get_chunk_time};
+use tollbridge_proto::wire::{Block, Message, StripeSet, TreePath};
 use tollbridge_proto::{Bitrate, Counters, Duration, Instant, LAYER_COUNT, Phase, ViewerLimits};
 
 use crate::common::script::{Script, build_ideal_advertisement, run_script};
-use crate::common::swarm::{NODE_COUNT, ORIGIN, STEP};
+use crate::common::swarm::{HOSTILE, NODE_COUNT, ORIGIN, STEP, get_address};
 
 const VIEWER: usize = ORIGIN + 1;
+/// Shorter than the time for which a viewer avoids a failed parent.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn generate_bytes(seed: u64, size: usize) -> Vec<u8> {
     let mut bytes = vec![0; size];
@@ -67,7 +69,7 @@ fn offer_false_parents(origin_upload: Bitrate, send_media: fn(&mut Script)) -> C
 fn assert_false_parents_cost_no_skip(send_media: fn(&mut Script)) {
     // A nearly full origin is costly, so the false advertisement is worth a move.
     let mut change_count = 0;
-    for origin_kbps in [430, 500, 650, 900] {
+    for origin_kbps in (430..=910).step_by(40) {
         let counters = offer_false_parents(Bitrate::from_kbps(origin_kbps), send_media);
         assert_eq!(counters.skipped_chunk_count, 0, "with an origin of {origin_kbps} kbit/s");
         change_count += counters.base_parent_change_count;
@@ -75,26 +77,35 @@ fn assert_false_parents_cost_no_skip(send_media: fn(&mut Script)) {
     assert!(change_count >= 20, "the viewer changed its base parent only {change_count} times");
 }
 
-fn send_base_block(script: &mut Script, chunk: u32, index: u8, block_count: u8, body: &[u8]) {
-    let block = Block { stripe: 0, chunk, index, block_count, path: TreePath::default(), body };
+fn send_block(script: &mut Script, block: stream::Block<'_>) {
+    let block = Block {
+        stripe: block.stripe as u8,
+        chunk: block.chunk,
+        index: block.index as u8,
+        block_count: block.block_count as u8,
+        path: TreePath::default(),
+        body: block.bytes,
+    };
     script.send_message(VIEWER, &Message::Block(block));
 }
 
+fn send_segment(script: &mut Script, segment: &Segment) {
+    segment.iterate_blocks().for_each(|block| send_block(script, block));
+}
+
 /// Sends the newest base segment if its chunk is odd, and one false block of each recent even one.
-fn send_every_second_segment(script: &mut Script, claims_unavailable: bool) {
+fn send_every_second_segment(script: &mut Script, sends_declines: bool) {
     let newest_chunk = script.swarm.next_chunk - 1;
     if newest_chunk % 2 == 1 {
-        for block in script.swarm.generate_segments(newest_chunk)[0].iterate_blocks() {
-            let (index, block_count) = (block.index as u8, block.block_count as u8);
-            send_base_block(script, newest_chunk, index, block_count, block.bytes);
-        }
+        send_segment(script, &script.swarm.generate_segments(newest_chunk)[0]);
     }
-    let index = ((script.swarm.now - Instant::ZERO).as_millis() / 100 % 62 + 1) as u8;
+    let index = ((script.swarm.now - Instant::ZERO).as_millis() / 100 % 62 + 1) as usize;
     for chunk in (newest_chunk.saturating_sub(15)..=newest_chunk).filter(|chunk| chunk % 2 == 0) {
-        if claims_unavailable {
-            script.send_message(VIEWER, &Message::Unavailable { stripe: 0, chunk });
+        if sends_declines {
+            script.send_message(VIEWER, &Message::Decline { stripe: 0, chunk, is_held: false });
         }
-        send_base_block(script, chunk, index, 64, &[0; MAX_BLOCK_BYTES]);
+        let bytes = &[0; MAX_BLOCK_BYTES];
+        send_block(script, stream::Block { stripe: 0, chunk, index, block_count: 64, bytes });
     }
 }
 
@@ -109,8 +120,74 @@ fn parent_that_never_completes_every_second_segment_costs_no_skip() {
 }
 
 #[test]
-fn parent_that_alternates_blocks_with_unavailable_costs_no_skip() {
+fn parent_that_alternates_blocks_with_declines_costs_no_skip() {
     assert_false_parents_cost_no_skip(|script| send_every_second_segment(script, true));
+}
+
+/// Sends the segments of a chunk in the step that published it.
+fn send_new_segments(script: &mut Script) {
+    let chunk = script.swarm.next_chunk - 1;
+    if script.swarm.now - Instant::ZERO < get_chunk_time(chunk) + STEP {
+        script.swarm.generate_segments(chunk).iter().for_each(|s| send_segment(script, s));
+    }
+}
+
+/// Runs one step in which the hostile node advertises, and calls `send_media`. Returns the stripes
+/// on which it is the viewer's parent.
+fn run_parent_step(script: &mut Script, send_media: fn(&mut Script)) -> StripeSet {
+    script.send_message(VIEWER, &build_ideal_advertisement());
+    send_media(script);
+    script.run_step();
+    let stripes = script.swarm.nodes[VIEWER].peer.get_status(script.swarm.now).stripes;
+    stripes.iter().filter(|s| s.parent == get_address(HOSTILE)).map(|s| s.stripe).collect()
+}
+
+/// Makes the hostile node a viewer's honest parent on every stripe, until it changes to
+/// `send_media` at `fault_time`. Returns the time until it has no stripe left, at most
+/// [`REPLACEMENT_TIMEOUT`], and the chunks that the viewer skips within that timeout.
+fn measure_replacement(fault_time: Duration, send_media: fn(&mut Script)) -> (Duration, u64) {
+    let mut script = run_script(&[]);
+    // While the origin relays nothing, the hostile node is the only supplier.
+    for (relay, end) in [(false, fault_time - Duration::from_secs(3)), (true, fault_time)] {
+        let limits = ViewerLimits { relay, ..ViewerLimits::default() };
+        script.swarm.nodes[ORIGIN].peer.set_limits(script.swarm.now, limits);
+        let mut stripes = StripeSet::EMPTY;
+        while script.swarm.now < Instant::ZERO + end {
+            stripes = run_parent_step(&mut script, send_new_segments);
+        }
+        assert_eq!(stripes, StripeSet::from_count(LAYER_COUNT), "at {end:?}");
+    }
+    let count_skips = |script: &Script| {
+        script.swarm.nodes[VIEWER].peer.get_status(script.swarm.now).counters.skipped_chunk_count
+    };
+    let earlier_skip_count = count_skips(&script);
+    let steps = 0..REPLACEMENT_TIMEOUT.as_micros() / STEP.as_micros();
+    let step_count = steps.filter(|_| !run_parent_step(&mut script, send_media).is_empty()).count();
+    (STEP * step_count as u64, count_skips(&script) - earlier_skip_count)
+}
+
+/// Sends the same false last block for every stripe of each useful chunk.
+fn send_false_last_blocks(script: &mut Script) {
+    let newest_chunk = script.swarm.next_chunk - 1;
+    for chunk in newest_chunk.saturating_sub(15)..=newest_chunk {
+        for stripe in 0..LAYER_COUNT {
+            let bytes = &[0; 8];
+            send_block(script, stream::Block { stripe, chunk, index: 63, block_count: 64, bytes });
+        }
+    }
+}
+
+#[test]
+fn parent_that_repeats_a_false_last_block_is_replaced_as_fast_as_one_that_sends_nothing() {
+    for fault_time in [20_000, 20_070, 20_150].map(Duration::from_millis) {
+        let (max_duration, silent_skip_count) = measure_replacement(fault_time, |_| {});
+        assert!(max_duration < REPLACEMENT_TIMEOUT && silent_skip_count == 0);
+        let (duration, skip_count) = measure_replacement(fault_time, send_false_last_blocks);
+        assert!(
+            duration <= max_duration && skip_count == 0,
+            "fault at {fault_time:?}: {duration:?} against {max_duration:?}, {skip_count} skips"
+        );
+    }
 }
 
 #[test]
@@ -119,8 +196,6 @@ fn punch_requests_are_reflected_only_up_to_the_action_limit() {
     let address = "203.0.113.9:7000".parse().unwrap();
     let mut reflected_count = 0;
     for _ in 0..Duration::from_secs(10).as_micros() / STEP.as_micros() {
-        // The limit is per session, and a session without renewals ends after 4 s.
-        script.send_message(VIEWER, &Message::Renew(Default::default()));
         for number in 0..20 {
             let contact = Contact { key: PublicKey([number; 32]), address };
             script.send_message(VIEWER, &Message::Punch(contact));
@@ -128,6 +203,7 @@ fn punch_requests_are_reflected_only_up_to_the_action_limit() {
         script.run_step();
         reflected_count += script.swarm.foreign_destinations.len();
     }
-    // Of 20,000 requests, a session is allowed 40 a second and a burst of 64.
-    assert!((1..=10 * 40 + 64 + 1).contains(&reflected_count), "{reflected_count} datagrams");
+    // Of 20,000 requests, a session is allowed 20 a second and a burst of 21. A session without
+    // bids ends after 5 s, so there are two.
+    assert!((1..=10 * 20 + 2 * 21).contains(&reflected_count), "{reflected_count} datagrams");
 }

@@ -3,7 +3,7 @@
 use arbitrary::Unstructured;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tollbridge_proto::wire::{Bid, Block, Claim, Message, Reachability, StripeSet, TreePath};
+use tollbridge_proto::wire::{Bid, Block, Demand, Message, StripeSet, TreePath};
 
 use crate::common::generator::{Generator, MESSAGE_CODE_COUNT};
 
@@ -73,14 +73,11 @@ fn field_order_is_pinned() {
     let path = TreePath::default();
     let block = Block { stripe: 1, chunk: 300, index: 2, block_count: 3, path, body: &[9, 9] };
     assert_eq!(encode_message(&Message::Block(block)), [0, 1, 0xac, 0x02, 2, 3, 0, 2, 9, 9]);
-    let bid = Bid {
-        claim: Claim { stripe: 5, is_playing: true, subtree_size: 6 },
-        is_voluntary: false,
-        spare_slot_count: 7,
-        reachability: Reachability::Symmetric,
-        first_chunk: 8,
-    };
-    assert_eq!(encode_message(&Message::Bid(bid)), [4, 5, 1, 6, 0, 7, 2, 8]);
+    let demand = Demand { stripe: 5, value: 6 };
+    let bid =
+        Bid { demand, subtree_size: 7, is_relay: false, max_price: Some(8), first_chunk: Some(9) };
+    assert_eq!(encode_message(&Message::Bids([bid][..].into())), [3, 1, 5, 6, 7, 0, 1, 8, 1, 9]);
+    assert_eq!(encode_message(&Message::Request { demand, chunk: 7, blocks: 8 }), [6, 5, 6, 7, 8]);
 }
 
 #[test]
@@ -90,11 +87,17 @@ fn values_beyond_their_range_are_malformed() {
     // The greatest length of a list must not be allocated before its elements are read.
     let huge_list = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f];
     for bytes in [
-        encode_message(&Message::Unavailable { stripe, chunk: 0 }),
-        [&[5, 0, long_path], &[0; 2 * TreePath::MAX_LENGTH + 3][..]].concat(),
-        [&[8, stripe + 1], &[0; 3 * StripeSet::CAPACITY + 3][..]].concat(),
-        [&[8], &huge_list[..]].concat(),
-        [&[20], &huge_list[..]].concat(),
+        encode_message(&Message::Decline { stripe, chunk: 0, is_held: false }),
+        encode_message(&Message::Request {
+            demand: Demand { stripe, value: 0 },
+            chunk: 0,
+            blocks: 0,
+        }),
+        [&[4, 0, long_path], &[0; 2 * TreePath::MAX_LENGTH + 2][..]].concat(),
+        vec![3, 1, stripe, 0, 0, 0, 0, 0],
+        [&[3, stripe + 1], &[0; 6 * StripeSet::CAPACITY + 6][..]].concat(),
+        [&[3], &huge_list[..]].concat(),
+        [&[18], &huge_list[..]].concat(),
     ] {
         assert_eq!(Message::decode(&mut &bytes[..]), None, "{bytes:?}");
     }

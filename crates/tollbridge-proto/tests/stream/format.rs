@@ -41,10 +41,6 @@ fn invalid_layouts_are_refused() {
         Layout::new([300, 700, 1_400, 2_600, u32::MAX]),
         Err(LayoutError::RateTooHigh { layer: 4, .. })
     ));
-    assert_eq!(
-        Layout::with_base_stripe_count([1, 2, 3, 4, 5], 3),
-        Err(LayoutError::BaseStripeCount(3))
-    );
 }
 
 /// Detects an accidental change of the encoding, the hashes or the synthetic payloads.
@@ -92,14 +88,13 @@ prop_compose! {
         millis in 0..1_u64 << 40,
         base_kbps in 1..1_400_u32,
         steps in prop::array::uniform4(1..6_000_u32),
-        base_stripe_count in 1..=2_usize,
         switch_mask in 0..32_u8,
         is_last: bool,
         number: u64,
         timeline: u32,
     ) -> ChunkHeader {
         let rates = std::array::from_fn(|layer| base_kbps + steps[..layer].iter().sum::<u32>());
-        let layout = Layout::with_base_stripe_count(rates, base_stripe_count).expect("the rates are valid");
+        let layout = Layout::new(rates).expect("the rates are valid");
         let epoch = Epoch { number, timeline: Timeline(timeline) };
         ChunkHeader { chunk, epoch, publication_time: Duration::from_millis(millis), layout, switch_mask, is_last }
     }

@@ -246,7 +246,10 @@ impl<P: SimulatedPeer> Node<P> {
             ActionKind::Start | ActionKind::Rebind => {
                 self.nat = Nat::new(self.nat_kind, *state.address.ip());
             }
-            ActionKind::SetFault => process.peer.set_fault(state.fault),
+            ActionKind::SetFault => {
+                let seed = (u64::from(state.address.ip().to_bits()) << u32::BITS) ^ now.as_micros();
+                process.peer.set_plaintext_hook(state.fault.map(|fault| fault.create_hook(seed)));
+            }
             ActionKind::Crash => self.stop_process(now, records),
             ActionKind::Pause => {
                 process.socket_buffer = Some(SocketBuffer::default());

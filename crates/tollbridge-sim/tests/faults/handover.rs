@@ -15,7 +15,7 @@ const MAX_GAP_S: f64 = 0.5;
 fn check_handover(
     start_handover: impl FnOnce(&mut BaseLayerRun, LinkId),
 ) -> (BaseLayerRun, LinkId) {
-    let mut scenario = build_audience(150, 30.0);
+    let mut scenario = build_audience(300, 30.0);
     // A repair after a lost packet would be a gap too.
     scenario.classes.iter_mut().for_each(|class| class.loss = 0.0);
     let mut run = BaseLayerRun::new(&scenario, build_options());

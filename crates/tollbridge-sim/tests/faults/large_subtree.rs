@@ -131,23 +131,17 @@ fn build_overlay(options: Options, links: Links) -> (BaseLayerRun, Vec<LinkId>) 
     (run, thin_leaves)
 }
 
-/// Returns the viewers below each viewer, on any base stripe, with the hops from it.
-fn find_descendants(
-    run: &BaseLayerRun,
-    stripe_count: usize,
-) -> BTreeMap<LinkId, BTreeMap<LinkId, usize>> {
+/// Returns the viewers below each viewer in the base tree, with the hops from it.
+fn find_descendants(run: &BaseLayerRun) -> BTreeMap<LinkId, BTreeMap<LinkId, usize>> {
     let viewers = run.list_links(PeerRole::Viewer);
+    let parents: BTreeMap<_, _> =
+        viewers.iter().map(|&link| (link, run.find_parent(link, 0))).collect();
     let mut descendants: BTreeMap<_, BTreeMap<_, usize>> = BTreeMap::new();
-    for stripe in 0..stripe_count {
-        let parents: BTreeMap<_, _> =
-            viewers.iter().map(|&link| (link, run.find_parent(link, stripe))).collect();
-        for &link in &viewers {
-            let ancestors = std::iter::successors(parents[&link], |a| *parents.get(a)?);
-            let relays = ancestors.take_while(|ancestor| parents.contains_key(ancestor));
-            for (hop_count, relay) in (1..=viewers.len()).zip(relays) {
-                let entry = descendants.entry(relay).or_default().entry(link).or_insert(hop_count);
-                *entry = hop_count.min(*entry);
-            }
+    for &link in &viewers {
+        let ancestors = std::iter::successors(parents[&link], |a| *parents.get(a)?);
+        let relays = ancestors.take_while(|ancestor| parents.contains_key(ancestor));
+        for (hop_count, relay) in (1..=viewers.len()).zip(relays) {
+            descendants.entry(relay).or_default().entry(link).or_insert(hop_count);
         }
     }
     descendants
@@ -164,7 +158,7 @@ fn measure_failure(failure: Operation, options: Options, links: Links) -> Outcom
     run.run_until(FAILURE_S);
     let thin_kilobits = (count_thin_bytes(&run) - earlier_bytes) as f64 * 8e-3;
 
-    let subtrees = find_descendants(&run, options.base_stripe_count).into_iter();
+    let subtrees = find_descendants(&run).into_iter();
     let (relay, descendants) = subtrees.max_by_key(|(_, subtree)| subtree.len()).unwrap();
     let list_change_counts = |run: &BaseLayerRun| -> Vec<u64> {
         let statuses = descendants.keys().map(|&link| run.get_status(link));
@@ -240,20 +234,19 @@ fn crash_keeps_promise_3_without_a_skip_behind_a_small_origin() {
     assert_eq!(outcome.skipping_viewer_count, 0, "{outcome:?}");
 }
 
+/// Push stays on, because without it there is no tree.
 #[test]
-#[ignore = "prints the table of journal/base-protection.md"]
+#[ignore = "prints what each mechanism gains"]
 fn compare_base_protection() {
-    for (base_stripe_count, standby, neighbour_repair) in [
-        (1, true, true),
-        (1, true, false),
-        (1, false, true),
-        (1, false, false),
-        (2, true, true),
-        (2, false, true),
+    let all = Mechanisms::default();
+    for mechanisms in [
+        all,
+        Mechanisms { prices: false, ..all },
+        Mechanisms { pull: false, ..all },
+        Mechanisms { window: false, ..all },
     ] {
-        let mechanisms = Mechanisms { standby, neighbour_repair, ..Mechanisms::default() };
-        let options = Options { base_stripe_count, mechanisms, ..Options::default() };
-        println!("stripes {base_stripe_count}, standby {standby}, repair {neighbour_repair}");
+        let options = Options { mechanisms, ..Options::default() };
+        println!("{mechanisms:?}");
         for links in [Links::AMPLE, Links::THIN_LEAVES] {
             let outcome = measure_failure(Operation::Crash, options, links);
             println!("  {outcome:.2?}");

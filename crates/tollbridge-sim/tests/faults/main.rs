@@ -8,3 +8,4 @@ mod harness;
 mod large_subtree;
 mod partition;
 mod shortage;
+mod slow_link;

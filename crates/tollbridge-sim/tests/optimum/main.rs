@@ -1,5 +1,8 @@
-//! The exact optimum of the layered allocation problem on small static overlays.
+//! The running protocol against the optimum of a linear program, on static overlays.
 
+mod audiences;
 mod known_answers;
+mod measurement;
 mod protocol;
+mod small_overlays;
 mod solver;

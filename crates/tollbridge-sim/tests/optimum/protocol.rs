@@ -1,139 +1,162 @@
-//! The running protocol against the optimum, on full meshes with constant, lossless links.
+//! The played rate and the order of the prices against the optimum's, in audiences with NATs.
 //!
-//! The efficiency limits detect regressions; they are not targets. `--show-output` prints the
-//! efficiencies, and the receivers of each layer. An efficiency can exceed 1, because the optimum
-//! is charged [`WIRE_COST`] and [`CONTROL_KBPS`], and the protocol needs a little less.
+//! The protocol does not meet [`TARGETS`], so their test is ignored. The other tests assert regression
+//! floors, a little below the protocol's lowest scores on seeds 1 to 3. Passing them does not show
+//! that the protocol is optimal. `--show-output` prints every score.
 
-use tollbridge_netem::Scenario;
-use tollbridge_netem::records::{PeerRole, RunRecords};
-use tollbridge_proto::LAYER_COUNT;
-use tollbridge_sim::{Options, Simulation};
+use std::collections::BTreeMap;
+use std::num::NonZero;
 
-use crate::solver::{Node, Overlay};
+use crate::audiences::{
+    Audience, BALANCED, SCARCE_OPEN_UPLINK, SCORED_SECONDS, SURPLUS_SYMMETRIC_UPLINK,
+};
+use crate::measurement::{Measurement, measure_scenario};
+use crate::solver::{LAYER_WEIGHTS, Optimum, solve_optimum};
 
-const VIEWER_COUNT: usize = 10;
-/// The chunks of seconds 35 to 55, which are due at least 30 s after the last join.
-const SCORED_CHUNKS: std::ops::Range<usize> = 175..275;
-/// A payload rate `r` costs `WIRE_COST * r + CONTROL_KBPS` on a link, as in the fair share.
-const WIRE_COST: f64 = 1.10;
-const CONTROL_KBPS: f64 = 20.0;
+/// The lower limit of each score.
+struct Limits {
+    /// Of the optimum's total rate.
+    rate_ratio: f64,
+    /// Of the optimum's weighted value, which a protocol loses if it gives some viewers high layers
+    /// at the cost of others' low layers.
+    value_ratio: f64,
+    /// Of the optimum's base-layer rate.
+    base_layer_ratio: f64,
+    /// Of the pairs of uplinks with different duals, the share whose prices have the same order. A
+    /// tie counts half, so prices without information give 0.5.
+    concordance: f64,
+    /// Pairs of a lower and a higher dual whose limit differs from `concordance`.
+    concordance_overrides: &'static [([u32; 2], f64)],
+}
 
-/// The ranges that the links are drawn from, in kbit/s.
-struct Links {
-    origin_uplink: u32,
-    uplink: [u32; 2],
-    downlink: [u32; 2],
+const TARGETS: Limits = Limits {
+    rate_ratio: 0.95,
+    value_ratio: 0.95,
+    base_layer_ratio: 0.9999,
+    concordance: 0.9,
+    concordance_overrides: &[],
+};
+const BASE_LAYER_FLOOR: f64 = 0.999;
+const MAX_SEED_COUNT: usize = 3;
+const CORES_PER_SEED: usize = 4;
+
+#[test]
+fn scores_stay_above_regression_floors_in_a_balanced_audience() {
+    let floors = Limits {
+        rate_ratio: 0.92,
+        value_ratio: 0.945,
+        base_layer_ratio: BASE_LAYER_FLOOR,
+        ..TARGETS
+    };
+    assert_scores(&[BALANCED], &floors);
 }
 
 #[test]
-fn played_rate_is_near_the_optimum_with_ample_uplink() {
-    let links = Links { origin_uplink: 10_000, uplink: [8_000, 20_000], downlink: [1_000, 20_000] };
-    compare_with_optimum(&links, 1.0);
+fn scores_stay_above_regression_floors_with_scarce_open_uplink() {
+    let floors = Limits {
+        rate_ratio: 0.83,
+        value_ratio: 0.92,
+        base_layer_ratio: BASE_LAYER_FLOOR,
+        ..TARGETS
+    };
+    assert_scores(&[SCARCE_OPEN_UPLINK], &floors);
 }
 
 #[test]
-fn played_rate_is_near_the_optimum_with_scarce_uplink() {
-    let links = Links { origin_uplink: 6_000, uplink: [300, 6_000], downlink: [20_000, 20_000] };
-    compare_with_optimum(&links, 0.80);
+fn scores_stay_above_regression_floors_with_surplus_symmetric_uplink() {
+    let floors = Limits {
+        rate_ratio: 0.76,
+        value_ratio: 0.845,
+        base_layer_ratio: BASE_LAYER_FLOOR,
+        // On some seeds both groups have price 0, so this floor detects only a reversed order.
+        concordance_overrides: &[([0, 2], 0.45)],
+        ..TARGETS
+    };
+    assert_scores(&[SURPLUS_SYMMETRIC_UPLINK], &floors);
 }
 
 #[test]
-fn played_rate_is_near_the_optimum_with_scarce_uplink_and_downlink() {
-    let links = Links { origin_uplink: 6_000, uplink: [500, 5_000], downlink: [600, 10_000] };
-    compare_with_optimum(&links, 0.81);
+#[ignore = "the target is not met: rate within 5 % of the optimum, and price concordance of 0.9"]
+fn protocol_meets_the_targets_in_every_audience() {
+    assert_scores(&[BALANCED, SCARCE_OPEN_UPLINK, SURPLUS_SYMMETRIC_UPLINK], &TARGETS);
 }
 
-/// Requires the base layer for everyone, and `min_efficiency` of the optimum's total rate.
-fn compare_with_optimum(links: &Links, min_efficiency: f64) {
-    let efficiencies = [1, 2].map(|seed| {
-        let options = Options { thread_count: 1, ..Options::default() };
-        let simulation = Simulation::new(&build_scenario(links, seed), options);
-        let records = simulation.and_then(Simulation::run_to_end).expect("the scenario is valid");
-        let optimum = build_overlay(&records).solve_optimum();
-        let counts = count_receivers(&records);
-        let rates = records.run.layer_kbps;
-        let played_rate = counts[0] * rates[0]
-            + (1..LAYER_COUNT)
-                .map(|layer| counts[layer] * (rates[layer] - rates[layer - 1]))
-                .sum::<f64>();
-        let efficiency = played_rate / optimum.total_rate;
-        println!(
-            "seed {seed}: {efficiency:.3}; receivers {counts:.2?}, optimum {:.2?}",
-            optimum.receiver_counts
-        );
-        assert!(
-            (counts[0] - optimum.receiver_counts[0]).abs() < 1e-4,
-            "seed {seed}: the base layer was skipped"
-        );
-        efficiency
-    });
-    assert!(
-        efficiencies.iter().all(|&efficiency| efficiency >= min_efficiency),
-        "efficiencies are {efficiencies:.3?}, expected at least {min_efficiency}"
-    );
-}
-
-fn build_scenario(links: &Links, seed: u64) -> Scenario {
-    let Links { origin_uplink, uplink, downlink } = links;
-    let text = format!(
-        r#"
-        name = "optimum"
-        seed = {seed}
-        duration_s = 60
-        viewers = {VIEWER_COUNT}
-        layer_kbps = [300, 700, 1400, 2600, 4500]
-        core_delay_ms = [2, 15]
-
-        [origins]
-        count = 1
-        uplink_kbps = {origin_uplink}
-
-        [[class]]
-        name = "static"
-        share = 1.0
-        downlink_kbps = {downlink:?}
-        uplink_kbps = {uplink:?}
-        delay_ms = [5, 15]
-        jitter_ms = 0
-        loss = 0.0
-        queue_ms = 150
-
-        [[event]]
-        at_s = 0
-        action = "join"
-        fraction = 1.0
-        over_s = 5
-        "#
-    );
-    Scenario::parse_text(&text).expect("the scenario is valid")
-}
-
-/// Returns the run's true capacities as payload rates. The timeline has one row per static peer.
-fn build_overlay(records: &RunRecords) -> Overlay {
-    let convert_to_payload = |kbps: f64| (kbps - CONTROL_KBPS) / WIRE_COST;
-    let nodes = records.timeline.iter().map(|row| {
-        let uplink = convert_to_payload(row.uplink_kbps);
-        match row.role {
-            PeerRole::Origin => Node::Origin { uplink },
-            PeerRole::Viewer => {
-                Node::Viewer { uplink, downlink: convert_to_payload(row.downlink_kbps) }
+fn assert_scores(audiences: &[Audience], limits: &Limits) {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let seed_count = (core_count / CORES_PER_SEED).clamp(1, MAX_SEED_COUNT);
+    let mut shortfalls = Vec::new();
+    for audience in audiences {
+        for seed in 1..=seed_count as u64 {
+            for (name, value, minimum) in list_scores(audience, seed, limits) {
+                let line = format!(
+                    "{}, seed {seed}: {name} is {value:.4}, expected at least {minimum}",
+                    audience.name
+                );
+                println!("{line}");
+                shortfalls.extend((!(minimum..).contains(&value)).then_some(line));
             }
         }
-    });
-    assert_eq!(nodes.len(), 1 + VIEWER_COUNT);
-    Overlay::connect_all(nodes.collect(), &records.run.layer_kbps)
+    }
+    assert!(shortfalls.is_empty(), "{}", shortfalls.join("\n"));
 }
 
-/// Returns, for each layer, the mean number of viewers that play it in [`SCORED_CHUNKS`].
-fn count_receivers(records: &RunRecords) -> [f64; LAYER_COUNT] {
-    std::array::from_fn(|layer| {
-        let digits = records
-            .playback
-            .iter()
-            .flat_map(|row| (row.first_chunk as usize..).zip(row.layers.bytes()));
-        let played = digits.filter(|&(chunk, digit)| {
-            SCORED_CHUNKS.contains(&chunk) && usize::from(digit - b'0') > layer
-        });
-        played.count() as f64 / SCORED_CHUNKS.len() as f64
-    })
+/// Returns the name, value and lower limit of each score.
+fn list_scores(audience: &Audience, seed: u64, limits: &Limits) -> Vec<(String, f64, f64)> {
+    let scenario = audience.build_scenario(seed);
+    let measurement = measure_scenario(&scenario, SCORED_SECONDS);
+    let optimum =
+        solve_optimum(&measurement.nodes, &scenario.layer_kbps.map(f64::from), LAYER_WEIGHTS);
+    let (played, best) = (measurement.rates, optimum.rates);
+    println!("seed {seed}: kbit/s by layer {:.0?}, optimum {:.0?}", played.0, best.0);
+    let mut scores = vec![
+        ("rate ratio".to_owned(), played.sum_rates() / best.sum_rates(), limits.rate_ratio),
+        (
+            "value ratio".to_owned(),
+            played.compute_value() / best.compute_value(),
+            limits.value_ratio,
+        ),
+        ("base-layer ratio".to_owned(), played.0[0] / best.0[0], limits.base_layer_ratio),
+    ];
+    let prices_by_dual = group_prices_by_dual(&measurement, &optimum);
+    assert_eq!(
+        prices_by_dual.len(),
+        audience.dual_count,
+        "seed {seed}: {:?}",
+        prices_by_dual.keys()
+    );
+    assert!(prices_by_dual.keys().any(|&dual| dual > 0), "seed {seed}: uplink is not scarce");
+    for (&dual, prices) in &prices_by_dual {
+        let mean_price = prices.iter().sum::<f64>() / prices.len() as f64;
+        println!(
+            "seed {seed}: {} uplinks of dual {dual} have mean price {mean_price:.0}",
+            prices.len()
+        );
+        for (&lower_dual, lower_prices) in prices_by_dual.range(..dual) {
+            let name = format!("concordance of duals {lower_dual} and {dual}");
+            let minimum = (limits.concordance_overrides.iter())
+                .find(|(duals, _)| *duals == [lower_dual, dual])
+                .map_or(limits.concordance, |&(_, minimum)| minimum);
+            scores.push((name, compute_concordance(lower_prices, prices), minimum));
+        }
+    }
+    scores
+}
+
+/// A dual is 0 or the weight of a layer, so it is an integer.
+fn group_prices_by_dual(measurement: &Measurement, optimum: &Optimum) -> BTreeMap<u32, Vec<f64>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for &(peer, price) in &measurement.viewer_prices {
+        groups.entry(optimum.duals[peer].round() as u32).or_default().push(price);
+    }
+    groups
+}
+
+fn compute_concordance(lower_prices: &[f64], higher_prices: &[f64]) -> f64 {
+    let pairs = lower_prices
+        .iter()
+        .flat_map(|lower| higher_prices.iter().map(move |higher| (lower, higher)));
+    let score: f64 = pairs
+        .map(|(lower, higher)| f64::from(lower < higher).midpoint(f64::from(lower <= higher)))
+        .sum();
+    score / (lower_prices.len() * higher_prices.len()) as f64
 }

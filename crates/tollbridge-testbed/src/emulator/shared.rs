@@ -12,8 +12,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
-use tollbridge_netem::TrueState;
-use tollbridge_proto::{Bitrate, Duration, Fault, Instant};
+use tollbridge_netem::{Fault, TrueState};
+use tollbridge_proto::{Bitrate, Duration, Instant};
 
 /// Keeps a stored clock offset positive, so that 0 can stand for "no sample".
 const OFFSET_BIAS: u64 = 1 << 62;

@@ -109,7 +109,8 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
     while node.run_once()? {
         if fault != node.get_socket_mut().get_state().fault {
             fault = node.get_socket_mut().get_state().fault;
-            node.set_fault(fault);
+            let seed = specification.emulator.link.0.into();
+            node.set_plaintext_hook(fault.map(|fault| fault.create_hook(seed)));
         }
         let now = read_clock();
         while next_sample <= now {

@@ -258,9 +258,8 @@ impl Supervisor {
                 self.record_lateness(start_time, read_at);
             }
             Output::Sample(sample) => {
-                let base_stripes = sample.status.stripes.iter().filter(|stripe| stripe.layer == 0);
-                member.base_subtree_size =
-                    base_stripes.map(|stripe| stripe.subtree_size).max().unwrap_or(0);
+                let base = sample.status.stripes.iter().find(|stripe| stripe.layer == 0);
+                member.base_subtree_size = base.map_or(0, |base| base.subtree_size);
             }
             Output::Chunk(_) | Output::LayoutChange(_) => {}
             Output::Invalid(error) => self.failures.push(format!("peer {peer}: {error}")),

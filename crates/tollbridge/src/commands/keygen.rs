@@ -34,7 +34,7 @@ pub struct Arguments {
     /// The public address of one origin, or its several addresses separated by commas
     #[arg(long, required = true, value_name = "HOST:PORT", value_parser = parse_origin)]
     origin: Vec<OriginAddresses>,
-    /// Time from the publication of a chunk to its playout
+    /// Time from the publication of a chunk to its playout, 2000 to 10000
     #[arg(long, default_value_t = 3000, value_name = "MS")]
     playout_delay_ms: u32,
     /// Admit only viewers that hold a token from `tollbridge token`

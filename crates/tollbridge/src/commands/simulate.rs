@@ -88,10 +88,10 @@ impl ScenarioOverrides {
     }
 }
 
-/// Reads a scenario whose playout delay is one that a stream descriptor allows.
+/// Reads a scenario, and treats its playout delay as that of a stored stream descriptor.
 pub fn read_scenario_file(path: &Path) -> anyhow::Result<Scenario> {
-    let scenario = Scenario::load_file(path)?;
-    Descriptor::validate_playout_delay(scenario.playout_delay_ms)
+    let mut scenario = Scenario::load_file(path)?;
+    scenario.playout_delay_ms = Descriptor::upgrade_playout_delay(scenario.playout_delay_ms)
         .with_context(|| format!("invalid scenario {}", path.display()))?;
     Ok(scenario)
 }

@@ -11,9 +11,6 @@ pub struct ProtocolArguments {
     /// Mechanisms to turn off in every peer, to measure what they gain
     #[arg(long, value_name = "MECHANISMS", value_delimiter = ',')]
     disable: Vec<Mechanism>,
-    /// Number of stripes in the base layer
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
-    base_stripes: Option<u8>,
     /// Let the publisher fit the three middle layer rates to the audience
     #[arg(long)]
     adapt_layer_rates: bool,
@@ -22,29 +19,23 @@ pub struct ProtocolArguments {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Mechanism {
     Prices,
-    Admission,
-    Damping,
-    Insertion,
-    Standby,
-    NeighbourRepair,
+    Push,
+    Pull,
+    Window,
 }
 
 impl ProtocolArguments {
     /// Returns the options of one simulation on `thread_count` threads.
     pub fn build_options(&self, thread_count: usize) -> Options {
-        let defaults = Options::default();
         let is_enabled = |mechanism| !self.disable.contains(&mechanism);
         Options {
             thread_count,
             mechanisms: Mechanisms {
                 prices: is_enabled(Mechanism::Prices),
-                admission: is_enabled(Mechanism::Admission),
-                damping: is_enabled(Mechanism::Damping),
-                insertion: is_enabled(Mechanism::Insertion),
-                standby: is_enabled(Mechanism::Standby),
-                neighbour_repair: is_enabled(Mechanism::NeighbourRepair),
+                push: is_enabled(Mechanism::Push),
+                pull: is_enabled(Mechanism::Pull),
+                window: is_enabled(Mechanism::Window),
             },
-            base_stripe_count: self.base_stripes.map_or(defaults.base_stripe_count, usize::from),
             adapt_layer_rates: self.adapt_layer_rates,
         }
     }

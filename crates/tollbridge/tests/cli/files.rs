@@ -32,7 +32,7 @@ fn bad_flags_and_files_are_named() {
     for (arguments, expected) in [
         ("keygen -o new --origin 127.0.0.1", &["--origin", "HOST:PORT"][..]),
         ("keygen -o new --origin [::1]:7 --origin [::1]:7", &["--origin", "twice"]),
-        ("keygen -o new --origin [::1]:7 --playout-delay-ms 5", &["playout_delay_ms", "1000"]),
+        ("keygen -o new --origin [::1]:7 --playout-delay-ms 5", &["playout_delay_ms", "2000"]),
         ("view absent.toml", &["absent.toml", "No such file"]),
         ("view large.toml", &["large.toml", "larger than"]),
         ("view tollbridge://AQID", &["incomplete or mistyped"]),
@@ -107,7 +107,7 @@ fn scenarios_and_descriptors_allow_the_same_playout_delays() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let scenario = include_str!("../../../../scenarios/smoke.toml");
     fs::write(stream.get_path("smoke.toml"), scenario).unwrap();
-    for (delay_ms, is_valid) in [(999, false), (1_000, true), (10_000, true), (10_001, false)] {
+    for (delay_ms, is_valid) in [(999, false), (2_000, true), (10_000, true), (10_001, false)] {
         let text = format!("playout_delay_ms = {delay_ms}\n{scenario}");
         fs::write(stream.get_path("delay.toml"), text).unwrap();
         for arguments in [
@@ -118,9 +118,44 @@ fn scenarios_and_descriptors_allow_the_same_playout_delays() {
             if is_valid {
                 assert!(stream.run_command(&arguments).status.success(), "{arguments}");
             } else {
-                assert_error(&stream, &arguments, &["playout_delay_ms: expected 1000 to 10000"]);
+                assert_error(&stream, &arguments, &["playout_delay_ms: expected 2000 to 10000"]);
             }
         }
+    }
+}
+
+#[test]
+fn playout_delay_below_two_seconds_is_refused_as_a_flag_and_raised_in_a_scenario_file() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let scenario = include_str!("../../../../scenarios/smoke.toml");
+    fs::write(stream.get_path("short.toml"), format!("playout_delay_ms = 1000\n{scenario}"))
+        .unwrap();
+    let simulate = "simulate short.toml --viewers 4 --output run";
+    for command in ["keygen -o new --origin [::1]:7", simulate] {
+        let arguments = format!("{command} --playout-delay-ms 1999");
+        assert_error(&stream, &arguments, &["playout_delay_ms: expected 2000 to 10000"]);
+    }
+
+    let output = stream.run_command(&format!("{simulate} --log-level warn"));
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{log}");
+    assert!(log.contains("playout_delay_ms: 1000 is below the minimum; using 2000"), "{log}");
+    let run: serde_json::Value =
+        serde_json::from_slice(&fs::read(stream.get_path("run/run.json")).unwrap()).unwrap();
+    assert_eq!(run["playout_delay_ms"], 2000);
+}
+
+#[test]
+fn descriptor_with_a_playout_delay_of_one_second_runs_at_two_on_every_node() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let path = stream.get_path("stream.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("playout_delay_ms = 3000", "playout_delay_ms = 1000")).unwrap();
+    let nodes = [stream.start_origin(0, ""), stream.start_publisher(""), stream.start_viewer("")];
+    nodes[2].wait_for_status("the viewer plays", |status| status.played_layer_count > 0);
+    for node in &nodes {
+        let status: serde_json::Value = serde_json::from_str(&node.get_text("/status").1).unwrap();
+        assert_eq!(status["playout_delay_ms"], 2000);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The commands that run the simulator, and the metrics that the protocol must keep in it.
 
+mod audiences;
 mod evaluate;
 mod regression;
 mod simulate;

@@ -7,3 +7,4 @@ mod addresses;
 mod harness;
 mod health;
 mod host_names;
+mod upload_limit;

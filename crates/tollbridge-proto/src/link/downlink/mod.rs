@@ -5,12 +5,14 @@ mod limit;
 mod loss;
 mod overload;
 mod plausibility;
+mod queue;
 
 use dispersion::Dispersion;
 use limit::Limit;
 use loss::LossDetector;
 use overload::OverloadDetector;
 use plausibility::PlausibilityCheck;
+use queue::SharedQueue;
 
 use super::path::Arrival;
 use super::{LinkLoad, track_median};
@@ -36,6 +38,12 @@ const OUTAGE_LOSS_DURATION: Duration = Duration::from_millis(600);
 /// The loss on most paths that shows an overload, alone and with an estimate near the load.
 const MAX_LOSS: f64 = 0.15;
 const MAX_LOSS_WHEN_FULL: f64 = 0.04;
+/// A queue delay that shows an overload if it lasts for `STANDING_QUEUE_DURATION`.
+const STANDING_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// The time for which a queue may stand before it counts as an overload.
+const STANDING_QUEUE_DURATION: Duration = Duration::from_millis(1_500);
+/// A queue that has just drained counts as shared if it reached this delay.
+const MIN_RECENT_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
 /// The receiving side of a link.
 #[derive(Debug, Clone)]
@@ -55,6 +63,9 @@ pub(super) struct Downlink {
     overload: OverloadDetector,
     loss: LossDetector,
     plausibility: PlausibilityCheck,
+    queue: SharedQueue,
+    /// When the queue was last short.
+    drained_at: Instant,
     limit: Limit,
 }
 
@@ -86,6 +97,8 @@ impl Downlink {
             overload: OverloadDetector::default(),
             loss: LossDetector::new(now),
             plausibility: PlausibilityCheck::default(),
+            queue: SharedQueue::default(),
+            drained_at: now,
             limit: Limit::default(),
         };
         downlink.set_capacity(INITIAL_CAPACITY);
@@ -117,15 +130,20 @@ impl Downlink {
             self.loss = LossDetector::new(now + OUTAGE_LOSS_DURATION);
         }
         let timing = Timing { gap, excess, jitter: self.jitter, ends_outage };
+        self.queue.handle_arrival(now, arrival, excess);
         self.dispersion.handle_arrival(now, arrival, timing, self.subscribed);
         self.plausibility.record_packet(arrival.wire_bytes);
         self.loss.handle_arrival(now, arrival);
         if let Some(rate) = self.overload.handle_arrival(now, arrival, timing, self.subscribed) {
             self.handle_overload(now, rate);
         }
-        if self.overload.has_long_queue() {
+        if self.overload.has_long_queue() && self.is_queue_shared(now) {
             self.congestion_end = now + CONGESTION_DURATION;
         }
+    }
+
+    pub fn handle_stray_packet(&mut self, now: Instant, wire_bytes: u32) {
+        self.queue.record_bytes(now, wire_bytes);
     }
 
     pub fn update(&mut self, now: Instant, load: &LinkLoad) {
@@ -143,11 +161,21 @@ impl Downlink {
                 estimate = None;
             }
         }
+        // A load that only just fits never drains its queue, and shows no deficit either.
+        if self.queue.get_delay(now) < STANDING_QUEUE_DELAY {
+            self.drained_at = now;
+        } else if now - self.drained_at > STANDING_QUEUE_DURATION {
+            self.drained_at = now;
+            self.limit.handle_overload(now, self.subscribed);
+        }
         let assumed = INITIAL_CAPACITY.max(self.subscribed * 4);
         match estimate {
             Some(estimate) => self.set_capacity(estimate.rate),
             // No packet waits, so the link is faster than the bursts that reach it.
-            None if self.capacity < assumed && !self.is_congested(now) => {
+            None if self.capacity < assumed
+                && !self.is_congested(now)
+                && (load.next_layer.is_some() || self.capacity > INITIAL_CAPACITY / 4) =>
+            {
                 self.set_capacity(self.capacity.scale_by(1.02))
             }
             None => {}
@@ -183,12 +211,25 @@ impl Downlink {
     }
 
     pub fn get_queue_delay(&self, now: Instant) -> Duration {
-        self.overload.get_queue_delay() - (now - self.last_arrival_time)
+        self.queue.get_delay(now)
+    }
+
+    /// Returns whether every recent packet has waited, as in any overload of this link.
+    fn is_queue_shared(&self, now: Instant) -> bool {
+        self.queue.get_delay(now) >= MAX_JITTER
+            || self.queue.get_recent_delay(now) >= MIN_RECENT_QUEUE_DELAY
     }
 
     fn handle_overload(&mut self, now: Instant, measured: Bitrate) {
+        if !self.is_queue_shared(now) {
+            return;
+        }
         let has_long_queue = self.overload.has_long_queue();
-        let Some(rate) = self.plausibility.bound_capacity(now, measured, has_long_queue) else {
+        let Some(rate) = self.plausibility.bound_capacity(
+            now,
+            measured.max(queue::MIN_BUSY_RATE),
+            has_long_queue,
+        ) else {
             return;
         };
         self.set_capacity(rate);
@@ -203,3 +244,6 @@ impl Downlink {
             capacity.scale_by(BUSY_SHARE).get_transfer_time(1_000).as_micros();
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -57,8 +57,10 @@ impl BudgetPolicy {
         silence: Option<Duration>,
     ) -> UplinkBudget {
         let max_rate = self.max_rate.unwrap_or(f32::INFINITY);
+        // A large error counts more than once, since a slot that is lost again interrupts a subtree.
+        let error_count = ADMISSION_ERROR_COUNT + (1.2 * rate_error).min(1.44);
         let admitted_rate =
-            ADMITTED_SHARE * (rate * (-ADMISSION_ERROR_COUNT * rate_error).exp()).min(max_rate);
+            ADMITTED_SHARE * (rate * (-error_count * rate_error).exp()).min(max_rate);
         let halving_count =
             convert_to_millis(silence.unwrap_or_default() - SILENCE_GRACE) / SILENT_HALVING_MS;
         let tolerated_rate =

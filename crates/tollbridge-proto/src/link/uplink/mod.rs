@@ -35,8 +35,6 @@ const THIN_RATE: Bitrate = Bitrate::from_kbps(700);
 const BURST_PACKET_COUNT: u32 = 6;
 /// A report that ends a silence with a delay above this confirms a collapse.
 const COLLAPSE_DELAY_MS: f32 = 150.0;
-/// A silence is remembered for this long, because a collapsed uplink still passes single probes.
-const SILENCE_MEMORY: Duration = Duration::from_secs(1);
 /// One overflow scales the rate by at least this.
 const MIN_OVERFLOW_FACTOR: f32 = 0.5;
 
@@ -55,7 +53,6 @@ pub(super) struct Uplink {
     is_queue_unknown: bool,
     /// Since when no report has arrived although many are overdue.
     silence_start: Option<Instant>,
-    silence_memory_end: Instant,
     collapse: CollapseHistory,
     overflow: OverflowDetector,
     padding: Padding,
@@ -75,7 +72,6 @@ impl Uplink {
             has_new_observation: false,
             is_queue_unknown: false,
             silence_start: None,
-            silence_memory_end: now,
             collapse: CollapseHistory::default(),
             overflow: OverflowDetector::default(),
             padding: Padding::default(),
@@ -203,8 +199,12 @@ impl Uplink {
         self.overflow.ignore_episode(now);
     }
 
-    pub fn was_silent(&self, now: Instant) -> bool {
-        now < self.silence_memory_end
+    /// Restarts the estimate from `limit`, if it is higher.
+    pub fn limit_estimate(&mut self, now: Instant, limit: Bitrate) {
+        if limit < self.get_capacity() {
+            self.restart_estimate(now, convert_to_bytes_per_ms(limit), 0.0);
+            self.apply_estimate(now);
+        }
     }
 
     pub fn is_thin(&self) -> bool {
@@ -214,9 +214,6 @@ impl Uplink {
     fn check_losses(&mut self, now: Instant) {
         self.silence_start =
             loss::is_silent(now, &self.log).then(|| self.silence_start.unwrap_or(now));
-        if self.silence_start.is_some() {
-            self.silence_memory_end = now + SILENCE_MEMORY;
-        }
         if let Some(lost_share) = self.overflow.detect_overflow(now) {
             // The losses are those of the recent rate, which the fit may have lowered since.
             let rate = self.policy.get_recent_rate() * (1.0 - lost_share).max(MIN_OVERFLOW_FACTOR);

@@ -8,12 +8,13 @@ use tollbridge_proto::audience::AudienceSummary;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::{Epoch, Timeline};
 use tollbridge_proto::wire::{
-    Advertisement, Bid, Block, Claim, ClockReport, EpochState, FeedStatus, Message, PeerTag, Pong,
+    Advertisement, Bid, Block, ClockReport, Demand, EpochState, FeedStatus, Message, PeerTag, Pong,
     Query, Reachability, StripeSet, TreePath,
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 23;
+pub const MESSAGE_CODE_COUNT: u8 = 21;
+pub const CLOSE_CODE: u8 = 19;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
 /// appear only inside messages: no test here opens a socket.
@@ -55,31 +56,35 @@ impl<'a> Generator<'a, '_> {
             }),
             1 => Message::Padding(self.generate_body()?),
             REPORT_CODE => self.generate_report()?,
-            3 => Message::Heartbeat { stalled: self.generate_stripe_set()? },
-            4 => Message::Bid(self.generate_bid()?),
-            5 => Message::Grant { stripe, path: self.generate_path()?, newest_chunk: chunk },
-            6 => Message::Refuse { stripe, is_full: flag },
-            7 => Message::Revoke { stripe, is_draining: flag },
-            8 => Message::Renew((0..stripe).map(|_| self.generate_claim()).collect::<Result<_>>()?),
-            9 => Message::Advance { stripe, first_chunk: chunk },
-            10 => Message::Request { stripe, chunk, blocks: self.generate_number()? },
-            11 => Message::Unavailable { stripe, chunk },
-            12 => Message::Advertisement(self.generate_advertisement()?),
-            13 => Message::Query(Query {
-                bid: self.generate_bid()?,
+            3 => Message::Bids((0..stripe).map(|_| self.generate_bid()).collect::<Result<_>>()?),
+            4 => Message::Grant { stripe, path: self.generate_path()? },
+            5 => Message::Revoke { stripe, is_draining: flag },
+            6 => Message::Request {
+                demand: self.generate_demand()?,
+                chunk,
+                blocks: self.generate_number()?,
+            },
+            7 => Message::Decline { stripe, chunk, is_held: flag },
+            8 => Message::Advertisement(self.generate_advertisement()?),
+            9 => Message::Query(Query {
+                demand: self.generate_demand()?,
+                subtree_size: self.generate_number()? as u16,
+                reachability: self.generate_reachability()?,
                 offer_count: self.generate_number()? as u8,
             }),
-            14 => Message::Offer {
+            10 => Message::Offer {
                 contact: self.generate_contact()?,
                 advertisement: self.generate_advertisement()?,
             },
-            15 => Message::Introduce { key: self.generate_key()? },
-            16 => Message::Punch(self.generate_contact()?),
-            17 => Message::Ping { sent_at: self.generate_duration()? },
-            18 => Message::Pong(self.generate_pong()?),
-            19 => Message::ObservedAddress(self.generate_address()?),
-            20 => Message::Audience(Box::new(self.generate_audience()?)),
-            21 => Message::Close,
+            11 => Message::Introduce { key: self.generate_key()? },
+            12 => Message::Punch(self.generate_contact()?),
+            13 => Message::DialBackRequest,
+            14 => Message::DialBack(self.generate_contact()?),
+            15 => Message::Ping { sent_at: self.generate_duration()? },
+            16 => Message::Pong(self.generate_pong()?),
+            17 => Message::ObservedAddress(self.generate_address()?),
+            18 => Message::Audience(Box::new(self.generate_audience()?)),
+            CLOSE_CODE => Message::Close,
             _ => Message::Feed(FeedStatus {
                 sent_at: self.generate_duration()?,
                 echo: Some(self.generate_duration()?),
@@ -163,21 +168,26 @@ impl<'a> Generator<'a, '_> {
         self.input.choose(&values).copied()
     }
 
-    fn generate_claim(&mut self) -> Result<Claim> {
-        Ok(Claim {
-            stripe: self.generate_stripe()?,
-            is_playing: self.input.arbitrary()?,
-            subtree_size: self.generate_number()? as u16,
-        })
+    fn generate_option<T>(&mut self, generate: fn(&mut Self) -> Result<T>) -> Result<Option<T>> {
+        self.input.ratio(3, 4)?.then(|| generate(self)).transpose()
+    }
+
+    /// Returns a value or a price.
+    fn generate_value(&mut self) -> Result<u16> {
+        Ok(self.generate_number()? as u16)
+    }
+
+    fn generate_demand(&mut self) -> Result<Demand> {
+        Ok(Demand { stripe: self.generate_stripe()?, value: self.generate_value()? })
     }
 
     fn generate_bid(&mut self) -> Result<Bid> {
         Ok(Bid {
-            claim: self.generate_claim()?,
-            is_voluntary: self.input.arbitrary()?,
-            spare_slot_count: self.generate_number()? as u8,
-            reachability: self.generate_reachability()?,
-            first_chunk: self.generate_chunk()?,
+            demand: self.generate_demand()?,
+            subtree_size: self.generate_number()? as u16,
+            is_relay: self.input.arbitrary()?,
+            max_price: self.generate_option(Self::generate_value)?,
+            first_chunk: self.generate_option(Self::generate_chunk)?,
         })
     }
 
@@ -185,14 +195,15 @@ impl<'a> Generator<'a, '_> {
         let mut advertisement = Advertisement::default();
         advertisement.budget_kbps = self.generate_number()? as u32;
         advertisement.spare_kbps = self.generate_number()? as u32;
-        advertisement.price = self.generate_number()? as u16;
-        advertisement.lowest_rank = self.input.arbitrary()?;
-        advertisement.unmet_layer = Some(self.generate_number()? as u8).filter(|&layer| layer != 7);
-        advertisement.preferred = self.generate_stripe_set()?;
-        advertisement.base_root = PeerTag::from(&self.generate_key()?);
+        advertisement.price = self.generate_value()?;
+        advertisement.lowest_value = self.generate_option(Self::generate_value)?;
+        advertisement.debt_ms = self.generate_number()? as u16;
+        advertisement.unmet = self.generate_option(Self::generate_demand)?;
+        advertisement.subscribable = self.generate_stripe_set()?;
+        advertisement.unseeded = self.generate_stripe_set()?;
         advertisement.reachability = self.generate_reachability()?;
         for stripe in self.generate_stripe_set()?.iter() {
-            advertisement.set_distance(stripe, self.generate_duration()?);
+            advertisement.set_lag(stripe, self.generate_duration()?);
         }
         Ok(advertisement)
     }

@@ -10,7 +10,7 @@ use tollbridge_proto::link::Stamp;
 use tollbridge_proto::wire::{Advertisement, Message, StripeSet, TreePath};
 use tollbridge_proto::{Duration, Instant};
 
-use super::generator::{Generator, MESSAGE_CODE_COUNT};
+use super::generator::{CLOSE_CODE, Generator, MESSAGE_CODE_COUNT};
 use super::swarm::{NODE_COUNT, ORIGIN, PUBLISHER, Swarm};
 
 /// Received plaintexts that are kept for replay and mutation.
@@ -47,12 +47,13 @@ impl Script {
             let mut rest = &plaintext[Stamp::BYTES..];
             while !rest.is_empty() {
                 let message = Message::decode(&mut rest).expect("a peer sends valid messages");
-                if let Message::Bid(bid) = message
+                if let Message::Bids(bids) = message
                     && self.grants_bids
                 {
-                    let (stripe, newest_chunk) = (bid.claim.stripe, self.swarm.next_chunk);
-                    let grant = Message::Grant { stripe, path: TreePath::default(), newest_chunk };
-                    self.send_message(sender, &grant);
+                    for bid in bids.iter().filter(|bid| bid.max_price.is_some()) {
+                        let (stripe, path) = (bid.demand.stripe, TreePath::default());
+                        self.send_message(sender, &Message::Grant { stripe, path });
+                    }
                 }
             }
             self.captured.truncate(CAPTURE_CAPACITY - 1);
@@ -97,10 +98,11 @@ impl Script {
         let known_keys = &self.swarm.keys;
         let mut generator = Generator { input, live_chunk: self.swarm.next_chunk, known_keys };
         for _ in 0..message_count {
-            // `Close` has the last code. It is rare, because it undoes all other messages.
-            let code_count = MESSAGE_CODE_COUNT - u8::from(generator.input.ratio(7, 8)?);
-            let code = generator.input.int_in_range(0..=code_count - 1)?;
-            generator.generate_message(code)?.encode(&mut plaintext);
+            let code = generator.input.int_in_range(0..=MESSAGE_CODE_COUNT - 1)?;
+            // `Close` is rare, because it undoes all other messages.
+            if code != CLOSE_CODE || generator.input.ratio(1, 8)? {
+                generator.generate_message(code)?.encode(&mut plaintext);
+            }
         }
         for _ in 0..if copy_count > 76 { copy_count } else { 1 } {
             self.swarm.send_plaintext(target, &plaintext);
@@ -136,7 +138,7 @@ impl Script {
 pub fn build_ideal_advertisement() -> Message<'static> {
     let mut advertisement = Advertisement::default();
     (advertisement.budget_kbps, advertisement.spare_kbps) = (100_000, 100_000);
-    advertisement.preferred = StripeSet::from_count(StripeSet::CAPACITY);
-    (0..StripeSet::CAPACITY).for_each(|stripe| advertisement.set_distance(stripe, Duration::ZERO));
+    advertisement.subscribable = StripeSet::from_count(StripeSet::CAPACITY);
+    (0..StripeSet::CAPACITY).for_each(|stripe| advertisement.set_lag(stripe, Duration::ZERO));
     Message::Advertisement(advertisement)
 }

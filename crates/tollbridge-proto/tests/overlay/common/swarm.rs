@@ -26,7 +26,7 @@ pub const STEP: Duration = Duration::from_millis(10);
 pub const PUBLISHER: usize = 0;
 pub const ORIGIN: usize = 1;
 pub const NODE_COUNT: usize = 4;
-const HOSTILE: usize = NODE_COUNT;
+pub const HOSTILE: usize = NODE_COUNT;
 /// Wakes at one instant after which a real event loop would be spinning.
 const MAX_WAKE_COUNT: usize = 10;
 const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
@@ -192,7 +192,7 @@ impl Swarm {
     }
 }
 
-fn get_address(index: usize) -> SocketAddr {
+pub fn get_address(index: usize) -> SocketAddr {
     (Ipv4Addr::new(198, 51, 100, 1 + index as u8), 7000).into()
 }
 

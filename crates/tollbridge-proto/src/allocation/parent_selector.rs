@@ -1,0 +1,370 @@
+//! The shortest-path step: for each stripe, a viewer bids at the supplier that costs least.
+
+use smallvec::SmallVec;
+
+use super::value;
+use super::{Need, Supplier};
+use crate::parameters::Deadlines;
+use crate::session::SessionId;
+use crate::stream::MAX_STRIPE_COUNT;
+use crate::wire::{Bid, StripeSet, TreePath};
+use crate::{CHUNK_DURATION, Duration, Instant};
+
+/// The weight of one segment in a parent's delivery ratio.
+const DELIVERY_GAIN: f32 = 0.07;
+/// A parent below this delivery ratio is replaced: six late segments in a row reach it.
+const MIN_DELIVERY_RATIO: f32 = 0.65;
+/// A supplier that refuses a stripe, or does not answer, gets no bid for it for this long.
+const REFUSAL_BACKOFF: Duration = Duration::from_secs(1);
+/// The same for a parent that was replaced for its delivery ratio.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(15);
+/// A parent is left voluntarily no sooner than this after its grant.
+const MIN_PARENT_DURATION: Duration = Duration::from_secs(2);
+/// A working base parent is left only for a supplier whose budget holds this many base stripes.
+const MIN_BASE_SLOT_COUNT: u64 = 6;
+/// The least gain for which a working parent is left.
+const MOVE_COST: f32 = 450.0;
+/// The cost that each parent change adds to the viewer's next moves.
+const CHANGE_COST: f32 = 100.0;
+/// The cost that each second with a parent adds to leaving it.
+const TENURE_COST_PER_SECOND: f32 = 10.0;
+/// The time constant with which a parent change stops raising the cost of the next.
+const CHANGE_DECAY_DURATION: Duration = Duration::from_secs(20);
+
+/// The supplier that pushes a stripe.
+#[derive(Debug, Clone, Copy)]
+pub struct Parent {
+    pub id: SessionId,
+    /// The parent pushes from this chunk on.
+    pub first_chunk: u32,
+    /// The smoothed share of its segments that were verified before any other holder's.
+    delivery_ratio: f32,
+    is_draining: bool,
+    is_audible: bool,
+    granted_at: Instant,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct PendingBid {
+    id: SessionId,
+    max_price: u16,
+    first_chunk: u32,
+    sent_at: Instant,
+    expires_at: Instant,
+}
+
+#[derive(Debug, Clone, Default)]
+struct Subscription {
+    parent: Option<Parent>,
+    bid: Option<PendingBid>,
+    /// The relays above this viewer, as the last parent reported them.
+    path: TreePath,
+    has_had_parent: bool,
+    /// Suppliers that get no bid, each until a time.
+    backoffs: SmallVec<[(SessionId, Instant); 2]>,
+}
+
+/// The effect of a grant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Attachment {
+    /// The time from the bid to the grant.
+    pub round_trip: Duration,
+    /// Whether the stripe had another parent before.
+    pub is_parent_change: bool,
+}
+
+/// The parent and the pending bid of each stripe.
+#[derive(Debug)]
+pub struct ParentSelector {
+    /// Indexed by stripe.
+    subscriptions: Vec<Subscription>,
+    /// The neighbours whose bids have changed since they were last told.
+    changed: SmallVec<[SessionId; 4]>,
+    /// The cost that recent parent changes add to a move, as of a time.
+    change_cost: (Instant, f32),
+    random: fastrand::Rng,
+}
+
+impl ParentSelector {
+    pub fn new(random: fastrand::Rng) -> Self {
+        let subscriptions = vec![Subscription::default(); MAX_STRIPE_COUNT];
+        Self { subscriptions, changed: SmallVec::new(), change_cost: (Instant::ZERO, 0.0), random }
+    }
+
+    pub fn get_parent(&self, stripe: usize) -> Option<&Parent> {
+        self.subscriptions[stripe].parent.as_ref()
+    }
+
+    pub fn is_parent(&self, stripe: usize, id: SessionId) -> bool {
+        self.get_parent(stripe).is_some_and(|parent| parent.id == id)
+    }
+
+    /// Returns whether `id` is the parent of `stripe`, or has a bid for it to answer.
+    pub fn is_supplier(&self, stripe: usize, id: SessionId) -> bool {
+        self.is_parent(stripe, id) || self.get_bid_receiver(stripe) == Some(id)
+    }
+
+    /// Returns whether `stripe` has a parent that need not be replaced.
+    pub fn has_working_parent(&self, stripe: usize) -> bool {
+        self.get_parent(stripe).is_some_and(|parent| {
+            parent.delivery_ratio >= MIN_DELIVERY_RATIO && !parent.is_draining && parent.is_audible
+        })
+    }
+
+    /// Returns the supplier whose answer to a bid for `stripe` is pending.
+    pub fn get_bid_receiver(&self, stripe: usize) -> Option<SessionId> {
+        self.subscriptions[stripe].bid.map(|bid| bid.id)
+    }
+
+    /// Returns the first chunk that a push is expected for: from the parent if `is_parent_audible`,
+    /// or from the receiver of a pending bid.
+    pub fn get_push_start(&self, stripe: usize, is_parent_audible: bool) -> Option<u32> {
+        let subscription = &self.subscriptions[stripe];
+        let parent = subscription.parent.filter(|_| is_parent_audible);
+        parent.map(|parent| parent.first_chunk).or(subscription.bid.map(|bid| bid.first_chunk))
+    }
+
+    pub fn get_path(&self, stripe: usize) -> &TreePath {
+        &self.subscriptions[stripe].path
+    }
+
+    /// Returns the bid for `need` that `id` must get, with credit if `has_credit`.
+    pub fn build_bid(&self, id: SessionId, need: &Need, has_credit: bool) -> Option<Bid> {
+        let subscription = &self.subscriptions[need.stripe];
+        let (max_price, first_chunk) = match (subscription.parent, subscription.bid) {
+            (Some(parent), _) if parent.id == id => (None, parent.first_chunk),
+            (_, Some(bid)) if bid.id == id => (Some(bid.max_price), bid.first_chunk),
+            _ => return None,
+        };
+        Some(Bid {
+            demand: need.get_demand(),
+            subtree_size: need.subtree_size,
+            is_relay: need.is_relay(),
+            max_price,
+            first_chunk: has_credit.then_some(first_chunk),
+        })
+    }
+
+    /// Returns a neighbour that must be sent its bids.
+    pub fn poll_changed_supplier(&mut self) -> Option<SessionId> {
+        self.changed.pop()
+    }
+
+    /// Makes [`Self::poll_changed_supplier`] return `id`.
+    pub fn mark_changed(&mut self, id: SessionId) {
+        if !self.changed.contains(&id) {
+            self.changed.push(id);
+        }
+    }
+
+    /// Releases every stripe outside `stripes`.
+    pub fn retain_stripes(&mut self, stripes: StripeSet) {
+        for stripe in (0..MAX_STRIPE_COUNT).filter(|&stripe| !stripes.contains(stripe)) {
+            let Subscription { parent, bid, .. } = std::mem::take(&mut self.subscriptions[stripe]);
+            for id in parent.map(|parent| parent.id).into_iter().chain(bid.map(|bid| bid.id)) {
+                self.mark_changed(id);
+            }
+        }
+    }
+
+    /// Withdraws the bid for `stripe` if it has timed out, and returns its receiver and send time.
+    pub fn expire_bid(&mut self, now: Instant, stripe: usize) -> Option<(SessionId, Instant)> {
+        let bid = self.subscriptions[stripe].bid.take_if(|bid| now >= bid.expires_at)?;
+        self.start_backoff(now, stripe, bid.id, REFUSAL_BACKOFF);
+        self.mark_changed(bid.id);
+        Some((bid.id, bid.sent_at))
+    }
+
+    /// Bids for `need` at the cheapest of `suppliers`, and returns whether there is one. A working
+    /// parent is left only for a gain that exceeds the cost of the move.
+    pub fn place_bid(
+        &mut self,
+        now: Instant,
+        deadlines: &Deadlines,
+        (need, first_missing_chunk): (&Need, u32),
+        suppliers: &mut [Supplier<'_>],
+    ) -> bool {
+        let horizon = deadlines.get_horizon();
+        let Some(max_cost) = self.get_max_cost(now, need, horizon, suppliers) else { return false };
+        let subscription = &mut self.subscriptions[need.stripe];
+        subscription.backoffs.retain(|(_, until)| now < *until);
+        let is_eligible = |supplier: &&mut Supplier<'_>| {
+            subscription.parent.is_none_or(|parent| parent.id != supplier.id)
+                && (max_cost.is_infinite()
+                    || need.stripe > 0
+                    || u64::from(supplier.advertisement.budget_kbps)
+                        >= need.rate.as_kbps() * MIN_BASE_SLOT_COUNT)
+                && subscription.backoffs.iter().all(|(id, _)| *id != supplier.id)
+        };
+        let cheapest = (suppliers.iter_mut().filter(is_eligible))
+            .filter_map(|supplier| Some((supplier.get_cost(need, horizon)?, supplier)))
+            .map(|(cost, supplier)| {
+                (cost + supplier.sample_uncertainty(&mut self.random), supplier)
+            })
+            .min_by(|(left, _), (right, _)| left.total_cmp(right));
+        let Some((_, supplier)) = cheapest.filter(|(cost, _)| *cost < max_cost) else {
+            return false;
+        };
+        let lag = supplier.advertisement.get_lag(need.stripe).unwrap_or_default();
+        supplier.spare -= need.rate;
+        subscription.bid = Some(PendingBid {
+            id: supplier.id,
+            max_price: ((max_cost - supplier.get_delay_cost(need, horizon)) as u16).min(need.value),
+            first_chunk: first_missing_chunk
+                .max(deadlines.get_first_chunk_within(lag + CHUNK_DURATION)),
+            sent_at: now,
+            expires_at: now + supplier.timeout,
+        });
+        let id = supplier.id;
+        self.mark_changed(id);
+        true
+    }
+
+    /// Makes `id` the parent of `stripe` if it answers the pending bid, and releases the old one.
+    pub fn handle_grant(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+    ) -> Option<Attachment> {
+        let is_replaced_for_failure = !self.has_working_parent(stripe);
+        let subscription = &mut self.subscriptions[stripe];
+        let bid = subscription.bid.take_if(|bid| bid.id == id)?;
+        let is_parent_change = std::mem::replace(&mut subscription.has_had_parent, true);
+        let first_chunk = bid.first_chunk;
+        let parent = Parent {
+            id,
+            first_chunk,
+            delivery_ratio: 1.0,
+            is_draining: false,
+            is_audible: true,
+            granted_at: now,
+        };
+        if let Some(previous) = subscription.parent.replace(parent) {
+            self.mark_changed(previous.id);
+            if is_replaced_for_failure {
+                self.start_backoff(now, stripe, previous.id, FAILURE_BACKOFF);
+            }
+        }
+        if is_parent_change {
+            self.change_cost = (now, self.get_change_cost(now) + CHANGE_COST);
+        }
+        Some(Attachment { round_trip: now - bid.sent_at, is_parent_change })
+    }
+
+    /// Handles a refusal or the end of a subscription. Returns the round trip of a refused bid.
+    pub fn handle_revocation(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        stripe: usize,
+        is_draining: bool,
+    ) -> Option<Duration> {
+        if self
+            .get_parent(stripe)
+            .is_some_and(|parent| parent.id == id && parent.delivery_ratio < MIN_DELIVERY_RATIO)
+        {
+            self.start_backoff(now, stripe, id, FAILURE_BACKOFF);
+        }
+        let subscription = &mut self.subscriptions[stripe];
+        match &mut subscription.parent {
+            Some(parent) if parent.id == id && is_draining => parent.is_draining = true,
+            parent => drop(parent.take_if(|parent| parent.id == id)),
+        }
+        let bid = subscription.bid.take_if(|bid| bid.id == id)?;
+        self.start_backoff(now, stripe, id, REFUSAL_BACKOFF);
+        Some(now - bid.sent_at)
+    }
+
+    /// Records the path that the parent reports. A path that closes a loop ends the subscription.
+    pub fn set_path(&mut self, now: Instant, stripe: usize, path: &TreePath, is_loop: bool) {
+        let subscription = &mut self.subscriptions[stripe];
+        if !is_loop {
+            subscription.path.clone_from(path);
+        } else if let Some(parent) = subscription.parent.take() {
+            subscription.path = TreePath::default();
+            self.start_backoff(now, stripe, parent.id, REFUSAL_BACKOFF);
+            self.mark_changed(parent.id);
+        }
+    }
+
+    /// Records whether the parent of `stripe` has been heard from within its heartbeat timeout.
+    pub fn set_audible(&mut self, stripe: usize, is_audible: bool) {
+        if let Some(parent) = &mut self.subscriptions[stripe].parent {
+            parent.is_audible = is_audible;
+        }
+    }
+
+    /// Records whether the parent of `stripe` delivered a segment before another holder had to.
+    pub fn record_delivery(&mut self, stripe: usize, is_on_time: bool) {
+        if let Some(parent) = &mut self.subscriptions[stripe].parent {
+            parent.delivery_ratio +=
+                DELIVERY_GAIN * (f32::from(is_on_time) - parent.delivery_ratio);
+        }
+    }
+
+    /// Tells the parent of `stripe` to push nothing before `first_chunk`.
+    pub fn advance_credit(&mut self, stripe: usize, first_chunk: u32) {
+        if let Some(parent) = &mut self.subscriptions[stripe].parent {
+            parent.first_chunk = parent.first_chunk.max(first_chunk);
+            let id = parent.id;
+            self.mark_changed(id);
+        }
+        if let Some(bid) = &mut self.subscriptions[stripe].bid {
+            bid.first_chunk = bid.first_chunk.max(first_chunk);
+            let id = bid.id;
+            self.mark_changed(id);
+        }
+    }
+
+    pub fn remove_supplier(&mut self, id: SessionId) {
+        self.changed.retain(|other| *other != id);
+        for subscription in &mut self.subscriptions {
+            subscription.parent.take_if(|parent| parent.id == id);
+            subscription.bid.take_if(|bid| bid.id == id);
+            subscription.backoffs.retain(|(other, _)| *other != id);
+        }
+    }
+
+    /// Returns the cost that a new parent must stay below, or `None` if no bid is due. A parent
+    /// that is absent from `suppliers` is silent.
+    fn get_max_cost(
+        &self,
+        now: Instant,
+        need: &Need,
+        horizon: Duration,
+        suppliers: &[Supplier<'_>],
+    ) -> Option<f32> {
+        let subscription = &self.subscriptions[need.stripe];
+        if subscription.bid.is_some() {
+            return None;
+        }
+        let parent = subscription.parent.filter(|_| self.has_working_parent(need.stripe));
+        let find_supplier = |parent: Parent| suppliers.iter().find(|other| other.id == parent.id);
+        let Some((parent, supplier)) = parent.zip(parent.and_then(find_supplier)) else {
+            return Some(f32::INFINITY);
+        };
+        let delay_cost = match supplier.advertisement.subscribable.contains(need.stripe) {
+            true => supplier.get_delay_cost(need, horizon),
+            false => value::compute_delay_cost(need.lag, horizon, need.expected_subtree_size),
+        };
+        // A parent that has lasted is less likely to fail than an untried one.
+        let tenure = (now - parent.granted_at).min(CHANGE_DECAY_DURATION * 2).as_secs_f64() as f32;
+        let margin = MOVE_COST
+            + 0.3 * delay_cost
+            + self.get_change_cost(now)
+            + TENURE_COST_PER_SECOND * tenure;
+        (now - parent.granted_at >= MIN_PARENT_DURATION)
+            .then(|| f32::from(supplier.advertisement.price) + delay_cost - margin)
+    }
+
+    /// Returns the cost that damps voluntary moves while the viewer's parents keep changing.
+    fn get_change_cost(&self, now: Instant) -> f32 {
+        let (time, cost) = self.change_cost;
+        cost * (-(now - time).as_secs_f64() / CHANGE_DECAY_DURATION.as_secs_f64()).exp() as f32
+    }
+
+    fn start_backoff(&mut self, now: Instant, stripe: usize, id: SessionId, duration: Duration) {
+        self.subscriptions[stripe].backoffs.push((id, now + duration));
+    }
+}

@@ -1,0 +1,114 @@
+//! What a neighbour's uplink costs a viewer, by its advertisement.
+
+use super::value::{self, SEED_VALUE};
+use crate::session::SessionId;
+use crate::wire::{Advertisement, Demand};
+use crate::{Bitrate, CHUNK_DURATION, Duration};
+
+/// The time that a segment is expected to wait in the queues of one hop.
+const HOP_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// The range of the noise on a cost.
+const COST_NOISE: f32 = 150.0;
+
+/// What a viewer needs of one stripe.
+#[derive(Debug, Clone, Copy)]
+pub struct Need {
+    pub stripe: usize,
+    pub value: u16,
+    /// The rate on the wire.
+    pub rate: Bitrate,
+    /// Peers that receive the stripe through the viewer, itself included.
+    pub subtree_size: u16,
+    /// The same with the children that the viewer has uplink for.
+    pub expected_subtree_size: f32,
+    /// The age at which its segments arrive at present.
+    pub lag: Duration,
+}
+
+impl Need {
+    pub fn get_demand(&self) -> Demand {
+        Demand { stripe: self.stripe as u8, value: self.value }
+    }
+
+    /// Returns whether the viewer would pass the stripe on.
+    pub fn is_relay(&self) -> bool {
+        self.expected_subtree_size >= 1.5
+    }
+}
+
+/// A neighbour as a possible parent or holder. Within one round of decisions, the spare uplink and
+/// the debt include what this viewer has just asked for.
+#[derive(Debug, Clone, Copy)]
+pub struct Supplier<'a> {
+    pub id: SessionId,
+    pub advertisement: &'a Advertisement,
+    pub round_trip: Duration,
+    /// The time after which an answer counts as lost.
+    pub timeout: Duration,
+    /// The time since the neighbour's last packet.
+    pub silence: Duration,
+    pub spare: Bitrate,
+    pub debt: Duration,
+}
+
+impl<'a> Supplier<'a> {
+    pub fn new(id: SessionId, advertisement: &'a Advertisement) -> Self {
+        Self {
+            id,
+            advertisement,
+            round_trip: Duration::ZERO,
+            timeout: Duration::ZERO,
+            silence: Duration::ZERO,
+            spare: Bitrate::from_kbps(advertisement.spare_kbps.into()),
+            debt: Duration::from_millis(advertisement.debt_ms.into()),
+        }
+    }
+
+    /// Returns the price at which the supplier would grant `need`, if the viewer can pay it.
+    pub fn get_ask(&self, need: &Need) -> Option<u16> {
+        let advertisement = self.advertisement;
+        if !advertisement.subscribable.contains(need.stripe) {
+            return None;
+        }
+        let ask = match self.spare >= need.rate {
+            true => advertisement.price,
+            false => {
+                let outbidding =
+                    advertisement.lowest_value?.saturating_add(value::PREEMPTION_MARGIN);
+                outbidding.max(advertisement.price)
+            }
+        };
+        let is_seed = need.is_relay() && advertisement.unseeded.contains(need.stripe);
+        let ask = ask.saturating_sub(if is_seed { SEED_VALUE } else { 0 });
+        (ask <= need.value).then_some(ask)
+    }
+
+    /// Returns the time that the supplier's uplink takes for one mean segment of `rate`.
+    pub fn get_segment_time(&self, rate: Bitrate) -> Duration {
+        let budget = Bitrate::from_kbps(self.advertisement.budget_kbps.into());
+        budget.get_transfer_time(rate.get_transfer_bytes(CHUNK_DURATION))
+    }
+
+    /// Returns the age at which the segments of `need` would arrive from the supplier.
+    pub fn predict_lag(&self, need: &Need) -> Option<Duration> {
+        let hop = self.round_trip / 2 + self.get_segment_time(need.rate) * 2 + HOP_QUEUE_DELAY;
+        Some(self.advertisement.get_lag(need.stripe)? + hop)
+    }
+
+    /// Returns a cost for the advertisement's age, plus noise that spreads the viewers that have
+    /// seen the same advertisements.
+    pub fn sample_uncertainty(&self, random: &mut fastrand::Rng) -> f32 {
+        COST_NOISE * random.f32() + self.silence.as_millis() as f32 / 10.0
+    }
+
+    /// Returns the cost of the delay through the supplier.
+    pub fn get_delay_cost(&self, need: &Need, horizon: Duration) -> f32 {
+        let lag = self.predict_lag(need).unwrap_or(horizon);
+        value::compute_delay_cost(lag, horizon, need.expected_subtree_size)
+    }
+
+    /// Returns the cost of a new subscription, `c + p`, if the viewer can pay the price.
+    pub fn get_cost(&self, need: &Need, horizon: Duration) -> Option<f32> {
+        Some(f32::from(self.get_ask(need)?) + self.get_delay_cost(need, horizon))
+    }
+}

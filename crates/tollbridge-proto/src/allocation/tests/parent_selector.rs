@@ -1,0 +1,178 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::PLAYOUT_DELAY;
+use crate::allocation::{Need, ParentSelector, Supplier};
+use crate::parameters::Deadlines;
+use crate::session::SessionId;
+use crate::wire::{Advertisement, StripeSet, TreePath};
+use crate::{Duration, Instant};
+
+const STRIPE: usize = 1;
+const CHEAP: SessionId = SessionId::from_index(0);
+const EXPENSIVE: SessionId = SessionId::from_index(1);
+
+/// A selector that needs [`STRIPE`], and the advertisements of [`CHEAP`] and [`EXPENSIVE`].
+struct Viewer {
+    selector: ParentSelector,
+    advertisements: Vec<Advertisement>,
+    now: Instant,
+}
+
+impl Viewer {
+    fn new() -> Self {
+        Self {
+            selector: ParentSelector::new(fastrand::Rng::with_seed(1)),
+            advertisements: [0, 3_000].map(Advertisement::for_idle_uplink).to_vec(),
+            now: Instant::from_test_millis(0),
+        }
+    }
+
+    /// Creates a viewer whose parent is [`CHEAP`].
+    fn with_parent() -> Self {
+        let mut viewer = Self::new();
+        assert_eq!(viewer.place_bid(), Some(CHEAP));
+        assert!(!viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE).unwrap().is_parent_change);
+        viewer.drain_changed();
+        viewer
+    }
+
+    /// Returns the receiver of a new bid.
+    fn place_bid(&mut self) -> Option<SessionId> {
+        let deadlines =
+            Deadlines { stream_time: Duration::from_secs(60), playout_delay: PLAYOUT_DELAY };
+        let mut suppliers = Supplier::from_advertisements(&self.advertisements);
+        let has_bid = self.selector.place_bid(
+            self.now,
+            &deadlines,
+            (&Need::for_leaf(STRIPE), 0),
+            &mut suppliers,
+        );
+        self.selector.get_bid_receiver(STRIPE).filter(|_| has_bid)
+    }
+
+    fn drain_changed(&mut self) -> Vec<SessionId> {
+        std::iter::from_fn(|| self.selector.poll_changed_supplier()).collect()
+    }
+
+    fn record_deliveries(&mut self, count: usize, is_on_time: bool) {
+        (0..count).for_each(|_| self.selector.record_delivery(STRIPE, is_on_time));
+    }
+}
+
+#[test]
+fn only_the_receiver_of_the_one_pending_bid_can_grant() {
+    let mut viewer = Viewer::new();
+    assert_eq!(viewer.place_bid(), Some(CHEAP));
+    assert_eq!(viewer.place_bid(), None);
+    assert_eq!(viewer.selector.handle_grant(viewer.now, EXPENSIVE, STRIPE), None);
+    assert!(viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE).is_some());
+    let renewal = viewer.selector.build_bid(CHEAP, &Need::for_leaf(STRIPE), false).unwrap();
+    assert_eq!((renewal.max_price, renewal.first_chunk), (None, None));
+}
+
+#[test]
+fn refusal_and_timeout_back_a_supplier_off_for_a_while() {
+    let mut viewer = Viewer::new();
+    viewer.place_bid();
+    assert!(viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, false).is_some());
+    assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+    assert_eq!(viewer.selector.expire_bid(viewer.now, STRIPE), None);
+    let sent_at = viewer.now;
+    viewer.now += Duration::from_millis(300);
+    assert_eq!(viewer.selector.expire_bid(viewer.now, STRIPE), Some((EXPENSIVE, sent_at)));
+    assert_eq!(viewer.place_bid(), None);
+    viewer.now += Duration::from_secs(5);
+    assert_eq!(viewer.place_bid(), Some(CHEAP));
+}
+
+#[test]
+fn working_parent_is_left_only_for_a_large_gain_and_not_at_once() {
+    let mut viewer = Viewer::with_parent();
+    viewer.advertisements = [3_000, 0].map(Advertisement::for_idle_uplink).to_vec();
+    assert_eq!(viewer.place_bid(), None);
+    viewer.now += Duration::from_secs(10);
+    viewer.advertisements[0].price = 100;
+    assert_eq!(viewer.place_bid(), None);
+    viewer.advertisements[0].price = 3_000;
+    assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+    assert!(viewer.selector.has_working_parent(STRIPE));
+}
+
+#[test]
+fn parent_with_a_low_delivery_ratio_is_replaced_and_backed_off() {
+    let mut viewer = Viewer::with_parent();
+    viewer.record_deliveries(1, false);
+    assert!(viewer.selector.has_working_parent(STRIPE));
+    viewer.record_deliveries(15, false);
+    assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+    assert!(viewer.selector.handle_grant(viewer.now, EXPENSIVE, STRIPE).unwrap().is_parent_change);
+    assert!(viewer.drain_changed().contains(&CHEAP));
+    viewer.now += Duration::from_secs(5);
+    assert_eq!(viewer.place_bid(), None);
+}
+
+#[test]
+fn failed_parent_cannot_reset_its_delivery_ratio_by_a_revocation() {
+    let mut viewer = Viewer::with_parent();
+    viewer.record_deliveries(15, false);
+    viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, false);
+    assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+}
+
+#[test]
+fn draining_parent_stays_while_the_viewer_bids_elsewhere() {
+    let mut viewer = Viewer::with_parent();
+    viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, true);
+    assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+    assert!(viewer.selector.is_parent(STRIPE, CHEAP));
+}
+
+#[test]
+fn loop_ends_the_subscription() {
+    let mut viewer = Viewer::with_parent();
+    viewer.selector.set_path(viewer.now, STRIPE, &TreePath::default(), true);
+    assert_eq!(viewer.drain_changed(), [CHEAP]);
+    assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+}
+
+#[test]
+fn credit_only_advances_and_a_release_tells_the_parent() {
+    let mut viewer = Viewer::with_parent();
+    viewer.selector.advance_credit(STRIPE, 500);
+    viewer.selector.advance_credit(STRIPE, 400);
+    assert_eq!(viewer.selector.get_push_start(STRIPE, true), Some(500));
+    assert_eq!(viewer.drain_changed(), [CHEAP]);
+    viewer.selector.retain_stripes(StripeSet::EMPTY);
+    assert_eq!(viewer.drain_changed(), [CHEAP]);
+    assert_eq!(viewer.selector.build_bid(CHEAP, &Need::for_leaf(STRIPE), true), None);
+}
+
+proptest! {
+    #[test]
+    fn bid_covers_the_ask_and_never_exceeds_the_value(
+        steps in vec((vec(any::<Advertisement>(), 4), 0..5_u8, 0..4_u16, 0..4_000_u64), 1..20),
+    ) {
+        let (mut viewer, need) = (Viewer::new(), Need::for_leaf(STRIPE));
+        for (advertisements, operation, index, elapsed_ms) in steps {
+            viewer.advertisements = advertisements;
+            viewer.now += Duration::from_millis(elapsed_ms);
+            viewer.selector.expire_bid(viewer.now, STRIPE);
+            if let Some(id) = viewer.place_bid() {
+                let ask = Supplier::new(id, &viewer.advertisements[id.get_index()]).get_ask(&need).unwrap();
+                let max_price = viewer.selector.build_bid(id, &need, true).unwrap().max_price.unwrap();
+                prop_assert!((ask..=need.value).contains(&max_price), "ask {}, max_price {}", ask, max_price);
+                prop_assert!(!viewer.selector.is_parent(STRIPE, id) && viewer.drain_changed().contains(&id));
+            }
+            let id = SessionId::from_index(index);
+            match (operation, viewer.selector.get_bid_receiver(STRIPE)) {
+                (0, _) => {
+                    viewer.selector.remove_supplier(id);
+                    prop_assert!(viewer.selector.build_bid(id, &need, true).is_none() && !viewer.drain_changed().contains(&id));
+                }
+                (1, _) => _ = viewer.selector.handle_revocation(viewer.now, id, STRIPE, false),
+                (_, receiver) => _ = viewer.selector.handle_grant(viewer.now, receiver.unwrap_or(id), STRIPE),
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::allocation::{Child, Need, Supplier, UplinkAllocator, value};
+use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
+use crate::session::SessionId;
+use crate::stream::{Layout, MAX_STRIPE_COUNT};
+use crate::wire::{Advertisement, Bid, Demand, StripeSet};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT};
+
+/// An allocator with the arguments that its role would pass. Children are named by session index.
+struct Uplink {
+    allocator: UplinkAllocator,
+    now: Instant,
+    layout: Layout,
+    received: StripeSet,
+    budget: Bitrate,
+    price: u16,
+}
+
+impl Uplink {
+    fn new(is_seeding: bool, budget: Bitrate) -> Self {
+        Self {
+            allocator: UplinkAllocator::new(is_seeding),
+            now: Instant::from_test_millis(0),
+            layout: Layout::default(),
+            received: StripeSet::from_count(MAX_STRIPE_COUNT),
+            budget,
+            price: 0,
+        }
+    }
+
+    /// Renews or grants `bid`. Returns the displaced children, or `None` for a refusal.
+    fn submit_bid(&mut self, index: u16, bid: Bid) -> Option<Vec<usize>> {
+        let id = SessionId::from_index(index);
+        match self.allocator.renew_child(self.now, id, &bid) {
+            Some(_) => Some(Vec::new()),
+            None => (self.allocator.grant_bid(self.now, id, &bid, self.price, self.budget))
+                .map(|revoked| list_indices(&revoked)),
+        }
+    }
+
+    fn run_update(&mut self) -> Vec<usize> {
+        let limits = (self.budget, self.budget);
+        list_indices(&self.allocator.update(self.now, self.layout, self.received, limits))
+    }
+
+    fn mark_silent(&mut self, index: u16) {
+        self.allocator.mark_silent_children(|child| child.id == SessionId::from_index(index));
+    }
+}
+
+fn list_indices(children: &[Child]) -> Vec<usize> {
+    children.iter().map(|child| child.id.get_index()).collect()
+}
+
+fn get_rate(stripe: usize) -> Bitrate {
+    get_stripe_wire_rate(&Layout::default(), stripe)
+}
+
+/// A `value` of 0 or `u16::MAX` stands for the least or the greatest value of the stripe's layer.
+fn create_bid(stripe: u8, value: u16, is_relay: bool) -> Bid {
+    let (max_price, first_chunk) = (Some(u16::MAX), Some(0));
+    Bid { demand: Demand { stripe, value }, subtree_size: 1, is_relay, max_price, first_chunk }
+}
+
+fn generate_bid(stripes: std::ops::Range<u8>) -> impl Strategy<Value = Bid> {
+    let value = prop_oneof![Just(0), 0..7_000_u16, any::<u16>()];
+    (stripes, value, any::<(bool, u16, Option<u32>)>()).prop_map(
+        |(stripe, value, (is_relay, subtree_size, first_chunk))| Bid {
+            subtree_size,
+            first_chunk,
+            ..create_bid(stripe, value, is_relay)
+        },
+    )
+}
+
+#[test]
+fn bid_must_pay_the_price_and_outbid_a_child_by_the_margin() {
+    let (mut uplink, value) = (Uplink::new(false, get_rate(0)), Need::for_leaf(0).value);
+    uplink.price = 100;
+    assert_eq!(
+        uplink.submit_bid(0, Bid { max_price: Some(99), ..create_bid(0, value, false) }),
+        None
+    );
+    assert_eq!(uplink.submit_bid(0, create_bid(0, value, false)), Some(vec![]));
+    assert_eq!(
+        uplink.submit_bid(1, create_bid(0, value + value::PREEMPTION_MARGIN - 1, false)),
+        None
+    );
+    assert_eq!(
+        uplink.submit_bid(1, create_bid(0, value + value::PREEMPTION_MARGIN, false)),
+        Some(vec![0])
+    );
+}
+
+#[test]
+fn subscription_expires_without_renewal_and_the_base_layer_no_sooner() {
+    let mut uplink = Uplink::new(false, Bitrate::MAX);
+    uplink.submit_bid(0, create_bid(0, 0, false));
+    uplink.submit_bid(1, create_bid(1, 0, false));
+    let mut expired = Vec::new();
+    for _ in 0..150 {
+        uplink.submit_bid(2, create_bid(1, 0, false));
+        uplink.now += Duration::from_millis(100);
+        expired.extend(uplink.run_update());
+        assert_ne!(expired, [0]);
+    }
+    expired.sort_unstable();
+    assert_eq!(expired, [0, 1]);
+    uplink.received.remove(1);
+    assert_eq!(uplink.run_update(), [2]);
+}
+
+#[test]
+fn subtree_size_counts_this_peer_and_saturates() {
+    let mut uplink = Uplink::new(false, Bitrate::MAX);
+    uplink.submit_bid(0, Bid { subtree_size: 3, ..create_bid(1, 0, true) });
+    assert_eq!(uplink.allocator.get_subtree_size(1), 4);
+    uplink.submit_bid(1, Bid { subtree_size: u16::MAX, ..create_bid(1, 0, true) });
+    assert_eq!(uplink.allocator.get_subtree_size(1), u16::MAX);
+}
+
+#[test]
+fn silent_child_keeps_credit_only_for_the_base_layer() {
+    let mut uplink = Uplink::new(false, get_rate(0) + get_rate(3));
+    uplink.submit_bid(0, create_bid(0, 0, false));
+    uplink.submit_bid(0, create_bid(3, u16::MAX, false));
+    assert_eq!(uplink.allocator.get_pushed_rate(0), uplink.budget);
+    uplink.mark_silent(0);
+    assert_eq!(uplink.allocator.get_pushed_rate(0), get_rate(0));
+    assert_eq!(uplink.submit_bid(1, create_bid(3, 0, false)), Some(vec![0]));
+}
+
+#[test]
+fn silent_relay_does_not_take_the_seed_from_a_live_one() {
+    let mut uplink = Uplink::new(true, get_rate(15) * 2);
+    uplink.submit_bid(0, create_bid(15, u16::MAX, true));
+    uplink.submit_bid(1, create_bid(15, 0, true));
+    uplink.mark_silent(0);
+    assert_eq!(uplink.submit_bid(2, create_bid(1, 0, false)), Some(vec![0]));
+}
+
+#[test]
+fn relay_without_credit_does_not_take_the_seed_from_one_with_credit() {
+    let mut uplink = Uplink::new(true, get_rate(15) * 2);
+    uplink.submit_bid(0, create_bid(15, 0, true));
+    uplink.submit_bid(1, Bid { first_chunk: None, ..create_bid(15, u16::MAX, true) });
+    assert_eq!(uplink.submit_bid(2, create_bid(1, u16::MAX, false)), Some(vec![1]));
+}
+
+#[test]
+fn newest_child_loses_a_tie_even_after_a_refused_bid() {
+    let mut uplink = Uplink::new(false, get_rate(1) * 2);
+    uplink.submit_bid(0, create_bid(1, 0, false));
+    uplink.submit_bid(1, create_bid(1, 0, false));
+    uplink.budget = get_rate(1);
+    assert_eq!(uplink.submit_bid(2, create_bid(0, 0, false)), None);
+    assert_eq!(uplink.run_update(), [1]);
+}
+
+#[test]
+fn renewal_of_a_stripe_that_the_layout_has_lost_does_not_overflow() {
+    let mut uplink = Uplink::new(false, Bitrate::MAX);
+    uplink.submit_bid(0, create_bid(15, 0, false));
+    uplink.layout = Layout::new([100, 200, 300, 400, 500]).unwrap();
+    uplink.run_update();
+    uplink.submit_bid(0, Bid { first_chunk: None, ..create_bid(15, 0, false) });
+    uplink.run_update();
+    assert_eq!(uplink.allocator.get_granted(), Bitrate::ZERO);
+}
+
+proptest! {
+    #[test]
+    fn grants_never_exceed_the_budget(
+        is_seeding: bool,
+        steps in vec((0..12_u8, 0..6_u16, generate_bid(0..32), 0..5_000_u64, any::<Layout>()), 1..100),
+    ) {
+        let mut uplink = Uplink::new(is_seeding, Bitrate::from_kbps(2_000));
+        for (operation, index, bid, kbps, layout) in steps {
+            let previous = uplink.allocator.get_granted();
+            match operation {
+                0 => uplink.budget = Bitrate::from_kbps(kbps),
+                1 => uplink.mark_silent(index),
+                2 => _ = uplink.allocator.release_child(SessionId::from_index(index), bid.demand.stripe.into()),
+                3 => {
+                    (uplink.layout, uplink.received) = (layout, StripeSet::from_count(layout.get_stripe_count()));
+                    uplink.run_update();
+                    prop_assert!(uplink.allocator.get_granted() <= uplink.budget);
+                }
+                _ if uplink.submit_bid(index, bid).is_none() => prop_assert_eq!(uplink.allocator.get_granted(), previous),
+                _ => {}
+            }
+            let allocator = &uplink.allocator;
+            let rates = allocator.iter_children().map(|child| get_stripe_wire_rate(&uplink.layout, child.stripe.into()));
+            prop_assert_eq!(allocator.get_granted(), rates.sum());
+            prop_assert!(allocator.get_granted() <= uplink.budget.max(previous));
+            let held_count: usize = (0..6).map(|index| allocator.get_stripes(SessionId::from_index(index)).len()).sum();
+            prop_assert_eq!(held_count, allocator.iter_children().count());
+        }
+    }
+
+    #[test]
+    fn origin_of_any_size_keeps_every_stripe_seeded(
+        layout: Layout,
+        extra_kbps in 0..20_000_u64,
+        price in 0..7_000_u16,
+        competitors in vec(generate_bid(1..32), 0..100),
+    ) {
+        let mut uplink = Uplink::new(true, get_layers_wire_rate(&layout, LAYER_COUNT) + Bitrate::from_kbps(extra_kbps));
+        uplink.layout = layout;
+        uplink.run_update();
+        for (index, bid) in (1..).zip(&competitors) {
+            uplink.submit_bid(index, Bid { is_relay: false, ..*bid });
+        }
+        uplink.price = price;
+        for stripe in 0..layout.get_stripe_count() as u8 {
+            prop_assert!(uplink.submit_bid(0, create_bid(stripe, 0, true)).is_some());
+        }
+        uplink.price = 0;
+        for (index, bid) in (200..).zip(competitors) {
+            uplink.submit_bid(index, bid);
+            prop_assert_eq!(uplink.allocator.get_unseeded_stripes(), StripeSet::EMPTY);
+        }
+    }
+
+    #[test]
+    fn enhancement_seed_never_displaces_a_base_child(base_count in 1..8_u16, extra_kbps in 0..2_000_u64, bids in vec(generate_bid(1..16), 1..40)) {
+        let mut uplink = Uplink::new(true, get_rate(0) * base_count.into() + Bitrate::from_kbps(extra_kbps));
+        for (index, bid) in (100..).zip(bids) {
+            if index - 100 < base_count {
+                prop_assert!(uplink.submit_bid(index, create_bid(0, 0, false)).is_some());
+            }
+            let expected_count = uplink.allocator.get_children(0).len();
+            uplink.submit_bid(index, bid);
+            prop_assert_eq!(uplink.allocator.get_children(0).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn advertised_ask_is_granted(is_seeding: bool, kbps in 0..3_000_u64, price in 0..3_000_u16, bids in vec(generate_bid(0..16), 1..40)) {
+        let mut uplink = Uplink::new(is_seeding, Bitrate::from_kbps(kbps));
+        uplink.price = price;
+        for (index, bid) in (0..).zip(bids) {
+            let mut advertisement = Advertisement::for_idle_uplink(price);
+            advertisement.spare_kbps = (uplink.budget - uplink.allocator.get_granted()).as_kbps() as u32;
+            advertisement.lowest_value = uplink.allocator.get_lowest_value();
+            advertisement.unseeded = uplink.allocator.get_unseeded_stripes();
+            let need = Need {
+                value: value::limit_value(bid.demand, &uplink.layout),
+                expected_subtree_size: if bid.is_relay { 4.0 } else { 1.0 },
+                ..Need::for_leaf(bid.demand.stripe.into())
+            };
+            if let Some(ask) = Supplier::new(SessionId::from_index(0), &advertisement).get_ask(&need) {
+                let bid = Bid { max_price: Some(ask), ..bid };
+                prop_assert!(uplink.submit_bid(index, bid).is_some());
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+use proptest::prelude::*;
+
+use super::PLAYOUT_DELAY;
+use crate::allocation::value::*;
+use crate::stream::Layout;
+use crate::wire::Demand;
+use crate::{Duration, LAYER_COUNT};
+
+fn compute_max_value(layer: usize) -> u16 {
+    compute_value(layer, 2.0, f32::MAX)
+}
+
+#[test]
+fn seed_ranks_between_every_enhancement_child_and_every_base_child() {
+    for layer in 1..LAYER_COUNT {
+        assert!(compute_value(layer, 0.0, 1.0) < compute_value(layer - 1, 0.0, 1.0));
+        assert!(
+            compute_value(layer, 0.0, 1.0) + SEED_VALUE > compute_max_value(1) + PREEMPTION_MARGIN
+        );
+        assert!(compute_max_value(layer) + SEED_VALUE < compute_value(0, 0.0, 1.0));
+    }
+}
+
+proptest! {
+    #[test]
+    fn value_grows_with_commitment_and_subtree(layer in 0..LAYER_COUNT, commitment in 0.0..1.0_f32, size in 1.0..70_000.0_f32) {
+        let value = compute_value(layer, commitment, size);
+        prop_assert!(compute_value(layer, commitment + 0.5, size) >= value);
+        prop_assert!(compute_value(layer, commitment, size * 2.0) >= value);
+    }
+
+    #[test]
+    fn limit_keeps_honest_values_and_bounds_others(layout: Layout, stripe in 0..32_u8, stated: u16, size in 0.0..70_000.0_f32) {
+        let layer = layout.get_layer(stripe.into());
+        let honest = compute_value(layer, 1.0, size);
+        prop_assert_eq!(limit_value(Demand { stripe, value: honest }, &layout), honest);
+        let limited = limit_value(Demand { stripe, value: stated }, &layout);
+        prop_assert!((compute_value(layer, 0.0, 1.0)..=compute_max_value(layer)).contains(&limited));
+    }
+
+    #[test]
+    fn delay_cost_is_convex_and_grows_with_the_subtree(lag_ms in 0..2_000_u64, size in 1.0..1_000.0_f32) {
+        let get_cost = |extra_ms, size| compute_delay_cost(Duration::from_millis(lag_ms + extra_ms), PLAYOUT_DELAY, size);
+        let [low, middle, high] = [0, 200, 400].map(|extra_ms| get_cost(extra_ms, size));
+        prop_assert!(low < middle && middle - low < high - middle);
+        prop_assert!(get_cost(200, size * 2.0) > middle);
+    }
+
+    #[test]
+    fn debt_limit_grows_with_value_and_stays_below_the_playout_delay(value: u16, lowest_value: Option<u16>) {
+        let get_limit = |value| get_debt_limit(value, lowest_value, PLAYOUT_DELAY);
+        prop_assert!(Duration::ZERO < get_limit(0) && get_limit(0) <= get_limit(value));
+        prop_assert!(get_limit(value) <= get_limit(u16::MAX) && get_limit(u16::MAX) < PLAYOUT_DELAY);
+    }
+}

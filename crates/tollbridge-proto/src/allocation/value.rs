@@ -1,0 +1,78 @@
+//! The one unit of value, price and delay.
+
+use crate::stream::Layout;
+use crate::wire::Demand;
+use crate::{Bitrate, Duration, LAYER_COUNT};
+
+/// The value between one enhancement layer and the next, and that of the top layer.
+pub const LAYER_VALUE: u16 = 1_000;
+/// The value of the base layer, which nothing else reaches.
+const BASE_VALUE: u16 = 20 * LAYER_VALUE;
+/// The value at an origin of the first relay of a stripe, beyond that of its bid.
+pub const SEED_VALUE: u16 = 8 * LAYER_VALUE;
+/// The most that playing a layer and relaying it add to its value.
+const MAX_PREMIUM: u16 = 5 * LAYER_VALUE / 2;
+/// A bid preempts a child only if it is worth this much more, which pays for the interruption.
+pub const PREEMPTION_MARGIN: u16 = 300;
+/// The commitment of a layer that is reserved or received and not played yet. Playing is 1.
+pub const RESERVED_COMMITMENT: f32 = 0.8;
+/// The commitment of a viewer that only a few relays can reach, for the base layer.
+pub const CAPTIVE_COMMITMENT: f32 = 1.9;
+/// The children that spare uplink adds to a subtree, at most.
+const MAX_PREDICTED_CHILD_COUNT: f32 = 7.0;
+/// The value that a commitment of 1 adds. It exceeds the margin, so an upgrade preempts no
+/// viewer that plays the same layer.
+const COMMITMENT_VALUE: f32 = 400.0;
+/// The value that each doubling of the subtree adds.
+const SUBTREE_DOUBLING_VALUE: f32 = 350.0;
+/// The cost to a leaf of a lag that equals the horizon.
+const HORIZON_DELAY_COST: f32 = 2_200.0;
+/// The debt, as a share of the horizon, that each layer value of advantage adds to the limit.
+const DEBT_SHARE_PER_LAYER: f64 = 0.06;
+/// The debt, as a share of the horizon, up to which any request is accepted.
+const MIN_DEBT_SHARE: f64 = 0.08;
+
+/// Returns the value of a stripe of `layer` to a leaf that does not play the layer yet.
+fn get_layer_value(layer: usize) -> u16 {
+    if layer == 0 { BASE_VALUE } else { LAYER_VALUE * LAYER_COUNT.saturating_sub(layer) as u16 }
+}
+
+/// Returns the value of a stripe of `layer` on which `subtree_size` peers depend or soon will.
+pub fn compute_value(layer: usize, commitment: f32, subtree_size: f32) -> u16 {
+    let premium =
+        COMMITMENT_VALUE * commitment + SUBTREE_DOUBLING_VALUE * subtree_size.max(1.0).log2();
+    get_layer_value(layer) + (premium as u16).min(MAX_PREMIUM)
+}
+
+/// Returns `subtree_size` plus this stripe's share of the children that `spare` has room for, at
+/// `rate` each. The first two slots do not count, since a new estimate may be wrong by that much.
+pub fn predict_subtree_size(subtree_size: u16, spare: Bitrate, rate: Bitrate) -> f32 {
+    let slot_count = spare.as_bps() as f32 / rate.as_bps() as f32;
+    f32::from(subtree_size) + ((slot_count - 2.0) / 4.0).clamp(0.0, MAX_PREDICTED_CHILD_COUNT)
+}
+
+/// Limits a value that a neighbour states to what an honest one can state.
+pub fn limit_value(demand: Demand, layout: &Layout) -> u16 {
+    let layer_value = get_layer_value(layout.get_layer(demand.stripe.into()));
+    demand.value.clamp(layer_value, layer_value + MAX_PREMIUM)
+}
+
+/// Returns the cost of receiving a stripe `lag` after its publication, for `subtree_size` peers.
+/// It is convex, because delay is harmless until it leaves no time to recover a segment.
+pub fn compute_delay_cost(lag: Duration, horizon: Duration, subtree_size: f32) -> f32 {
+    let share = (lag.as_secs_f64() / horizon.as_secs_f64()) as f32;
+    HORIZON_DELAY_COST * share * share * subtree_size.powf(0.75)
+}
+
+/// Returns the debt up to which a relay accepts a request of `value`. A request that is worth more
+/// than the relay's least valuable child may delay that child.
+pub fn get_debt_limit(value: u16, lowest_value: Option<u16>, horizon: Duration) -> Duration {
+    let advantage = lowest_value.map_or(0, |lowest| value.saturating_sub(lowest));
+    let layers = f64::from(advantage.min(6 * LAYER_VALUE)) / f64::from(LAYER_VALUE);
+    horizon.scale_by(MIN_DEBT_SHARE + DEBT_SHARE_PER_LAYER * layers)
+}
+
+/// Returns the debt up to which a relay repairs its children's segments.
+pub fn get_repair_debt_limit(horizon: Duration) -> Duration {
+    get_debt_limit(2 * LAYER_VALUE, Some(0), horizon)
+}

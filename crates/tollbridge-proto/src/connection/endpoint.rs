@@ -1,0 +1,527 @@
+//! Turns datagrams into the messages of a connection, and messages into datagrams.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use super::send_limit::SendLimit;
+use super::{ConnectionTable, PeerKind, RoundTrip};
+use crate::link::{Link, PacketKind, Priority, Stamp};
+use crate::session::{
+    Contact, HEADER_BYTES, InboundPolicy, PublicKey, SessionConfig, SessionEvent, SessionId,
+    Sessions, TAG_BYTES,
+};
+use crate::stream::count_elided_bytes;
+use crate::wire::{Block, Message, get_ip_header_bytes};
+use crate::{
+    Bitrate, Counters, Duration, Instant, MAX_DATAGRAM_BYTES, PeerConfig, Suite, Transmit,
+};
+
+/// Room for a report beside the outbox.
+const REPORT_BYTES: usize = 48;
+/// The filler of a padding packet.
+static PADDING: [u8; 1140] = [0; 1140];
+
+/// Sees each outgoing plaintext, which it may change, and returns whether the packet is sent. A
+/// testbed makes a peer misbehave with one.
+pub type PlaintextHook = Box<dyn FnMut(&mut Vec<u8>) -> bool + Send>;
+
+/// A change in the set of connections.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ConnectionEvent {
+    /// The connection carries messages from now on.
+    Established { id: SessionId, is_initiator: bool },
+    /// The connection is gone, and `id` may be reused. `is_refused` means that the neighbour
+    /// answered the handshake with a refusal.
+    Removed { id: SessionId, kind: PeerKind, was_established: bool, is_refused: bool },
+}
+
+/// A received packet of an established connection.
+#[derive(Debug)]
+pub struct Packet<'a> {
+    pub id: SessionId,
+    first_message: Option<Message<'a>>,
+    rest: &'a [u8],
+}
+
+/// One peer's sessions and link.
+///
+/// Drain [`poll_event`](Self::poll_event) after each call that takes `now`, and before reading the
+/// messages of a packet: a session identifier is reused as soon as its connection is removed.
+pub struct Endpoint<S: Suite> {
+    pub connections: ConnectionTable,
+    pub link: Link,
+    pub counters: Counters,
+    sessions: Sessions<S>,
+    events: VecDeque<ConnectionEvent>,
+    send_limit: SendLimit,
+    /// Whether the last attempt to send met the user's limit.
+    is_send_limited: bool,
+    /// The destinations of the padding packets that wait.
+    padding: VecDeque<SessionId>,
+    /// The latest handshake's, which a responder assumes until it has a sample of its own.
+    initial_round_trip: RoundTrip,
+    feed_key: PublicKey,
+    origin_keys: Vec<PublicKey>,
+    hook: Option<PlaintextHook>,
+}
+
+impl<S: Suite> Endpoint<S> {
+    pub fn new(config: &PeerConfig, seed: [u8; 32], now: Instant) -> Self {
+        let mut send_limit = SendLimit::default();
+        send_limit.set_limit(now, config.limits.max_upload);
+        Self {
+            connections: ConnectionTable::default(),
+            link: Link::new(now),
+            counters: Counters::default(),
+            sessions: Sessions::new(SessionConfig::from(config), seed, now),
+            events: VecDeque::new(),
+            send_limit,
+            is_send_limited: false,
+            padding: VecDeque::new(),
+            initial_round_trip: RoundTrip::new(crate::CHUNK_DURATION),
+            feed_key: config.descriptor.feed_key,
+            origin_keys: config.descriptor.origins.iter().map(|origin| origin.key).collect(),
+            hook: None,
+        }
+    }
+
+    pub fn set_hook(&mut self, hook: Option<PlaintextHook>) {
+        self.hook = hook;
+    }
+
+    pub fn set_max_upload(&mut self, now: Instant, max_upload: Option<Bitrate>) {
+        self.send_limit.set_limit(now, max_upload);
+    }
+
+    /// Returns the rate that the user's limit sustains.
+    pub fn get_max_upload(&self) -> Option<Bitrate> {
+        self.send_limit.get_rate()
+    }
+
+    pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
+        self.sessions.set_unix_time(now, unix_time);
+    }
+
+    pub fn set_inbound_policy(&mut self, policy: InboundPolicy) {
+        self.sessions.set_inbound_policy(policy);
+    }
+
+    /// Applies the origins of `config`. A handshake with a removed address is abandoned; an
+    /// established session stays for as long as its origin answers.
+    pub fn set_origins(&mut self, config: &PeerConfig) {
+        let origins = &config.descriptor.origins;
+        let new_keys = origins.iter().map(|origin| origin.key).collect();
+        for key in std::mem::replace(&mut self.origin_keys, new_keys) {
+            if let Some(id) = self.find_connection(&key)
+                && !self.sessions.is_established(id)
+                && self.get_contact(id).is_some_and(|contact| !origins.contains(&contact))
+            {
+                self.remove_connection(id);
+            }
+        }
+        self.sessions.set_exempt_keys(SessionConfig::from(config).exempt_keys);
+    }
+
+    pub fn get_local_key(&self) -> PublicKey {
+        self.sessions.get_local_key()
+    }
+
+    pub fn get_contact(&self, id: SessionId) -> Option<Contact> {
+        self.sessions.get_contact(id)
+    }
+
+    pub fn find_connection(&self, key: &PublicKey) -> Option<SessionId> {
+        self.sessions.find(key).filter(|&id| self.connections.get(id).is_some())
+    }
+
+    /// Returns the role that `key` proves.
+    pub fn classify_key(&self, key: &PublicKey) -> PeerKind {
+        if *key == self.feed_key {
+            PeerKind::Publisher
+        } else if self.origin_keys.contains(key) {
+            PeerKind::Origin
+        } else {
+            PeerKind::Viewer
+        }
+    }
+
+    /// Starts a session with `contact`, or returns the existing one.
+    pub fn connect(&mut self, now: Instant, contact: Contact) -> Option<SessionId> {
+        let id = self.sessions.connect(now, contact)?;
+        self.insert_connection(now, id, contact.key);
+        Some(id)
+    }
+
+    /// Sends no further initiation for the handshake of `id`.
+    pub fn stop_retransmission(&mut self, id: SessionId) {
+        self.sessions.set_retransmission(id, false);
+    }
+
+    /// Opens a local cone NAT for `address`.
+    pub fn send_punch(&mut self, now: Instant, address: SocketAddr) {
+        self.sessions.send_punch(now, address);
+    }
+
+    /// Queues `message` to leave at once.
+    pub fn send_message(&mut self, now: Instant, id: SessionId, message: &Message<'_>) {
+        self.connections.send_message(now, id, message);
+    }
+
+    /// Queues the padding that the uplink estimator asks for, spread over `receivers`.
+    pub fn queue_padding(&mut self, now: Instant, receivers: &[SessionId]) {
+        self.padding.clear();
+        for &id in receivers.iter().cycle() {
+            if self.link.poll_padding(now).is_none() {
+                break;
+            }
+            self.padding.push_back(id);
+        }
+    }
+
+    /// Tells `id` that the session ends. The role forgets the connection at once.
+    pub fn close_connection(&mut self, now: Instant, id: SessionId) {
+        match self.connections.get(id) {
+            Some(connection) if connection.is_established() => {
+                self.report_removal(id, false);
+                self.connections.start_close(now, id);
+            }
+            Some(connection) if !connection.is_closing() => self.remove_connection(id),
+            Some(_) | None => {}
+        }
+    }
+
+    /// Closes the connections for which `predicate` holds.
+    pub fn close_connections(
+        &mut self,
+        now: Instant,
+        mut predicate: impl FnMut(&super::Connection) -> bool,
+    ) {
+        let selected = self.connections.iter().filter(|connection| predicate(connection));
+        for id in selected.map(super::Connection::get_id).collect::<Vec<_>>() {
+            self.close_connection(now, id);
+        }
+    }
+
+    /// Ends the session with `id` silently.
+    pub fn remove_connection(&mut self, id: SessionId) {
+        self.report_removal(id, false);
+        self.sessions.close(id);
+        self.connections.remove(id);
+    }
+
+    pub fn poll_event(&mut self) -> Option<ConnectionEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.sessions.poll_timeout() <= now {
+            self.sessions.handle_timeout(now);
+            self.process_session_events(now);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        let send_at = match self.is_send_limited {
+            true => self.send_limit.get_send_time(),
+            false => self.connections.get_flush_deadline(),
+        };
+        send_at.min(self.sessions.poll_timeout())
+    }
+
+    /// Decrypts a datagram in place, and measures the link with it.
+    pub fn receive_datagram<'a>(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+    ) -> Option<Packet<'a>> {
+        let packet_bytes = datagram.len() + get_ip_header_bytes(source);
+        let result = self.sessions.handle_datagram(now, source, datagram);
+        self.process_session_events(now);
+        let is_malformed = result.is_err_and(|reason| reason.is_malformed());
+        self.counters.dropped_datagram_count += u64::from(is_malformed);
+        let is_open = |(id, _): &(SessionId, _)| {
+            self.connections.get(*id).is_some_and(|c| c.is_established())
+        };
+        let Some((id, plaintext)) = result.ok().flatten().filter(is_open) else {
+            // A block of a closed session has its full size on a link, even if `S` elides it.
+            self.link.handle_stray_packet(
+                now,
+                (packet_bytes * S::PAYLOAD_SCALE).min(MAX_DATAGRAM_BYTES),
+            );
+            return None;
+        };
+        let packet = self.parse_plaintext(now, id, plaintext, packet_bytes);
+        self.counters.dropped_datagram_count += u64::from(packet.is_none());
+        packet
+    }
+
+    /// Returns the next message of `packet` that the role must handle. It ends at a malformed
+    /// message, and when the connection does.
+    pub fn read_message<'a>(
+        &mut self,
+        now: Instant,
+        packet: &mut Packet<'a>,
+    ) -> Option<Message<'a>> {
+        loop {
+            let connection = self.connections.get_mut(packet.id).filter(|c| c.is_established())?;
+            let message = match packet.first_message.take() {
+                Some(message) => message,
+                None if packet.rest.is_empty() => return None,
+                None => {
+                    let message = Message::decode(&mut packet.rest);
+                    self.counters.dropped_datagram_count += u64::from(message.is_none());
+                    message?
+                }
+            };
+            match message {
+                Message::Padding(_) => {}
+                Message::Report(report) => {
+                    self.link.handle_report(now, &mut connection.path, &report)
+                }
+                Message::Close => self.remove_connection(packet.id),
+                message => {
+                    if !matches!(message, Message::Block(_) | Message::Advertisement(_)) {
+                        tracing::debug!(session = packet.id.get_index(), ?message, "received");
+                    }
+                    let cost = message.get_work_cost();
+                    if cost == Duration::ZERO
+                        || connection.get_kind() != PeerKind::Viewer
+                        || connection.charge_work(now, cost)
+                    {
+                        return Some(message);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Appends the next handshake, control or padding packet to `buffer`.
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        self.is_send_limited = self.send_limit.get_send_time() > now;
+        if self.is_send_limited {
+            return None;
+        }
+        let start = buffer.len();
+        if let Some(destination) = self.sessions.poll_transmit(now, buffer) {
+            let wire_bytes = buffer.len() - start + get_ip_header_bytes(destination);
+            self.link.handle_unstamped_packet(now, wire_bytes);
+            self.send_limit.record_packet(now, wire_bytes);
+            self.counters.sent.control += wire_bytes as u64;
+            return Some(Transmit { destination, wire_bytes });
+        }
+        // A packet whose session cannot seal it is lost, and the next one takes its turn.
+        loop {
+            let transmit = match self.connections.pop_due_flush(now) {
+                Some(id) => self.write_control_packet(now, id, buffer),
+                None => {
+                    let id = self.padding.pop_front()?;
+                    self.write_padding_packet(now, id, buffer)
+                }
+            };
+            if transmit.is_some() {
+                return transmit;
+            }
+        }
+    }
+
+    /// Returns the earliest time for a block. Without a `priority`, the pacer does not apply.
+    pub fn get_send_time(
+        &self,
+        now: Instant,
+        priority: Option<Priority>,
+        is_continuation: bool,
+    ) -> Instant {
+        let paced_at = priority.map_or(now, |p| self.link.get_send_time(now, p, is_continuation));
+        paced_at.max(self.send_limit.get_send_time())
+    }
+
+    /// Appends a packet with `block` to `buffer`. `elided_bytes` are those that the suite omits.
+    pub fn write_block_packet(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        (block, elided_bytes): (Block<'_>, usize),
+        (kind, is_requested): (PacketKind, bool),
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        let pending_bytes =
+            self.connections.get(id).filter(|c| c.is_established())?.get_pending_bytes();
+        let start = start_packet(buffer);
+        Message::Block(block).encode(buffer);
+        let block_end = buffer.len();
+        // Only the last block of a segment is short, and has room for control messages.
+        let used_bytes = block_end - start + elided_bytes + REPORT_BYTES + TAG_BYTES;
+        if pending_bytes.is_some_and(|bytes| used_bytes + bytes <= MAX_DATAGRAM_BYTES) {
+            self.append_control(now, id, buffer);
+        }
+        let control_bytes = (buffer.len() - block_end) as u64;
+        let transmit = self.finish_packet(now, id, buffer, start, elided_bytes, kind)?;
+        let sent = &mut self.counters.sent;
+        sent.control += control_bytes;
+        let counter = if is_requested { &mut sent.repair } else { &mut sent.media };
+        *counter += (transmit.wire_bytes as u64).saturating_sub(control_bytes);
+        Some(transmit)
+    }
+
+    fn parse_plaintext<'a>(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        plaintext: &'a [u8],
+        packet_bytes: usize,
+    ) -> Option<Packet<'a>> {
+        let (stamp, mut rest) = plaintext.split_first_chunk()?;
+        // A block or padding is always the first message of its packet.
+        let first_message = if rest.is_empty() { None } else { Some(Message::decode(&mut rest)?) };
+        let wire_bytes = packet_bytes
+            + match &first_message {
+                Some(Message::Block(block)) => {
+                    count_elided_bytes::<S>(block.index.into(), block.body)
+                }
+                Some(Message::Padding(filler)) => filler.len() * (S::PAYLOAD_SCALE - 1),
+                _ => 0,
+            };
+        self.counters.received_bytes += wire_bytes as u64;
+        let is_media = matches!(first_message, Some(Message::Block(_)));
+        let connection = &mut self.connections[id];
+        let stamp = Stamp::from_bytes(*stamp);
+        let delay = self.link.handle_packet(now, &mut connection.path, stamp, wire_bytes, is_media);
+        connection.record_packet(now, delay);
+        if let Some(deadline) = connection.path.get_report_deadline() {
+            self.connections.schedule_flush(deadline, id);
+        }
+        Some(Packet { id, first_message, rest })
+    }
+
+    fn process_session_events(&mut self, now: Instant) {
+        while let Some(event) = self.sessions.poll_event() {
+            match event {
+                SessionEvent::Established { id, is_initiator } => {
+                    self.establish_connection(now, id, is_initiator);
+                }
+                SessionEvent::Replaced { id } => {
+                    self.report_removal(id, false);
+                    self.connections.remove(id);
+                    self.establish_connection(now, id, false);
+                }
+                SessionEvent::Unauthorized { id } => {
+                    self.report_removal(id, true);
+                    self.connections.remove(id);
+                    self.sessions.close(id);
+                }
+                SessionEvent::ConnectFailed { id } | SessionEvent::Closed { id, .. } => {
+                    self.remove_connection(id);
+                }
+            }
+        }
+    }
+
+    fn insert_connection(&mut self, now: Instant, id: SessionId, key: PublicKey) {
+        if self.connections.get(id).is_none() {
+            self.connections.insert(now, id, key, self.classify_key(&key), self.initial_round_trip);
+        }
+    }
+
+    fn establish_connection(&mut self, now: Instant, id: SessionId, is_initiator: bool) {
+        let Some(contact) = self.sessions.get_contact(id) else { return };
+        self.insert_connection(now, id, contact.key);
+        self.connections[id].establish(now);
+        self.initial_round_trip = self.connections[id].get_round_trip();
+        // The initiator's first packet confirms the keys to the responder.
+        self.connections.schedule_flush(now, id);
+        if !is_initiator {
+            self.send_message(now, id, &Message::ObservedAddress(contact.address));
+        }
+        self.events.push_back(ConnectionEvent::Established { id, is_initiator });
+    }
+
+    /// Tells the role of the removal, unless the start of a close has done so.
+    fn report_removal(&mut self, id: SessionId, is_refused: bool) {
+        if let Some(connection) = self.connections.get(id).filter(|c| !c.is_closing()) {
+            let (kind, was_established) = (connection.get_kind(), connection.is_established());
+            self.events.push_back(ConnectionEvent::Removed {
+                id,
+                kind,
+                was_established,
+                is_refused,
+            });
+        }
+    }
+
+    fn write_control_packet(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        let start = start_packet(buffer);
+        self.append_control(now, id, buffer);
+        let transmit = self.finish_packet(now, id, buffer, start, 0, PacketKind::Control);
+        if self.connections[id].is_closing() {
+            self.remove_connection(id);
+        }
+        transmit.inspect(|transmit| self.counters.sent.control += transmit.wire_bytes as u64)
+    }
+
+    fn write_padding_packet(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.connections.get(id).filter(|connection| connection.is_established())?;
+        let start = start_packet(buffer);
+        let stored_bytes = PADDING.len() / S::PAYLOAD_SCALE;
+        Message::Padding(&PADDING[..stored_bytes]).encode(buffer);
+        let elided_bytes = stored_bytes * (S::PAYLOAD_SCALE - 1);
+        self.finish_packet(now, id, buffer, start, elided_bytes, PacketKind::Padding)
+            .inspect(|transmit| self.counters.sent.probe += transmit.wire_bytes as u64)
+    }
+
+    /// Appends the pending report and the outbox of `id`.
+    fn append_control(&mut self, now: Instant, id: SessionId, buffer: &mut Vec<u8>) {
+        let connection = &mut self.connections[id];
+        if let Some(report) = self.link.take_report(now, &mut connection.path) {
+            Message::Report(report).encode(buffer);
+        }
+        connection.flush_outbox(buffer);
+    }
+
+    /// Stamps and seals the packet that begins at `start`, or removes it from `buffer`.
+    fn finish_packet(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        buffer: &mut Vec<u8>,
+        start: usize,
+        elided_bytes: usize,
+        kind: PacketKind,
+    ) -> Option<Transmit> {
+        let header_bytes = self.get_contact(id).map_or(0, |c| get_ip_header_bytes(c.address));
+        let wire_bytes = buffer.len() - start + TAG_BYTES + elided_bytes + header_bytes;
+        debug_assert!(wire_bytes - header_bytes <= MAX_DATAGRAM_BYTES);
+        let connection = &mut self.connections[id];
+        connection.sent_at = now;
+        let stamp = self.link.stamp_packet(now, &mut connection.path, wire_bytes, kind);
+        buffer[start + HEADER_BYTES..][..Stamp::BYTES].copy_from_slice(&stamp.to_bytes());
+        if let Some(hook) = &mut self.hook {
+            let mut plaintext = buffer.split_off(start + HEADER_BYTES);
+            if !hook(&mut plaintext) {
+                buffer.truncate(start);
+                return None;
+            }
+            buffer.append(&mut plaintext);
+        }
+        self.send_limit.record_packet(now, wire_bytes);
+        let destination = self.sessions.seal(now, id, buffer, start)?;
+        Some(Transmit { destination, wire_bytes })
+    }
+}
+
+/// Reserves the session header and the stamp, and returns the index at which the packet begins.
+fn start_packet(buffer: &mut Vec<u8>) -> usize {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER_BYTES + Stamp::BYTES]);
+    start
+}

@@ -1,0 +1,41 @@
+//! The user's limit on the send rate, which applies to every byte.
+
+use crate::{Bitrate, Duration, Instant};
+
+/// Packets may run this far ahead of the rate.
+const BURST: Duration = Duration::from_millis(50);
+/// The share of the limit that is sustained, so that a burst on top stays within it over 2.5 s.
+const SUSTAINED_SHARE: f64 = 0.97;
+/// One packet in 5 s, by which a sender overshoots any rate.
+const PACKET_RESERVE: Bitrate = Bitrate::from_kbps(2);
+
+/// A token bucket, kept as the time at which all sent bytes are paid for.
+#[derive(Debug, Default)]
+pub struct SendLimit {
+    rate: Option<Bitrate>,
+    paid_at: Instant,
+}
+
+impl SendLimit {
+    pub fn set_limit(&mut self, now: Instant, limit: Option<Bitrate>) {
+        self.rate =
+            limit.map(|limit| (limit.scale_by(SUSTAINED_SHARE) - PACKET_RESERVE).max(limit / 2));
+        self.paid_at = self.paid_at.min(now + BURST);
+    }
+
+    /// Returns the rate that can be sustained.
+    pub fn get_rate(&self) -> Option<Bitrate> {
+        self.rate
+    }
+
+    /// Returns the earliest time for the next packet.
+    pub fn get_send_time(&self) -> Instant {
+        self.paid_at - BURST
+    }
+
+    pub fn record_packet(&mut self, now: Instant, wire_bytes: usize) {
+        if let Some(rate) = self.rate {
+            self.paid_at = self.paid_at.max(now) + rate.get_transfer_time(wire_bytes as u64);
+        }
+    }
+}

@@ -1,0 +1,297 @@
+//! The state of each session, and the control messages that wait for it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::{Index, IndexMut};
+
+use super::RoundTrip;
+use crate::link::LinkPath;
+use crate::session::{PublicKey, SessionId};
+use crate::wire::Message;
+use crate::{Duration, Instant};
+
+/// Control bytes that may wait for one neighbour. With a report they fit one datagram.
+const OUTBOX_CAPACITY: usize = 1100;
+/// A session ends after this much silence, or this long after either side last needed it.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The work that a neighbour may cause ahead of the clock. Each message has a cost in time.
+const WORK_BURST: Duration = Duration::from_secs(1);
+
+/// The role of a neighbour, which its session key proves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PeerKind {
+    Publisher,
+    Origin,
+    Viewer,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    Connecting,
+    Established,
+    /// The connection is removed once its outbox has left.
+    Closing,
+}
+
+/// One session. The fields that every packet touches come first.
+#[derive(Debug)]
+#[repr(C)]
+pub struct Connection {
+    pub(super) sent_at: Instant,
+    received_at: Instant,
+    /// When the neighbour's last packet would have arrived without queues.
+    fresh_at: Instant,
+    /// When the outbox or a report must be sent, even without a block to carry it.
+    flush_at: Instant,
+    id: SessionId,
+    kind: PeerKind,
+    state: State,
+    /// Whether a timeout has expired since the last packet from the neighbour.
+    is_unresponsive: bool,
+    pub(super) path: LinkPath,
+    outbox: Vec<u8>,
+    round_trip: RoundTrip,
+    opened_at: Instant,
+    needed_at: Instant,
+    work_paid_at: Instant,
+    key: PublicKey,
+}
+
+impl Connection {
+    pub fn get_id(&self) -> SessionId {
+        self.id
+    }
+
+    pub fn get_kind(&self) -> PeerKind {
+        self.kind
+    }
+
+    pub fn get_key(&self) -> &PublicKey {
+        &self.key
+    }
+
+    pub fn get_opened_at(&self) -> Instant {
+        self.opened_at
+    }
+
+    pub fn get_round_trip(&self) -> RoundTrip {
+        self.round_trip
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.state == State::Established
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.state == State::Closing
+    }
+
+    /// Returns whether the session works, as far as this peer knows.
+    pub fn is_responsive(&self) -> bool {
+        self.is_established() && !self.is_unresponsive
+    }
+
+    /// Returns the time since the last packet from the neighbour.
+    pub fn get_silence(&self, now: Instant) -> Duration {
+        now - self.received_at
+    }
+
+    /// Returns the silence, plus the time that the last packet spent in queues.
+    pub fn get_feedback_age(&self, now: Instant) -> Duration {
+        now - self.fresh_at
+    }
+
+    /// Returns the time since the last packet to the neighbour.
+    pub fn get_idle_time(&self, now: Instant) -> Duration {
+        now - self.sent_at
+    }
+
+    /// Returns whether the session is silent, or neither side needs it.
+    pub fn is_expired(&self, now: Instant) -> bool {
+        now - self.received_at.min(self.needed_at) > SESSION_TIMEOUT
+    }
+
+    /// Records that one side needs the session.
+    pub fn renew_lease(&mut self, now: Instant) {
+        self.needed_at = now;
+    }
+
+    pub fn record_round_trip(&mut self, sample: Duration) {
+        self.round_trip.record_sample(sample);
+    }
+
+    /// Records that a message which was sent at `sent_at` got no answer.
+    pub fn record_timeout(&mut self, sent_at: Instant) {
+        self.is_unresponsive |= self.received_at <= sent_at + self.round_trip.get_smoothed();
+    }
+
+    /// Charges `cost` to the neighbour's rate limit, and returns whether it is within that limit.
+    pub fn charge_work(&mut self, now: Instant, cost: Duration) -> bool {
+        let is_allowed = self.work_paid_at <= now + WORK_BURST;
+        if is_allowed {
+            self.work_paid_at = self.work_paid_at.max(now) + cost;
+        }
+        is_allowed
+    }
+
+    pub(super) fn record_packet(&mut self, now: Instant, queue_delay: Duration) {
+        (self.received_at, self.is_unresponsive) = (now, false);
+        self.fresh_at = self.fresh_at.max(now - queue_delay);
+    }
+
+    /// Completes the handshake. A responder has no sample, and keeps the initial round trip.
+    pub(super) fn establish(&mut self, now: Instant) {
+        if now > self.opened_at {
+            self.round_trip = RoundTrip::new(now - self.opened_at);
+        }
+        (self.state, self.received_at, self.needed_at) = (State::Established, now, now);
+    }
+
+    /// Returns the size of the waiting messages, if they or a report have a deadline.
+    pub fn get_pending_bytes(&self) -> Option<usize> {
+        (self.flush_at != Instant::NEVER).then_some(self.outbox.len())
+    }
+
+    /// Moves the waiting messages to `buffer`. The caller also sends any pending report.
+    pub(super) fn flush_outbox(&mut self, buffer: &mut Vec<u8>) {
+        buffer.append(&mut self.outbox);
+        self.flush_at = Instant::NEVER;
+    }
+}
+
+/// All connections, indexed by session.
+#[derive(Debug, Default)]
+pub struct ConnectionTable {
+    slots: Vec<Option<Connection>>,
+    count: usize,
+    /// Flush deadlines. An entry is stale if the connection's `flush_at` differs from it.
+    deadlines: BinaryHeap<Reverse<(Instant, SessionId)>>,
+}
+
+impl ConnectionTable {
+    pub fn get_count(&self) -> usize {
+        self.count
+    }
+
+    pub fn get(&self, id: SessionId) -> Option<&Connection> {
+        self.slots.get(id.get_index())?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, id: SessionId) -> Option<&mut Connection> {
+        self.slots.get_mut(id.get_index())?.as_mut()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Connection> {
+        self.slots.iter().flatten()
+    }
+
+    /// Returns up to `count` connections from a random position.
+    pub fn sample(
+        &self,
+        random: &mut fastrand::Rng,
+        count: usize,
+    ) -> impl Iterator<Item = &Connection> + use<'_> {
+        let (head, tail) = self.slots.split_at(random.usize(..=self.slots.len()));
+        tail.iter().chain(head).flatten().take(count)
+    }
+
+    /// Adds a connection whose handshake is not complete.
+    pub fn insert(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        key: PublicKey,
+        kind: PeerKind,
+        round_trip: RoundTrip,
+    ) {
+        if self.slots.len() <= id.get_index() {
+            self.slots.resize_with(id.get_index() + 1, || None);
+        }
+        let connection = Connection {
+            sent_at: now,
+            received_at: now,
+            fresh_at: now,
+            flush_at: Instant::NEVER,
+            id,
+            kind,
+            state: State::Connecting,
+            is_unresponsive: false,
+            path: LinkPath::default(),
+            outbox: Vec::new(),
+            round_trip,
+            opened_at: now,
+            needed_at: now,
+            work_paid_at: now,
+            key,
+        };
+        self.count += usize::from(self.slots[id.get_index()].replace(connection).is_none());
+    }
+
+    pub fn remove(&mut self, id: SessionId) -> Option<Connection> {
+        let connection = self.slots.get_mut(id.get_index())?.take()?;
+        self.count -= 1;
+        while self.slots.last().is_some_and(Option::is_none) {
+            self.slots.pop();
+        }
+        Some(connection)
+    }
+
+    /// Queues `message`, to leave by `deadline` or with an earlier packet to the same neighbour.
+    /// It is dropped, as the network might drop it, if the outbox is full or the session has ended.
+    pub fn send_message(&mut self, deadline: Instant, id: SessionId, message: &Message<'_>) {
+        let Some(connection) = self.get_mut(id).filter(|other| !other.is_closing()) else { return };
+        if !matches!(message, Message::Advertisement(_)) {
+            tracing::debug!(session = id.get_index(), ?message, "sent");
+        }
+        let length = connection.outbox.len();
+        message.encode(&mut connection.outbox);
+        if connection.outbox.len() > OUTBOX_CAPACITY {
+            connection.outbox.truncate(length);
+        }
+        self.schedule_flush(deadline, id);
+    }
+
+    /// Queues the last message of the established session `id`.
+    pub(super) fn start_close(&mut self, now: Instant, id: SessionId) {
+        self.send_message(now, id, &Message::Close);
+        self[id].state = State::Closing;
+    }
+
+    /// Makes a control packet leave for `id` by `deadline`.
+    pub fn schedule_flush(&mut self, deadline: Instant, id: SessionId) {
+        let connection = &mut self[id];
+        if connection.is_established() && deadline < connection.flush_at {
+            connection.flush_at = deadline;
+            self.deadlines.push(Reverse((deadline, id)));
+        }
+    }
+
+    /// Returns a time at or before the next flush.
+    pub(super) fn get_flush_deadline(&self) -> Instant {
+        self.deadlines.peek().map_or(Instant::NEVER, |Reverse((deadline, _))| *deadline)
+    }
+
+    /// Returns a connection whose flush is due.
+    pub(super) fn pop_due_flush(&mut self, now: Instant) -> Option<SessionId> {
+        while self.get_flush_deadline() <= now {
+            let Reverse((deadline, id)) = self.deadlines.pop()?;
+            if self.get(id).is_some_and(|connection| connection.flush_at == deadline) {
+                return Some(id);
+            }
+        }
+        None
+    }
+}
+
+impl Index<SessionId> for ConnectionTable {
+    type Output = Connection;
+    fn index(&self, id: SessionId) -> &Connection {
+        self.get(id).expect("the caller has looked the session up")
+    }
+}
+
+impl IndexMut<SessionId> for ConnectionTable {
+    fn index_mut(&mut self, id: SessionId) -> &mut Connection {
+        self.get_mut(id).expect("the caller has looked the session up")
+    }
+}

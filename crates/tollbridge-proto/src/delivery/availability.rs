@@ -1,0 +1,50 @@
+//! How soon after their publication a peer holds the segments of each stripe.
+
+use crate::Duration;
+use crate::parameters::Deadlines;
+use crate::stream::MAX_STRIPE_COUNT;
+
+#[derive(Debug, Clone, Copy, Default)]
+struct StripeLag {
+    /// About the ninth decile of the age at which segments are verified.
+    lag: Duration,
+    newest_chunk: Option<u32>,
+}
+
+/// The lag of each stripe.
+#[derive(Debug, Default)]
+pub struct Availability([StripeLag; MAX_STRIPE_COUNT]);
+
+impl Availability {
+    /// Records a verified segment. `age` is present if it came the way that the next ones will.
+    pub fn record_segment(&mut self, stripe: usize, chunk: u32, age: Option<Duration>) {
+        let entry = &mut self.0[stripe];
+        entry.newest_chunk = entry.newest_chunk.max(Some(chunk));
+        if let Some(age) = age {
+            // It rises faster than it falls, so that it covers keyframes and repairs.
+            entry.lag = entry.lag + (age - entry.lag) / 3 - (entry.lag - age) / 16;
+        }
+    }
+
+    /// Restarts the estimate for a new parent.
+    pub fn reset_lag(&mut self, stripe: usize, lag: Duration) {
+        self.0[stripe].lag = lag;
+    }
+
+    /// Returns the age at which a segment of `stripe` is expected.
+    pub fn get_expected_lag(&self, stripe: usize) -> Duration {
+        self.0[stripe].lag
+    }
+
+    pub fn get_newest_chunk(&self, stripe: usize) -> Option<u32> {
+        self.0[stripe].newest_chunk
+    }
+
+    /// Returns the lag to advertise, which grows while the stripe is stalled, or `None` once no
+    /// useful segment of it is held.
+    pub fn get_lag(&self, stripe: usize, deadlines: &Deadlines) -> Option<Duration> {
+        let entry = &self.0[stripe];
+        let stall = deadlines.get_age(entry.newest_chunk?.saturating_add(1));
+        Some(entry.lag.max(stall)).filter(|lag| *lag < deadlines.playout_delay)
+    }
+}

@@ -1,0 +1,386 @@
+//! Tracks each incomplete segment, and requests it from any holder once it is overdue.
+
+use smallvec::SmallVec;
+
+use super::StripePlan;
+use crate::allocation::{Supplier, value};
+use crate::parameters::Deadlines;
+use crate::session::SessionId;
+use crate::stream::{SegmentStore, StreamCrypto};
+use crate::wire::Message;
+use crate::{CHUNK_DURATION, Duration, Instant};
+
+/// The longest gap between two blocks of a transfer: several blocks on the slowest uplink.
+const BLOCK_TIMEOUT: Duration = Duration::from_millis(130);
+/// The wait for reordered blocks after the last block.
+const REORDER_TIMEOUT: Duration = Duration::from_millis(10);
+/// A declined segment waits this long, times the square of its failures, for the next request.
+const RETRY_UNIT: Duration = Duration::from_millis(10);
+/// The delay that one unit of a holder's price is worth, in milliseconds.
+const DELAY_MS_PER_PRICE: f32 = 0.1;
+
+#[derive(Debug, Clone)]
+struct Download {
+    chunk: u32,
+    stripe: u8,
+    /// The neighbour that is sending the segment or has been asked for it.
+    source: Option<SessionId>,
+    /// When the source first sent a block or was first asked.
+    started_at: Instant,
+    /// When the unanswered request left.
+    requested_at: Option<Instant>,
+    /// When the source counts as finished, or without one, when the next may be asked.
+    deadline: Instant,
+    /// The share of the receive window that the request holds.
+    window_bytes: u64,
+    /// The part of it that has not arrived.
+    pending_bytes: u64,
+    has_blocks: bool,
+    /// Whether the request replaces a push that the parent still owes.
+    is_push_overdue: bool,
+    /// The sources that have failed.
+    tried: SmallVec<[SessionId; 4]>,
+}
+
+/// What a block or a decline reveals.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Answer {
+    /// The time since the request, if this is the first answer to it.
+    pub round_trip: Option<Duration>,
+    /// Whether another holder has a segment that the parent should have pushed.
+    pub is_parent_late: bool,
+}
+
+/// The result of one round of scheduling.
+#[derive(Debug, Default)]
+pub struct Schedule {
+    pub requests: SmallVec<[(SessionId, Message<'static>); 4]>,
+    /// The neighbours that did not answer, each with the time of the request.
+    pub timeouts: SmallVec<[(SessionId, Instant); 2]>,
+    /// The lowest stripe that waits for the receive window.
+    pub blocked_stripe: Option<usize>,
+}
+
+/// The segments that are partly received or requested.
+#[derive(Debug)]
+pub struct DownloadScheduler {
+    downloads: Vec<Download>,
+    /// When [`Self::schedule_requests`] has work before its next periodic call.
+    schedule_at: Instant,
+    /// The smoothed time from a request to the verified segment.
+    completion_time: Duration,
+    is_window_full: bool,
+    random: fastrand::Rng,
+}
+
+impl DownloadScheduler {
+    pub fn new(random: fastrand::Rng) -> Self {
+        Self {
+            downloads: Vec::new(),
+            schedule_at: Instant::NEVER,
+            completion_time: Duration::ZERO,
+            is_window_full: false,
+            random,
+        }
+    }
+
+    /// Returns when [`Self::schedule_requests`] is due. It must also run periodically.
+    pub fn poll_timeout(&self) -> Instant {
+        self.downloads.iter().map(|download| download.deadline).fold(self.schedule_at, Instant::min)
+    }
+
+    /// Returns whether `id` has been asked for the segment, or has sent a part of it.
+    pub fn is_source(&self, id: SessionId, chunk: u32, stripe: usize) -> bool {
+        self.find_index(chunk, stripe).is_some_and(|index| {
+            self.downloads[index].source == Some(id) || self.downloads[index].tried.contains(&id)
+        })
+    }
+
+    /// Returns the newest chunk of `stripe` that is on its way.
+    pub fn get_newest_chunk(&self, stripe: usize) -> Option<u32> {
+        let is_active = |download: &&Download| {
+            usize::from(download.stripe) == stripe && download.source.is_some()
+        };
+        self.downloads.iter().filter(is_active).map(|download| download.chunk).max()
+    }
+
+    /// Records a block of an incomplete segment, from its parent or from a source.
+    pub fn record_block(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        (chunk, stripe): (u32, usize),
+        (is_parent, remaining_bytes): (bool, u64),
+    ) -> Answer {
+        if self.is_window_full && stripe == 0 {
+            self.schedule_at = now;
+        }
+        let download = self.find_or_insert(now, chunk, stripe);
+        if download.source != Some(id) {
+            // A source that has failed once must not hold the segment up again.
+            if download.tried.contains(&id) {
+                return Answer::default();
+            }
+            download.tried.extend(download.source.replace(id).filter(|_| download.has_blocks));
+            (download.started_at, download.requested_at) = (now, None);
+        }
+        download.has_blocks = true;
+        download.pending_bytes = remaining_bytes;
+        download.deadline =
+            now + if remaining_bytes == 0 { REORDER_TIMEOUT } else { BLOCK_TIMEOUT };
+        Answer {
+            round_trip: download.requested_at.take().map(|requested_at| now - requested_at),
+            is_parent_late: !is_parent && std::mem::take(&mut download.is_push_overdue),
+        }
+    }
+
+    /// Forgets a verified segment, and returns the bytes of the receive window that it held.
+    pub fn record_segment(&mut self, now: Instant, chunk: u32, stripe: usize) -> u64 {
+        let Some(index) = self.find_index(chunk, stripe) else { return 0 };
+        let download = self.downloads.swap_remove(index);
+        if download.window_bytes > 0 {
+            self.completion_time = (self.completion_time * 3 + (now - download.started_at)) / 4;
+            if self.is_window_full {
+                self.schedule_at = now;
+            }
+        }
+        download.window_bytes
+    }
+
+    /// Records that `id` has declined a request. `is_held` proves that the segment exists.
+    pub fn record_decline(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        (chunk, stripe): (u32, usize),
+        is_held: bool,
+    ) -> Answer {
+        let download = self.find_index(chunk, stripe).map(|index| &mut self.downloads[index]);
+        let Some(download) = download.filter(|download| download.source == Some(id)) else {
+            return Answer::default();
+        };
+        let round_trip = download.requested_at.map(|requested_at| now - requested_at);
+        download.record_failure();
+        download.deadline = now + RETRY_UNIT * (download.tried.len() as u64 - 1).pow(2);
+        Answer {
+            round_trip,
+            is_parent_late: is_held && std::mem::take(&mut download.is_push_overdue),
+        }
+    }
+
+    pub fn remove_source(&mut self, now: Instant, id: SessionId) {
+        for download in &mut self.downloads {
+            if download.source == Some(id) {
+                download.record_failure();
+                download.deadline = now;
+            }
+            download.tried.retain(|other| *other != id);
+        }
+    }
+
+    /// Requests what is missing of `plans`, which are in stripe order: the lowest layer first, and
+    /// within it the earliest deadline. Whole segments take at most `window_bytes`.
+    pub fn schedule_requests<S: StreamCrypto>(
+        &mut self,
+        now: Instant,
+        deadlines: &Deadlines,
+        (store, plans): (&SegmentStore<S>, &[StripePlan]),
+        suppliers: &mut [Supplier<'_>],
+        window_bytes: Option<u64>,
+    ) -> Schedule {
+        let mut schedule = Schedule::default();
+        let first_useful_chunk = deadlines.get_first_useful_chunk();
+        self.downloads.retain(|download| {
+            download.chunk >= first_useful_chunk
+                && !store.has_segment(download.chunk, download.stripe.into())
+                && plans.iter().any(|plan| plan.need.stripe == usize::from(download.stripe))
+        });
+        self.expire_downloads(now, deadlines, &mut schedule);
+        let mut used_bytes: u64 = self
+            .downloads
+            .iter()
+            .filter(|download| download.window_bytes > 0)
+            .map(|download| download.pending_bytes)
+            .sum();
+        for (plan, chunk) in list_missing_segments(deadlines, store, plans) {
+            let stripe = plan.need.stripe;
+            let download = self.find_index(chunk, stripe).map(|index| &self.downloads[index]);
+            let is_pushed = plan.push.is_some_and(|(first_chunk, _)| chunk >= first_chunk);
+            let request_age =
+                plan.push.filter(|_| is_pushed).map_or(plan.request_age, |(_, age)| age);
+            let is_due = match download {
+                Some(download) => download.deadline == Instant::NEVER,
+                None => deadlines.get_age(chunk) >= request_age,
+            };
+            if !is_due {
+                continue;
+            }
+            let is_repair = download.is_some_and(|download| download.has_blocks);
+            // A few blocks complete a segment, so only a closed window holds them back.
+            if if is_repair {
+                window_bytes.is_none()
+            } else {
+                used_bytes >= window_bytes.unwrap_or(0)
+            } {
+                schedule.blocked_stripe.get_or_insert(stripe);
+                continue;
+            }
+            let Some(supplier) = self.select_source(deadlines, (plan, chunk, is_pushed), suppliers)
+            else {
+                continue;
+            };
+            let missing = store.get_missing_blocks(chunk, stripe, supplier.id.get_index() as u32);
+            let download = self.find_or_insert(now, chunk, stripe);
+            if download.source.replace(supplier.id).is_none() {
+                download.started_at = now;
+                download.is_push_overdue |=
+                    is_pushed && download.tried.len() <= usize::from(is_repair);
+            }
+            (download.requested_at, download.deadline) =
+                (Some(now), now + supplier.timeout.min(deadlines.get_horizon() / 2));
+            if missing.is_none() {
+                download.window_bytes = plan.need.rate.get_transfer_bytes(CHUNK_DURATION);
+                download.pending_bytes = download.window_bytes;
+                used_bytes += download.window_bytes;
+                supplier.debt += supplier.get_segment_time(plan.need.rate);
+            }
+            let (demand, blocks) =
+                (plan.need.get_demand(), missing.map_or(0, |missing| missing.mask));
+            schedule.requests.push((supplier.id, Message::Request { demand, chunk, blocks }));
+        }
+        (self.schedule_at, self.is_window_full) =
+            (Instant::NEVER, schedule.blocked_stripe.is_some());
+        schedule
+    }
+
+    /// Marks each download whose deadline has passed as due. A source that has stopped sending may
+    /// repair its blocks for a third of the horizon; one that has not answered has failed.
+    fn expire_downloads(&mut self, now: Instant, deadlines: &Deadlines, schedule: &mut Schedule) {
+        for download in &mut self.downloads {
+            let is_too_slow = now - download.started_at > deadlines.get_horizon() / 3;
+            if now < download.deadline
+                && !(is_too_slow && download.source.is_some() && download.requested_at.is_none())
+            {
+                continue;
+            }
+            if let Some((id, requested_at)) = download.source.zip(download.requested_at) {
+                schedule.timeouts.push((id, requested_at));
+            }
+            if download.requested_at.is_some() || is_too_slow {
+                download.record_failure();
+            }
+            download.deadline = Instant::NEVER;
+        }
+    }
+
+    /// Returns the source that is sending the segment, or else the holder that costs least.
+    fn select_source<'s, 'a>(
+        &mut self,
+        deadlines: &Deadlines,
+        (plan, chunk, is_pushed): (&StripePlan, u32, bool),
+        suppliers: &'s mut [Supplier<'a>],
+    ) -> Option<&'s mut Supplier<'a>> {
+        let (need, horizon) = (&plan.need, deadlines.get_horizon());
+        let download = self.find_index(chunk, need.stripe).map(|index| &self.downloads[index]);
+        let (source, tried) = download.map_or((None, &[][..]), |d| (d.source, &d.tried[..]));
+        if let Some(index) = suppliers.iter().position(|supplier| Some(supplier.id) == source) {
+            return Some(&mut suppliers[index])
+                .filter(|source| source.round_trip < deadlines.get_slack(chunk));
+        }
+        let (age, slack) = (deadlines.get_age(chunk), deadlines.get_slack(chunk));
+        // While the window is full, an answer takes as long as the last ones did.
+        let min_slack = if self.is_window_full { self.completion_time } else { Duration::ZERO };
+        // Near the deadline, the chance of an answer counts and its price does not.
+        let urgency = (age.as_secs_f64() / deadlines.playout_delay.as_secs_f64()) as f32;
+        let mut cheapest: Option<(f32, &mut Supplier<'a>)> = None;
+        for supplier in suppliers {
+            let (advertisement, is_parent) =
+                (supplier.advertisement, plan.parent == Some(supplier.id));
+            let response_time = supplier.round_trip + supplier.get_segment_time(need.rate);
+            let debt_limit = value::get_debt_limit(need.value, advertisement.lowest_value, horizon);
+            let Some(lag) = advertisement.get_lag(need.stripe).filter(|lag| *lag <= age) else {
+                continue;
+            };
+            if !(is_parent || (plan.may_pull && supplier.debt < debt_limit))
+                || response_time.max(min_slack) > slack
+            {
+                continue;
+            }
+            let failure_count = tried.iter().filter(|id| **id == supplier.id).count()
+                + usize::from(is_parent && is_pushed);
+            // Silence suggests a crash, which only the base layer cannot afford.
+            let silence =
+                (supplier.silence - CHUNK_DURATION * 2) / if need.stripe == 0 { 1 } else { 10 };
+            // After a decline, a holder with a lower lag is more likely to have the segment.
+            let risk = response_time / 2
+                + silence
+                + horizon / 3 * failure_count as u64
+                + lag * tried.len().min(2) as u64;
+            let cost = (risk + supplier.debt).as_millis() as f32
+                + DELAY_MS_PER_PRICE * f32::from(advertisement.price) * (1.0 - urgency)
+                + 50.0 * self.random.f32();
+            if cheapest.as_ref().is_none_or(|(lowest, _)| cost < *lowest) {
+                cheapest = Some((cost, supplier));
+            }
+        }
+        cheapest.map(|(_, supplier)| supplier)
+    }
+
+    fn find_index(&self, chunk: u32, stripe: usize) -> Option<usize> {
+        self.downloads.iter().rposition(|d| d.chunk == chunk && usize::from(d.stripe) == stripe)
+    }
+
+    fn find_or_insert(&mut self, now: Instant, chunk: u32, stripe: usize) -> &mut Download {
+        let index = self.find_index(chunk, stripe).unwrap_or_else(|| {
+            self.downloads.push(Download {
+                chunk,
+                stripe: stripe as u8,
+                source: None,
+                started_at: now,
+                requested_at: None,
+                deadline: Instant::NEVER,
+                window_bytes: 0,
+                pending_bytes: 0,
+                has_blocks: false,
+                is_push_overdue: false,
+                tried: SmallVec::new(),
+            });
+            self.downloads.len() - 1
+        });
+        &mut self.downloads[index]
+    }
+}
+
+impl Download {
+    fn record_failure(&mut self) {
+        self.tried.extend(self.source.take());
+        (self.requested_at, self.window_bytes) = (None, 0);
+    }
+}
+
+/// Returns the missing segments of `plans` by layer, and then by chunk. A chunk of which nothing
+/// has arrived may not exist, so only its first stripe counts as missing.
+fn list_missing_segments<'p, S: StreamCrypto>(
+    deadlines: &Deadlines,
+    store: &SegmentStore<S>,
+    plans: &'p [StripePlan],
+) -> Vec<(&'p StripePlan, u32)> {
+    let mut missing = Vec::new();
+    let planned = plans.iter().fold(0_u32, |mask, plan| mask | 1 << plan.need.stripe);
+    for chunk in deadlines.get_first_useful_chunk()..=deadlines.get_live_chunk() {
+        let complete = store.get_complete_mask(chunk);
+        if planned & !complete == 0 {
+            continue;
+        }
+        let layout = store.get_header(chunk).map(|header| header.layout);
+        let stripe_count = layout.map_or(1, |layout| layout.get_stripe_count());
+        let is_missing = |plan: &&StripePlan| {
+            let stripe = plan.need.stripe;
+            stripe < stripe_count && chunk >= plan.first_chunk && complete >> stripe & 1 == 0
+        };
+        let get_layer = |plan: &StripePlan| layout.map_or(0, |l| l.get_layer(plan.need.stripe));
+        missing.extend(plans.iter().filter(is_missing).map(|plan| (get_layer(plan), plan, chunk)));
+    }
+    missing.sort_by_key(|(layer, ..)| *layer);
+    missing.into_iter().map(|(_, plan, chunk)| (plan, chunk)).collect()
+}

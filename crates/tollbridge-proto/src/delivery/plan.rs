@@ -1,0 +1,55 @@
+//! When the segments of a stripe are expected, and when they are requested instead.
+
+use crate::Duration;
+use crate::allocation::Need;
+use crate::parameters::Deadlines;
+use crate::session::SessionId;
+
+/// The share of its remaining time for which a pushed segment may be late. A relay waits less than
+/// a leaf, down to the base layer's share, so that it recovers a segment before its children ask.
+const LEAF_WAIT_SHARE: f64 = 0.45;
+const BASE_WAIT_SHARE: f64 = 0.15;
+/// The share of the horizon after which a segment is requested, whatever its parent reports.
+const MAX_OVERDUE_SHARE: f64 = 0.7;
+/// The share of the horizon by which most neighbours hold a segment. A leaf without a parent waits
+/// that long, so that its requests can use any idle uplink.
+const COMMON_AGE_SHARE: f64 = 0.35;
+
+/// How the segments of one stripe are expected to arrive.
+#[derive(Debug, Clone, Copy)]
+pub struct StripePlan {
+    pub need: Need,
+    /// Earlier chunks are of no use.
+    pub first_chunk: u32,
+    pub parent: Option<SessionId>,
+    /// The parent pushes from this chunk on, and its segments are overdue at this age.
+    pub push: Option<(u32, Duration)>,
+    /// The age at which any other segment is requested.
+    pub request_age: Duration,
+    /// Whether suppliers other than the parent are asked.
+    pub may_pull: bool,
+}
+
+impl StripePlan {
+    /// Returns the age at which a pushed segment of `need` is requested elsewhere. A parent that
+    /// reports a stall is recovering its segments itself, and gets longer.
+    pub fn compute_overdue_age(
+        need: &Need,
+        deadlines: &Deadlines,
+        is_parent_stalled: bool,
+    ) -> Duration {
+        let (wait_share, stall_share) = match need.stripe {
+            0 => (BASE_WAIT_SHARE, COMMON_AGE_SHARE),
+            _ => (LEAF_WAIT_SHARE / f64::from(need.subtree_size).sqrt(), 1.5 * COMMON_AGE_SHARE),
+        };
+        let wait = (deadlines.get_horizon() - need.lag).scale_by(wait_share.max(BASE_WAIT_SHARE));
+        let min_age = deadlines.scale_horizon(if is_parent_stalled { stall_share } else { 0.0 });
+        (need.lag + wait).max(min_age).min(deadlines.scale_horizon(MAX_OVERDUE_SHARE))
+    }
+
+    /// Returns the age at which a segment of `need` that nobody pushes is requested.
+    pub fn compute_request_age(need: &Need, deadlines: &Deadlines) -> Duration {
+        let is_urgent = need.stripe == 0 || need.subtree_size > 1;
+        deadlines.scale_horizon(if is_urgent { 0.0 } else { COMMON_AGE_SHARE })
+    }
+}

@@ -1,0 +1,91 @@
+//! Bounds the bytes that are in flight toward a viewer.
+
+use crate::{Bitrate, Duration, Instant};
+
+/// The window grows while the downlink's queue is below half of this, and shrinks above it.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// Two segments, which keep the slowest link busy.
+const MIN_WINDOW_BYTES: u64 = 10_000;
+/// The queue that a full window of answers may build at the estimated capacity.
+const MAX_ANSWER_QUEUE_DELAY: Duration = Duration::from_millis(40);
+/// The updates for which an overload closes the window.
+const OVERLOAD_UPDATE_COUNT: u8 = 6;
+/// Enhancement credit is withdrawn when a base request has waited this long for the window.
+const MAX_BASE_WAIT: Duration = Duration::from_millis(300);
+
+/// Limits requests by the queue in the downlink, and withdraws the credit of the enhancement layers
+/// while the base layer waits for the window.
+#[derive(Debug, Default)]
+pub struct ReceiveWindow {
+    queue_delay: Duration,
+    /// The part of the window beyond [`MIN_WINDOW_BYTES`].
+    extra_bytes: u64,
+    /// The bytes that keep the downlink busy for a round trip, once it has a capacity.
+    max_bytes: Option<u64>,
+    /// The updates for which the window stays closed, until the queue of an overload shows.
+    closed_update_count: u8,
+    /// Since when requests for the base layer have waited for the window.
+    base_blocked_since: Option<Instant>,
+}
+
+impl ReceiveWindow {
+    /// Returns the delay in the downlink, as of the last update.
+    pub fn get_queue_delay(&self) -> Duration {
+        self.queue_delay
+    }
+
+    /// Records that a request for `bytes` has been answered in full.
+    pub fn record_completion(&mut self, bytes: u64) {
+        if self.queue_delay < TARGET_QUEUE_DELAY / 2 {
+            self.extra_bytes += bytes;
+        }
+    }
+
+    /// Adapts the window to the downlink's `queue_delay`. `headroom` is the rate that pushes leave.
+    pub fn update(
+        &mut self,
+        queue_delay: Duration,
+        (capacity, headroom): (Bitrate, Bitrate),
+        round_trip: Duration,
+    ) {
+        self.max_bytes = Some(capacity.get_transfer_bytes(round_trip + MAX_ANSWER_QUEUE_DELAY));
+        self.queue_delay = queue_delay;
+        self.closed_update_count = self.closed_update_count.saturating_sub(1);
+        let max_bytes = headroom.get_transfer_bytes(round_trip + TARGET_QUEUE_DELAY * 2);
+        let divisor = if queue_delay > TARGET_QUEUE_DELAY { 2 } else { 1 };
+        self.extra_bytes = (self.extra_bytes / divisor).min(max_bytes);
+    }
+
+    /// Returns whether the downlink's queue exceeds its target.
+    pub fn is_queued(&self) -> bool {
+        self.queue_delay > TARGET_QUEUE_DELAY
+    }
+
+    /// Returns whether the queue is so long that no answer is worth asking for.
+    pub fn is_closed(&self) -> bool {
+        self.queue_delay > TARGET_QUEUE_DELAY * 4 || self.closed_update_count > 0
+    }
+
+    /// Records that the downlink has turned out to be slower than the pushes.
+    pub fn record_overload(&mut self) {
+        self.closed_update_count = OVERLOAD_UPDATE_COUNT;
+    }
+
+    /// Returns the bytes of whole segments that may be requested and unanswered, unless the window
+    /// is closed.
+    pub fn get_limit(&self) -> Option<u64> {
+        let min_bytes = if self.queue_delay > TARGET_QUEUE_DELAY { 0 } else { MIN_WINDOW_BYTES };
+        (!self.is_closed())
+            .then_some((min_bytes + self.extra_bytes).min(self.max_bytes.unwrap_or(u64::MAX)))
+    }
+
+    /// Records whether a request for the base layer waits for the window.
+    pub fn set_base_blocked(&mut self, now: Instant, is_blocked: bool) {
+        self.base_blocked_since = is_blocked.then(|| self.base_blocked_since.unwrap_or(now));
+    }
+
+    /// Returns whether parents may push enhancement layers, which would delay the base layer.
+    pub fn has_credit(&self, now: Instant) -> bool {
+        self.base_blocked_since.is_none_or(|since| now - since < MAX_BASE_WAIT)
+    }
+}

@@ -1,0 +1,248 @@
+use std::sync::Arc;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::{PLAYOUT_DELAY, SIGNING_KEY, create_deadlines, get_segment};
+use crate::allocation::{Need, Supplier};
+use crate::delivery::download_scheduler::{Answer, Schedule};
+use crate::delivery::{DownloadScheduler, StripePlan};
+use crate::session::SessionId;
+use crate::stream::{SegmentStore, StreamCrypto};
+use crate::wire::{Advertisement, Message};
+use crate::{CHUNK_DURATION, Duration, Instant, StandardSuite};
+
+const START: Instant = Instant::from_test_millis(0);
+const OVERDUE_AGE: Duration = Duration::from_millis(500);
+const PARENT: SessionId = SessionId::from_index(0);
+const HOLDER: SessionId = SessionId::from_index(1);
+
+/// A scheduler at stream time zero, with the suppliers [`PARENT`] and [`HOLDER`].
+struct Viewer {
+    scheduler: DownloadScheduler,
+    store: SegmentStore<StandardSuite>,
+    plans: Vec<StripePlan>,
+    advertisements: Vec<Advertisement>,
+    window_bytes: Option<u64>,
+    now: Instant,
+}
+
+impl Viewer {
+    /// Creates a viewer that requests each segment of `stripes` once it is published.
+    fn new(stripes: &[usize]) -> Self {
+        let mut store = SegmentStore::new(StandardSuite::derive_verifying_key(&SIGNING_KEY));
+        store.set_window(0, 50);
+        let create_plan = |&stripe| StripePlan {
+            need: Need::for_leaf(stripe),
+            first_chunk: 0,
+            parent: None,
+            push: None,
+            request_age: Duration::ZERO,
+            may_pull: true,
+        };
+        Self {
+            scheduler: DownloadScheduler::new(fastrand::Rng::with_seed(1)),
+            store,
+            plans: stripes.iter().map(create_plan).collect(),
+            advertisements: vec![Advertisement::for_idle_uplink(0); 2],
+            window_bytes: Some(u64::MAX),
+            now: START,
+        }
+    }
+
+    /// Creates a viewer to which [`PARENT`] pushes the base layer.
+    fn with_parent() -> Self {
+        let mut viewer = Self::new(&[0]);
+        (viewer.plans[0].parent, viewer.plans[0].push) = (Some(PARENT), Some((0, OVERDUE_AGE)));
+        viewer
+    }
+
+    fn schedule_after(&mut self, elapsed_ms: u64) -> Schedule {
+        self.now += Duration::from_millis(elapsed_ms);
+        let mut suppliers = Supplier::from_advertisements(&self.advertisements);
+        let (deadlines, state) =
+            (create_deadlines(self.now - START), (&self.store, &self.plans[..]));
+        self.scheduler.schedule_requests(
+            self.now,
+            &deadlines,
+            state,
+            &mut suppliers,
+            self.window_bytes,
+        )
+    }
+
+    /// Returns the receiver and the block mask of a request for the base layer of chunk 0.
+    fn poll_request(&mut self, elapsed_ms: u64) -> Option<(SessionId, u64)> {
+        self.schedule_after(elapsed_ms).requests.iter().find_map(|(id, message)| match message {
+            Message::Request { demand, chunk: 0, blocks } if demand.stripe == 0 => {
+                Some((*id, *blocks))
+            }
+            _ => None,
+        })
+    }
+
+    /// Receives block `index` of the base layer of chunk 0.
+    fn receive_block(&mut self, id: SessionId, index: usize) -> Answer {
+        let block = get_segment(0, 0).iterate_blocks().nth(index).unwrap();
+        self.store.insert_block(self.now, id.get_index() as u32, block);
+        self.scheduler.record_block(
+            self.now,
+            id,
+            (0, 0),
+            (id == PARENT, 1_000 * (block.block_count - index - 1) as u64),
+        )
+    }
+
+    fn receive_segment(&mut self, chunk: u32, stripe: usize) -> u64 {
+        self.store.insert_segment(self.now, Arc::clone(get_segment(chunk, stripe)));
+        self.scheduler.record_segment(self.now, chunk, stripe)
+    }
+}
+
+/// Returns the chunk and the stripe of each request.
+fn list_segments(schedule: &Schedule) -> Vec<(u32, u8)> {
+    let get_key = |(_, message): &(SessionId, Message<'_>)| match message {
+        Message::Request { demand, chunk, .. } => (*chunk, demand.stripe),
+        other => panic!("{other:?} is not a request"),
+    };
+    schedule.requests.iter().map(get_key).collect()
+}
+
+#[test]
+fn overdue_push_is_requested_from_another_holder_and_counts_once_against_the_parent() {
+    let mut viewer = Viewer::with_parent();
+    assert_eq!(viewer.poll_request(OVERDUE_AGE.as_millis() - 1), None);
+    assert_eq!(viewer.poll_request(1), Some((HOLDER, 0)));
+    assert_eq!(viewer.poll_request(60), None);
+    let expected = Answer { round_trip: Some(Duration::from_millis(60)), is_parent_late: true };
+    assert_eq!(viewer.receive_block(HOLDER, 0), expected);
+    assert_eq!(viewer.receive_block(HOLDER, 1), Answer::default());
+}
+
+#[test]
+fn only_the_parent_is_asked_without_pull() {
+    let mut viewer = Viewer::with_parent();
+    viewer.plans[0].may_pull = false;
+    assert_eq!(viewer.poll_request(OVERDUE_AGE.as_millis()), Some((PARENT, 0)));
+}
+
+#[test]
+fn lost_block_is_repaired_by_its_source_unless_the_window_is_closed() {
+    let mut viewer = Viewer::with_parent();
+    for index in (0..get_segment(0, 0).get_block_count()).filter(|&index| index != 2) {
+        viewer.receive_block(PARENT, index);
+    }
+    assert!(viewer.scheduler.poll_timeout() <= START + Duration::from_millis(50));
+    viewer.window_bytes = None;
+    assert_eq!(viewer.poll_request(50), None);
+    viewer.window_bytes = Some(0);
+    assert_eq!(viewer.poll_request(0), Some((PARENT, 1 << 2)));
+}
+
+#[test]
+fn decline_timeout_and_removal_each_move_the_request_to_another_holder() {
+    for failure in ["decline", "timeout", "removal"] {
+        let mut viewer = Viewer::new(&[0]);
+        let (source, _) = viewer.poll_request(0).unwrap();
+        match failure {
+            "decline" => _ = viewer.scheduler.record_decline(START, source, (0, 0), true),
+            "removal" => {
+                viewer.scheduler.remove_source(START, source);
+                viewer.advertisements[source.get_index()] = Advertisement::default();
+            }
+            _ => viewer.now = viewer.scheduler.poll_timeout(),
+        }
+        let schedule = viewer.schedule_after(0);
+        assert_ne!(schedule.requests[0].0, source, "{failure}");
+        assert_eq!(list_segments(&schedule)[0], (0, 0), "{failure}");
+        assert_eq!(schedule.timeouts.contains(&(source, START)), failure == "timeout");
+    }
+}
+
+#[test]
+fn decline_of_a_neighbour_that_was_not_asked_has_no_effect() {
+    let mut viewer = Viewer::with_parent();
+    viewer.poll_request(OVERDUE_AGE.as_millis());
+    assert_eq!(
+        viewer.scheduler.record_decline(viewer.now, PARENT, (0, 0), true),
+        Answer::default()
+    );
+    assert_eq!(viewer.poll_request(0), None);
+}
+
+#[test]
+fn requests_are_ordered_by_layer_then_chunk_and_skip_unknown_chunks() {
+    let mut viewer = Viewer::new(&[0, 1, 3]);
+    viewer.receive_segment(0, 15);
+    viewer.receive_segment(1, 0);
+    let expected = [(0, 0), (2, 0), (0, 1), (1, 1), (0, 3), (1, 3)];
+    assert_eq!(list_segments(&viewer.schedule_after(400)), expected);
+}
+
+#[test]
+fn completion_frees_the_window_for_the_next_segment() {
+    let mut viewer = Viewer::new(&[0]);
+    viewer.window_bytes = Some(1);
+    let schedule = viewer.schedule_after(400);
+    assert_eq!((list_segments(&schedule), schedule.blocked_stripe), (vec![(0, 0)], Some(0)));
+    assert!(viewer.receive_segment(0, 0) > 0);
+    assert_eq!(viewer.scheduler.poll_timeout(), viewer.now);
+    assert_eq!(list_segments(&viewer.schedule_after(0)), [(1, 0)]);
+}
+
+/// Lets `sources` take turns to repeat block 0, and returns whether [`HOLDER`] is asked in time.
+fn is_holder_asked(sources: &[SessionId], interval_ms: u64) -> bool {
+    let mut viewer = Viewer::with_parent();
+    let mut turns = sources.iter().cycle();
+    (0..PLAYOUT_DELAY.scale_by(0.85).as_millis()).step_by(10).any(|millis| {
+        if millis % interval_ms == 0 {
+            viewer.receive_block(*turns.next().unwrap(), 0);
+        }
+        viewer.poll_request(10).is_some_and(|(id, _)| id == HOLDER)
+    })
+}
+
+#[test]
+fn source_cannot_hold_a_segment_up_for_ever() {
+    for interval_ms in (10..1_000).step_by(10) {
+        assert!(is_holder_asked(&[PARENT], interval_ms), "interval_ms is {interval_ms}");
+    }
+}
+
+#[test]
+fn parent_and_bid_receiver_cannot_hold_a_segment_up_in_turns() {
+    for interval_ms in (10..=120).step_by(10) {
+        let sources = [PARENT, SessionId::from_index(2)];
+        assert!(is_holder_asked(&sources, interval_ms), "interval_ms is {interval_ms}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn requests_respect_window_deadline_and_lag_whatever_is_advertised(
+        advertisements in vec(any::<Advertisement>(), 0..6),
+        window_bytes in prop::option::of(0..60_000_u64),
+        steps in vec((0..400_u64, any::<bool>()), 1..20),
+    ) {
+        let mut viewer = Viewer::new(&[0]);
+        (viewer.advertisements, viewer.window_bytes) = (advertisements, window_bytes);
+        let segment_bytes = viewer.plans[0].need.rate.get_transfer_bytes(CHUNK_DURATION);
+        let mut unanswered = Vec::new();
+        for (elapsed_ms, is_declined) in steps {
+            let schedule = viewer.schedule_after(elapsed_ms);
+            let deadlines = create_deadlines(viewer.now - START);
+            prop_assert!(viewer.scheduler.poll_timeout() > viewer.now);
+            unanswered.retain(|&(id, sent_at, chunk)| !schedule.timeouts.contains(&(id, sent_at)) && chunk >= deadlines.get_first_useful_chunk());
+            for (&(id, _), (chunk, _)) in schedule.requests.iter().zip(list_segments(&schedule)) {
+                prop_assert!(deadlines.get_slack(chunk) > Duration::ZERO && chunk <= deadlines.get_live_chunk());
+                prop_assert!(viewer.advertisements[id.get_index()].get_lag(0).unwrap() <= deadlines.get_age(chunk));
+                prop_assert!(unanswered.iter().all(|&(_, _, other)| other != chunk));
+                unanswered.push((id, viewer.now, chunk));
+            }
+            prop_assert!(unanswered.len() as u64 <= window_bytes.unwrap_or(0).div_ceil(segment_bytes));
+            if let Some((id, _, chunk)) = unanswered.pop_if(|_| is_declined) {
+                viewer.scheduler.record_decline(viewer.now, id, (chunk, 0), true);
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::delivery::ReceiveWindow;
+use crate::{Bitrate, Duration, Instant};
+
+const HEADROOM: Bitrate = Bitrate::from_kbps(10_000);
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Records `completed_bytes` between two updates, and returns the limit.
+fn run_round(window: &mut ReceiveWindow, queue_delay_ms: u64, completed_bytes: u64) -> Option<u64> {
+    window.update(Duration::from_millis(queue_delay_ms), (HEADROOM * 2, HEADROOM), ROUND_TRIP);
+    window.record_completion(completed_bytes);
+    window.update(Duration::from_millis(queue_delay_ms), (HEADROOM * 2, HEADROOM), ROUND_TRIP);
+    window.get_limit()
+}
+
+#[test]
+fn window_grows_without_a_queue_shrinks_with_one_and_closes_with_a_long_one() {
+    let mut window = ReceiveWindow::default();
+    let initial = window.get_limit();
+    let grown = run_round(&mut window, 0, 50_000);
+    assert!(Some(0) < initial && initial < grown);
+    assert!(run_round(&mut window, 250, 50_000) < grown && window.is_queued());
+    assert_eq!(run_round(&mut window, 1_500, 0), None);
+}
+
+#[test]
+fn overload_closes_the_window_for_some_updates() {
+    let mut window = ReceiveWindow::default();
+    window.record_overload();
+    assert_eq!(run_round(&mut window, 0, 0), None);
+    assert!((0..20).any(|_| run_round(&mut window, 0, 0).is_some()));
+}
+
+#[test]
+fn credit_is_withdrawn_only_while_the_base_layer_stays_blocked() {
+    let mut window = ReceiveWindow::default();
+    let mut has_credit = |millis, is_blocked| {
+        window.set_base_blocked(Instant::from_test_millis(millis), is_blocked);
+        window.has_credit(Instant::from_test_millis(millis))
+    };
+    assert!(has_credit(0, true) && has_credit(50, true));
+    assert!(!has_credit(1_500, true));
+    assert!(has_credit(1_550, false) && has_credit(1_600, true));
+}
+
+proptest! {
+    #[test]
+    fn window_is_bounded_and_reopens_after_any_history(rounds in vec((prop_oneof![0..200_u64, any::<u64>()], any::<u32>()), 0..50)) {
+        let mut window = ReceiveWindow::default();
+        let initial = window.get_limit();
+        for (queue_delay_ms, bytes) in rounds {
+            let limit = run_round(&mut window, queue_delay_ms, bytes.into());
+            prop_assert!(limit < Some(HEADROOM.get_transfer_bytes(Duration::from_secs(1))));
+            prop_assert_eq!(limit.is_none(), window.is_closed());
+        }
+        prop_assert!(run_round(&mut window, 0, 0) >= initial);
+    }
+}

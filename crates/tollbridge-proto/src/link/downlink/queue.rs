@@ -1,0 +1,84 @@
+//! The queue in the downlink: the delay that the packets of all neighbours have in common.
+
+use super::super::path::Arrival;
+use crate::{Bitrate, Duration, Instant};
+
+/// The least delay and the received rate are measured over the last one to two such intervals.
+const INTERVAL: Duration = Duration::from_millis(120);
+/// A queue in the downlink keeps it busy, so slower arrivals have waited elsewhere.
+pub const MIN_BUSY_RATE: Bitrate = Bitrate::from_kbps(280);
+/// No queue is believed to be longer than this, which bounds the effect of false send times.
+const MAX_DELAY: Duration = Duration::from_millis(1_500);
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Interval {
+    bytes: u64,
+    min_delay: Option<Duration>,
+}
+
+/// Queues at the senders cannot imitate it while one neighbour is punctual or the link is idle.
+#[derive(Debug, Clone, Default)]
+pub struct SharedQueue {
+    /// The current interval, and the one before.
+    intervals: [Interval; 2],
+    interval_start: Instant,
+    /// The delay at `interval_start`, which holds while the link is busy and yields no sample.
+    last_delay: Duration,
+    queued_since: Option<Instant>,
+    sampled_at: Instant,
+    arrived_at: Instant,
+    /// The last two distinct paths, each with the time at which its last packet met the queue.
+    paths: [(u16, Instant); 2],
+}
+
+impl SharedQueue {
+    /// Records a packet of any kind, even one that no session accepts.
+    pub fn record_bytes(&mut self, now: Instant, wire_bytes: u32) {
+        if now - self.interval_start >= INTERVAL {
+            self.last_delay = self.get_delay(now);
+            self.queued_since =
+                (self.last_delay >= INTERVAL / 2).then(|| self.queued_since.unwrap_or(now));
+            let is_adjacent = now - self.interval_start < INTERVAL * 2;
+            let previous = if is_adjacent { self.intervals[0] } else { Interval::default() };
+            (self.intervals, self.interval_start) = ([Interval::default(), previous], now);
+        }
+        self.intervals[0].bytes += u64::from(wire_bytes);
+        self.arrived_at = now;
+    }
+
+    /// Records a packet that waited `excess` after its sender's uplink.
+    pub fn handle_arrival(&mut self, now: Instant, arrival: &Arrival, excess: Duration) {
+        self.record_bytes(now, arrival.wire_bytes);
+        // The baseline of a path that has opened behind the queue contains that queue.
+        let is_baseline_valid =
+            self.queued_since.is_none_or(|since| arrival.path_opened_at < since);
+        if is_baseline_valid || now - self.sampled_at > MAX_DELAY {
+            let min_delay = &mut self.intervals[0].min_delay;
+            *min_delay = Some(min_delay.map_or(excess, |delay| delay.min(excess)));
+            if self.paths[0].0 != arrival.path_id {
+                self.paths[1] = self.paths[0];
+            }
+            (self.paths[0], self.sampled_at) = ((arrival.path_id, now - excess), now);
+        }
+    }
+
+    pub fn get_delay(&self, now: Instant) -> Duration {
+        self.compute_delay(now, self.intervals[1].min_delay)
+    }
+
+    /// Returns the delay of the current interval alone, which shows a new queue sooner.
+    pub fn get_recent_delay(&self, now: Instant) -> Duration {
+        self.compute_delay(now, None)
+    }
+
+    fn compute_delay(&self, now: Instant, previous_delay: Option<Duration>) -> Duration {
+        let [current, previous] = self.intervals;
+        let duration = INTERVAL + (now - self.interval_start);
+        let is_busy = now - self.arrived_at < INTERVAL * 2 / 3
+            && Bitrate::from_transfer(current.bytes + previous.bytes, duration) >= MIN_BUSY_RATE;
+        let min_delay = current.min_delay.into_iter().chain(previous_delay).min();
+        // One path alone proves no queue that is older than the last packet of another.
+        let max_delay = (now - self.paths[1].1).min(MAX_DELAY);
+        if is_busy { min_delay.unwrap_or(self.last_delay).min(max_delay) } else { Duration::ZERO }
+    }
+}

@@ -1,0 +1,96 @@
+//! When a viewer asks for further suppliers, whom it asks, and how many offers it follows.
+
+use smallvec::SmallVec;
+
+use crate::allocation::Supplier;
+use crate::session::SessionId;
+use crate::{Duration, Instant};
+
+/// The share of the queries that go to the primary origin, whose sample of the audience is widest.
+const ORIGIN_QUERY_SHARE: f32 = 0.25;
+/// The interval between queries while the base layer lacks a parent. For another layer it doubles.
+const BASE_QUERY_INTERVAL: Duration = Duration::from_millis(400);
+/// The interval between queries while every stripe has a parent.
+const IDLE_QUERY_INTERVAL: Duration = Duration::from_millis(2_500);
+/// An offer with spare uplink shortens the wait for the next query by this factor.
+const VACANCY_INTERVAL_FACTOR: f64 = 0.3;
+
+/// How much a viewer needs further suppliers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// It lacks a parent for the base layer, or neighbours to pull it from.
+    Base,
+    /// It lacks a parent for another stripe, or suppliers for its next layer.
+    Enhancement,
+    /// It only looks for cheaper parents.
+    None,
+}
+
+/// The schedule of a viewer's queries.
+#[derive(Debug)]
+pub struct Discovery {
+    queried_at: Instant,
+    /// Spreads the queries of viewers that an event has hit together.
+    interval_factor: f64,
+    /// The neighbours that were queried last, each with the offers that may still be followed.
+    pending: SmallVec<[(SessionId, u8); 2]>,
+    random: fastrand::Rng,
+}
+
+impl Discovery {
+    pub fn new(random: fastrand::Rng) -> Self {
+        Self { queried_at: Instant::ZERO, interval_factor: 1.0, pending: SmallVec::new(), random }
+    }
+
+    /// Returns the neighbour to query, if a query is due. A large relay knows most suppliers.
+    pub fn poll_query(
+        &mut self,
+        now: Instant,
+        urgency: Urgency,
+        primary_origin: Option<SessionId>,
+        suppliers: &[Supplier<'_>],
+    ) -> Option<SessionId> {
+        let interval = match urgency {
+            Urgency::Base => BASE_QUERY_INTERVAL,
+            Urgency::Enhancement => BASE_QUERY_INTERVAL * 2,
+            Urgency::None => IDLE_QUERY_INTERVAL,
+        };
+        if now < self.queried_at + interval.scale_by(self.interval_factor) {
+            return None;
+        }
+        self.interval_factor = 0.5 + self.random.f64();
+        let origin_share = ORIGIN_QUERY_SHARE.max(2.0 / suppliers.len() as f32);
+        let origin = primary_origin.filter(|_| self.random.f32() < origin_share);
+        // The least of exponential variables picks each supplier in proportion to its weight.
+        let viewers = suppliers.iter().filter(|supplier| Some(supplier.id) != primary_origin);
+        let drawn = viewers.map(|supplier| {
+            let weight = (supplier.advertisement.budget_kbps as f32).clamp(1.0, 20_000.0);
+            (-self.random.f32().ln() / weight, supplier.id)
+        });
+        let sampled = drawn.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, id)| id);
+        origin.or(sampled).or(primary_origin)
+    }
+
+    /// Records a query to `id`, and returns the number of offers to ask for.
+    pub fn record_query(&mut self, now: Instant, id: SessionId, urgency: Urgency) -> u8 {
+        let follow_count = match urgency {
+            Urgency::Base | Urgency::Enhancement => 2,
+            Urgency::None => 1,
+        };
+        self.queried_at = now;
+        self.pending.truncate(1);
+        self.pending.insert(0, (id, follow_count));
+        // One offer may be of a neighbour that the viewer has already.
+        follow_count + 1
+    }
+
+    /// Returns whether to connect to a stranger that `id` offers.
+    pub fn accept_offer(&mut self, id: SessionId, is_vacant: bool) -> bool {
+        let entry = self.pending.iter_mut().find(|(other, count)| *other == id && *count > 0);
+        let is_accepted = entry.map(|(_, count)| *count -= 1).is_some();
+        if is_accepted && is_vacant {
+            self.interval_factor = self.interval_factor.min(VACANCY_INTERVAL_FACTOR);
+        }
+        is_accepted
+    }
+}

@@ -1,0 +1,117 @@
+//! Tests the mapping and the filtering of a peer's NAT (RFC 4787).
+
+use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::SocketAddr;
+
+use crate::wire::{PeerTag, Reachability};
+use crate::{Duration, Instant};
+
+/// The recent observers that vote on the mapping.
+const OBSERVATION_COUNT: usize = 4;
+/// A dial-back arrives within this time of its request. The first retry follows then.
+const TEST_DURATION: Duration = Duration::from_secs(2);
+/// The longest interval between tests. A result that two tests do not confirm expires.
+const MAX_TEST_INTERVAL: Duration = Duration::from_secs(120);
+/// A NAT's filter stays open for at most this long (RFC 4787, section 4.3, recommends 5 minutes).
+const FILTER_LIFETIME: Duration = Duration::from_secs(300);
+/// With this many contacts in one filter lifetime, every address counts as contacted.
+const CONTACT_CAPACITY: usize = 8_192;
+
+/// Classifies the NAT: by the ports that neighbours see, and by whether strangers get through.
+#[derive(Debug, Default)]
+pub struct ReachabilityTester {
+    /// The newest observers, each with the address at which it saw this peer.
+    observations: VecDeque<(PeerTag, SocketAddr)>,
+    /// Hashes of the addresses for which the filter may be open: of this lifetime and the last.
+    contacts: [Vec<u32>; 2],
+    contacts_started_at: Instant,
+    tested_at: Instant,
+    test_interval: Duration,
+    open_until: Instant,
+    failed_connection_count: u32,
+}
+
+impl ReachabilityTester {
+    pub fn get_reachability(&self, now: Instant) -> Reachability {
+        // A symmetric NAT shows each neighbour another port, so one false report, which
+        // leaves two equal observations, is not mistaken for one.
+        let ports = || self.observations.iter().map(|(_, address)| address.port());
+        let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
+        let is_symmetric = match self.observations.len() {
+            // Until a second neighbour has voted, failed connections alternate the guess.
+            0 | 1 => self.failed_connection_count % 4 >= 2,
+            _ => ports().all(is_unique),
+        };
+        match (now < self.open_until, is_symmetric) {
+            (true, _) => Reachability::Open,
+            (false, true) => Reachability::Symmetric,
+            (false, false) => Reachability::Cone,
+        }
+    }
+
+    /// Records the address at which a new neighbour sees this peer. Only an origin's word shows
+    /// that the public address has changed, which makes the results void.
+    pub fn record_observation(&mut self, observer: PeerTag, address: SocketAddr, is_origin: bool) {
+        if self.observations.back().is_some_and(|(_, known)| known.ip() != address.ip()) {
+            if !is_origin {
+                return;
+            }
+            self.observations.clear();
+            (self.open_until, self.test_interval) = (Instant::ZERO, Duration::ZERO);
+        }
+        // A second session with one observer reuses the mapping, even behind a symmetric NAT.
+        self.observations.retain(|(other, _)| *other != observer);
+        if self.observations.len() == OBSERVATION_COUNT {
+            self.observations.pop_front();
+        }
+        self.observations.push_back((observer, address));
+    }
+
+    pub fn record_failed_connection(&mut self) {
+        self.failed_connection_count = self.failed_connection_count.wrapping_add(1);
+    }
+
+    /// Records that this peer sends to `address`, which opens a filter for it.
+    pub fn record_contact(&mut self, now: Instant, address: SocketAddr) {
+        if now - self.contacts_started_at > FILTER_LIFETIME {
+            self.contacts = [Vec::new(), std::mem::take(&mut self.contacts[0])];
+            self.contacts_started_at = now;
+        }
+        if self.contacts[0].len() < CONTACT_CAPACITY {
+            self.contacts[0].push(hash_address(address));
+        }
+    }
+
+    /// Returns whether to ask for a dial-back now. The caller must then record each of its open
+    /// sessions as a contact.
+    pub fn poll_test(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.tested_at + self.test_interval;
+        if is_due {
+            self.tested_at = now;
+            self.test_interval = (self.test_interval * 2).clamp(TEST_DURATION, MAX_TEST_INTERVAL);
+        }
+        is_due
+    }
+
+    /// Records a session that `address` initiated.
+    pub fn record_inbound_session(&mut self, now: Instant, address: SocketAddr) {
+        let hash = hash_address(address);
+        let is_contacted =
+            |contacts: &Vec<u32>| contacts.len() == CONTACT_CAPACITY || contacts.contains(&hash);
+        if now - self.tested_at < TEST_DURATION && !self.contacts.iter().any(is_contacted) {
+            self.open_until = now + MAX_TEST_INTERVAL * 5 / 2;
+            self.test_interval = MAX_TEST_INTERVAL;
+        }
+        self.record_contact(now, address);
+    }
+}
+
+/// A collision only discards the evidence of one dial-back.
+fn hash_address(address: SocketAddr) -> u32 {
+    let mut hasher = DefaultHasher::new();
+    // A filter may admit every port of a contacted host. Peers on loopback differ only by port.
+    let ip = address.ip().to_canonical();
+    (ip, ip.is_loopback().then_some(address.port())).hash(&mut hasher);
+    hasher.finish() as u32
+}

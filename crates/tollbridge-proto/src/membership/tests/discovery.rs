@@ -1,0 +1,67 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::Instant;
+use crate::allocation::Supplier;
+use crate::membership::{Discovery, Urgency};
+use crate::session::SessionId;
+use crate::wire::Advertisement;
+
+const ORIGIN: SessionId = SessionId::from_index(100);
+
+fn create_discovery() -> Discovery {
+    Discovery::new(fastrand::Rng::with_seed(1))
+}
+
+/// Polls every 50 ms for 200 s, and returns the receiver of each query.
+fn list_queries(
+    urgency: Urgency,
+    origin: Option<SessionId>,
+    advertisements: &[Advertisement],
+) -> Vec<SessionId> {
+    let (mut discovery, suppliers) =
+        (create_discovery(), Supplier::from_advertisements(advertisements));
+    let poll_query = |now| {
+        let id = discovery.poll_query(now, urgency, origin, &suppliers)?;
+        discovery.record_query(now, id, urgency);
+        Some(id)
+    };
+    (0..200_000).step_by(50).map(Instant::from_test_millis).filter_map(poll_query).collect()
+}
+
+#[test]
+fn urgency_raises_the_query_rate_up_to_a_bound() {
+    let [base, enhancement, none] = [Urgency::Base, Urgency::Enhancement, Urgency::None]
+        .map(|urgency| list_queries(urgency, Some(ORIGIN), &[]).len());
+    assert!(0 < none && none < enhancement && none < base && base < 2_000);
+}
+
+#[test]
+fn queries_go_to_the_origin_and_mostly_to_large_relays() {
+    let mut advertisements = vec![Advertisement::for_idle_uplink(0); 10];
+    advertisements[1..].iter_mut().for_each(|advertisement| advertisement.budget_kbps = 500);
+    let queries = list_queries(Urgency::Base, Some(ORIGIN), &advertisements);
+    let count_queries = |id| queries.iter().filter(|&&other| other == id).count();
+    assert!((1..queries.len() / 2).contains(&count_queries(ORIGIN)));
+    assert!(count_queries(SessionId::from_index(0)) > 5 * count_queries(SessionId::from_index(1)));
+}
+
+#[test]
+fn only_a_bounded_number_of_solicited_offers_is_followed() {
+    let mut discovery = create_discovery();
+    assert!(!discovery.accept_offer(ORIGIN, true));
+    let offer_count = discovery.record_query(Instant::from_test_millis(0), ORIGIN, Urgency::Base);
+    assert!(!discovery.accept_offer(SessionId::from_index(1), true));
+    let accepted_count = (0..100).filter(|_| discovery.accept_offer(ORIGIN, true)).count();
+    assert!((1..=usize::from(offer_count)).contains(&accepted_count));
+}
+
+proptest! {
+    #[test]
+    fn queries_go_to_known_neighbours_whatever_they_advertise(advertisements in vec(any::<Advertisement>(), 0..5), has_origin: bool) {
+        let origin = has_origin.then_some(ORIGIN);
+        let queries = list_queries(Urgency::None, origin, &advertisements);
+        prop_assert_eq!(queries.is_empty(), advertisements.is_empty() && !has_origin);
+        prop_assert!(queries.iter().all(|&id| Some(id) == origin || id.get_index() < advertisements.len()));
+    }
+}

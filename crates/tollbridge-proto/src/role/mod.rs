@@ -1,0 +1,208 @@
+//! The peer state machine: three roles, which own their components and wire them together.
+
+mod core;
+mod origin;
+mod publisher;
+mod relay;
+mod viewer;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use self::core::PeerCore;
+use self::origin::Origin;
+use self::publisher::Publisher;
+use self::viewer::Viewer;
+use crate::connection::{ConnectionEvent, PlaintextHook};
+use crate::link::Link;
+use crate::session::Contact;
+use crate::stream::Segment;
+use crate::{
+    Duration, Event, Instant, PeerConfig, Phase, Role, SigningState, Status, Suite, Transmit,
+    ViewerLimits,
+};
+
+/// A draining peer serves its children for at most this long.
+const HANDOVER_DURATION: Duration = Duration::from_secs(2);
+
+/// The publisher, an origin or a viewer.
+///
+/// After any number of `handle_*` calls, call [`poll_transmit`](Self::poll_transmit) and
+/// [`poll_event`](Self::poll_event) until each returns `None`, then arm a timer for
+/// [`poll_timeout`](Self::poll_timeout).
+pub struct Peer<S: Suite> {
+    core: PeerCore<S>,
+    role: RoleState,
+    ticked_at: Instant,
+}
+
+enum RoleState {
+    Publisher(Box<Publisher>),
+    Origin(Box<Origin>),
+    Viewer(Box<Viewer>),
+}
+
+/// Evaluates `$call` with `$role` bound to the peer's role, whichever it is.
+macro_rules! dispatch {
+    ($state:expr, $role:ident => $call:expr) => {
+        match $state {
+            RoleState::Publisher($role) => $call,
+            RoleState::Origin($role) => $call,
+            RoleState::Viewer($role) => $call,
+        }
+    };
+}
+
+impl<S: Suite> Peer<S> {
+    /// Creates a peer. Outside a simulator, `seed` must come from the operating system.
+    pub fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self {
+        let mut core = PeerCore::new(config, seed, now);
+        let role = match core.config.role {
+            Role::Publisher { stream_time } => {
+                RoleState::Publisher(Box::new(Publisher::new(&mut core, now, stream_time)))
+            }
+            Role::Origin => RoleState::Origin(Box::new(Origin::new(&mut core))),
+            Role::Viewer => RoleState::Viewer(Box::new(Viewer::new(&mut core, now))),
+        };
+        Self { core, role, ticked_at: now - Link::UPDATE_INTERVAL }
+    }
+
+    /// Processes a datagram that arrived at `now`, and decrypts it in place.
+    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
+        let packet = self.core.endpoint.receive_datagram(now, source, datagram);
+        self.process_connection_events(now);
+        let Some(mut packet) = packet else { return };
+        while let Some(message) = self.core.endpoint.read_message(now, &mut packet) {
+            dispatch!(&mut self.role, role => role.handle_message(&mut self.core, now, packet.id, message));
+        }
+        self.process_connection_events(now);
+    }
+
+    /// Runs the timers that are due at `now`.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.core.endpoint.handle_timeout(now);
+        self.process_connection_events(now);
+        if self.ticked_at + Link::UPDATE_INTERVAL <= now {
+            let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+            self.run_tick(now, elapsed);
+        }
+        dispatch!(&mut self.role, role => role.handle_timeout(&mut self.core, now));
+        self.process_connection_events(now);
+    }
+
+    /// Appends the next datagram to `buffer`, if the pacer allows one at `now`.
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let role = &self.role;
+        self.core.poll_transmit(now, buffer, |stripe| match role {
+            RoleState::Viewer(viewer) => viewer.get_child_path(stripe),
+            RoleState::Publisher(_) | RoleState::Origin(_) => Default::default(),
+        })
+    }
+
+    /// Returns the next output for the player.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        match &mut self.role {
+            RoleState::Viewer(viewer) => viewer.poll_event(),
+            RoleState::Publisher(_) | RoleState::Origin(_) => None,
+        }
+    }
+
+    /// Returns when [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn poll_timeout(&self) -> Instant {
+        let role_timeout = dispatch!(&self.role, role => role.poll_timeout());
+        role_timeout.min(self.core.poll_timeout()).min(self.ticked_at + Link::UPDATE_INTERVAL)
+    }
+
+    /// At the publisher, sends the signed segments of one chunk to the origins. Returns false, and
+    /// sends nothing, unless the [signing state](Self::get_signing_state) permits the chunk.
+    pub fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) -> bool {
+        let RoleState::Publisher(publisher) = &mut self.role else { return false };
+        publisher.publish_chunk(&mut self.core, now, segments)
+    }
+
+    /// At a publisher, returns whether it may sign its next chunk, in which epoch, and the stream
+    /// time by which to number it.
+    pub fn get_signing_state(&self, now: Instant) -> Option<SigningState> {
+        let RoleState::Publisher(publisher) = &self.role else { return None };
+        Some(publisher.get_signing_state(&self.core, now))
+    }
+
+    /// Replaces the user's limits. The upload limit applies at once.
+    pub fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
+        self.core.config.limits = limits;
+        self.core.endpoint.set_max_upload(now, limits.max_upload);
+    }
+
+    /// Replaces the origins of the descriptor. A handshake with a removed address is abandoned; an
+    /// established session stays for as long as its origin answers.
+    pub fn set_origins(&mut self, now: Instant, origins: Vec<Contact>) {
+        if let RoleState::Publisher(publisher) = &mut self.role {
+            publisher.set_origins(&origins);
+        }
+        self.core.config.descriptor.origins = origins;
+        self.core.endpoint.set_origins(&self.core.config);
+        self.process_connection_events(now);
+    }
+
+    /// At the publisher or an origin, sets the wall clock against which tokens expire.
+    pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
+        if let RoleState::Origin(origin) = &mut self.role {
+            origin.set_unix_time(now, unix_time);
+        }
+        self.core.endpoint.set_unix_time(now, unix_time);
+    }
+
+    /// Lets `hook` change or drop each outgoing plaintext, for a testbed that injects faults.
+    #[doc(hidden)]
+    pub fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
+        self.core.endpoint.set_hook(hook);
+    }
+
+    /// Starts to hand children over. Keep driving the peer until it [is drained](Self::is_drained).
+    pub fn start_drain(&mut self, now: Instant) {
+        self.core.drain_deadline.get_or_insert(now + HANDOVER_DURATION);
+    }
+
+    /// Returns whether the drain is complete, which takes at most 3 s.
+    pub fn is_drained(&self) -> bool {
+        self.core.drain_deadline.is_some() && self.core.endpoint.connections.get_count() == 0
+    }
+
+    /// Returns the time since the publication of chunk 0, once the clock is synchronized.
+    pub fn get_stream_time(&self, now: Instant) -> Option<Duration> {
+        self.core.clock.get_time(now)
+    }
+
+    /// Returns a snapshot of the peer.
+    pub fn get_status(&self, now: Instant) -> Status {
+        let mut status = self.core.get_status(now);
+        dispatch!(&self.role, role => role.complete_status(&self.core, now, &mut status));
+        if self.core.drain_deadline.is_some() && status.phase != Phase::Ended {
+            status.phase = Phase::Draining;
+        }
+        status
+    }
+
+    fn run_tick(&mut self, now: Instant, elapsed: Duration) {
+        let core = &mut self.core;
+        core.advance_window(now);
+        let is_idle = !dispatch!(&self.role, role => role.has_receivers())
+            && core.uploads.peek_transfer().is_none();
+        if core.drain_deadline.is_some_and(|deadline| now >= deadline || is_idle) {
+            core.endpoint.close_connections(now, |_| true);
+        } else {
+            dispatch!(&mut self.role, role => role.run_tick(core, now, elapsed));
+            core.endpoint.close_connections(now, |connection| connection.is_expired(now));
+        }
+        self.process_connection_events(now);
+    }
+
+    fn process_connection_events(&mut self, now: Instant) {
+        while let Some(event) = self.core.endpoint.poll_event() {
+            if let ConnectionEvent::Removed { id, .. } = event {
+                self.core.remove_connection_state(id);
+            }
+            dispatch!(&mut self.role, role => role.handle_connection_event(&mut self.core, now, event));
+        }
+    }
+}

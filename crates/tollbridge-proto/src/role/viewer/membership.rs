@@ -1,0 +1,339 @@
+//! A viewer's sessions: to its primary origin, to the suppliers that it is offered, and standbys.
+
+use smallvec::SmallVec;
+
+use super::super::core::PeerCore;
+use super::super::relay::{ADVERTISEMENT_INTERVAL, Relay};
+use super::subscriptions::Subscriptions;
+use crate::allocation::value;
+use crate::connection::{ConnectionEvent, PeerKind};
+use crate::membership::{AddressPolicy, Discovery, OriginSelector, ReachabilityTester, Urgency};
+use crate::session::{Contact, InboundPolicy, SessionId};
+use crate::wire::{Advertisement, Demand, Message, Query, Reachability};
+use crate::{CHUNK_DURATION, Duration, Instant, Suite};
+
+/// The strongest neighbours, whose sessions stay open as holders even while they are not parents.
+const STANDBY_COUNT: usize = 4;
+
+/// The state of a viewer's own link, which limits its sessions and stretches its timeouts.
+#[derive(Debug, Clone, Copy)]
+pub struct Situation {
+    /// Whether the downlink has room for the base layer, and none for neighbours' control traffic.
+    pub is_base_only: bool,
+    /// Whether any answer would only add to the queue in the downlink.
+    pub is_window_closed: bool,
+    /// The delay that this viewer's own queues add to a round trip.
+    pub queue_delay: Duration,
+}
+
+pub struct Membership {
+    origins: OriginSelector,
+    discovery: Discovery,
+    tester: ReachabilityTester,
+    standbys: SmallVec<[SessionId; STANDBY_COUNT]>,
+    /// When the primary origin last lacked the feed.
+    stalled_at: Option<Instant>,
+}
+
+impl Membership {
+    pub fn new<S: Suite>(core: &mut PeerCore<S>) -> Self {
+        Self {
+            origins: OriginSelector::new(core.random.fork()),
+            discovery: Discovery::new(core.random.fork()),
+            tester: ReachabilityTester::default(),
+            standbys: SmallVec::new(),
+            stalled_at: None,
+        }
+    }
+
+    pub fn get_primary_origin(&self) -> Option<SessionId> {
+        self.origins.get_primary()
+    }
+
+    pub fn get_reachability(&self, now: Instant) -> Reachability {
+        self.tester.get_reachability(now)
+    }
+
+    pub fn is_unauthorized(&self) -> bool {
+        self.origins.is_unauthorized()
+    }
+
+    pub fn is_standby(&self, id: SessionId) -> bool {
+        self.standbys.contains(&id)
+    }
+
+    /// Returns whether the chunks that are due belong to a stall of the feed.
+    pub fn is_in_outage(&self, now: Instant, playout_delay: Duration) -> bool {
+        self.stalled_at.is_some_and(|stalled_at| now - stalled_at < playout_delay)
+    }
+
+    pub fn handle_pong(&mut self, now: Instant, id: SessionId, is_feed_stalled: bool) {
+        self.origins.handle_pong(now, id, is_feed_stalled);
+    }
+
+    pub fn run_tick<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &Relay,
+        subscriptions: &Subscriptions,
+        now: Instant,
+        situation: Situation,
+    ) {
+        // A viewer that an origin has no room for learns nothing from hurried pings.
+        let is_explained = subscriptions.is_refused()
+            && self.origins.get_primary().is_some()
+            && !self.origins.is_feed_stalled();
+        let is_base_silent = core.get_base_age(now) > CHUNK_DURATION * 3 && !is_explained;
+        self.maintain_origins(core, relay, now, is_base_silent, situation);
+        if self.origins.is_feed_stalled() {
+            // No neighbour has anything to offer, and all of them will be needed again.
+            self.stalled_at = Some(now);
+            return;
+        }
+        let mut suppliers = relay.neighbours.list_suppliers(now, &core.endpoint.connections);
+        suppliers.retain(|other| other.advertisement.budget_kbps > 0);
+        let standby_count = if situation.is_base_only { STANDBY_COUNT / 2 } else { STANDBY_COUNT };
+        let urgency = match subscriptions.get_unmet_need() {
+            Some(_) if subscriptions.is_refused() => Urgency::None,
+            Some(need) if need.stripe == 0 => Urgency::Base,
+            None if suppliers.len() > standby_count => Urgency::None,
+            Some(_) | None => Urgency::Enhancement,
+        };
+        let has_room =
+            !situation.is_window_closed && (!situation.is_base_only || urgency != Urgency::None);
+        if has_room
+            && let Some(id) =
+                self.discovery.poll_query(now, urgency, self.origins.get_primary(), &suppliers)
+            && let Some(need) = subscriptions.select_query_need(relay, &mut core.random)
+        {
+            self.send_query(core, now, id, (need.get_demand(), need.subtree_size), urgency);
+        }
+        suppliers
+            .retain(|other| core.endpoint.connections[other.id].get_kind() == PeerKind::Viewer);
+        suppliers.sort_by_key(|other| std::cmp::Reverse(other.advertisement.budget_kbps));
+        self.standbys = suppliers.iter().take(standby_count).map(|other| other.id).collect();
+        if situation.is_base_only {
+            let min_opened_at = if urgency == Urgency::None {
+                Instant::NEVER
+            } else {
+                now - ADVERTISEMENT_INTERVAL * 2
+            };
+            core.endpoint.close_connections(now, |other| {
+                let is_needed =
+                    self.is_standby(other.get_id()) || subscriptions.is_supplier(other.get_id());
+                other.get_kind() == PeerKind::Viewer
+                    && !is_needed
+                    && other.get_opened_at() < min_opened_at
+            });
+        }
+        core.endpoint.set_inbound_policy(if situation.is_base_only {
+            InboundPolicy::Refuse
+        } else {
+            InboundPolicy::Accept
+        });
+        self.test_reachability(core, now);
+    }
+
+    pub fn handle_connection_event<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &Relay,
+        now: Instant,
+        event: ConnectionEvent,
+    ) {
+        match event {
+            ConnectionEvent::Established { id, is_initiator } => {
+                let Some(contact) = core.endpoint.get_contact(id) else { return };
+                if core.endpoint.classify_key(&contact.key) == PeerKind::Origin {
+                    self.greet_origin(core, relay, now, id);
+                } else if relay.neighbours.is_banned(&contact.key) {
+                    core.endpoint.close_connection(now, id);
+                } else {
+                    if !is_initiator {
+                        self.tester.record_inbound_session(now, contact.address);
+                    }
+                    relay.send_advertisement(core, now, id);
+                }
+            }
+            ConnectionEvent::Removed { id, kind, was_established, is_refused } => {
+                self.standbys.retain(|standby| *standby != id);
+                if kind == PeerKind::Origin {
+                    self.origins.remove_origin(now, id, is_refused);
+                } else if !was_established
+                    && !is_refused
+                    && relay.neighbours.get_advertisement(id).is_some()
+                {
+                    self.tester.record_failed_connection();
+                }
+            }
+        }
+    }
+
+    pub fn handle_message<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &mut Relay,
+        now: Instant,
+        id: SessionId,
+        message: Message<'_>,
+    ) {
+        let connection = &core.endpoint.connections[id];
+        let (observer, is_origin) =
+            (connection.get_key().into(), connection.get_kind() == PeerKind::Origin);
+        match message {
+            Message::Offer { contact, advertisement }
+                if is_stranger(core, relay, contact)
+                    && self.discovery.accept_offer(id, advertisement.spare_kbps > 600) =>
+            {
+                self.follow_offer(core, relay, now, id, (contact, advertisement));
+            }
+            Message::Punch(contact) if is_stranger(core, relay, contact) => {
+                self.tester.record_contact(now, contact.address);
+                // A symmetric NAT maps a new port, which the other side learns only from a handshake.
+                match self.tester.get_reachability(now) {
+                    Reachability::Symmetric => drop(core.endpoint.connect(now, contact)),
+                    Reachability::Open | Reachability::Cone => {
+                        core.endpoint.send_punch(now, contact.address)
+                    }
+                }
+            }
+            Message::DialBack(contact) if is_origin && is_stranger(core, relay, contact) => {
+                if let Some(id) = self.connect(core, now, contact) {
+                    core.endpoint.stop_retransmission(id);
+                }
+            }
+            Message::ObservedAddress(address) => {
+                self.tester.record_observation(observer, address, is_origin)
+            }
+            _ => {}
+        }
+    }
+
+    fn test_reachability<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+        if let Some(primary) = self.origins.get_primary().filter(|_| self.tester.poll_test(now)) {
+            for connection in core.endpoint.connections.iter() {
+                if let Some(contact) = core.endpoint.get_contact(connection.get_id()) {
+                    self.tester.record_contact(now, contact.address);
+                }
+            }
+            core.endpoint.send_message(now, primary, &Message::DialBackRequest);
+        }
+    }
+
+    fn maintain_origins<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &Relay,
+        now: Instant,
+        is_base_silent: bool,
+        situation: Situation,
+    ) {
+        let primary = self.origins.get_primary().and_then(|id| core.endpoint.connections.get(id));
+        let timeout =
+            primary.map_or(Duration::from_secs(1), |origin| origin.get_round_trip().get_timeout());
+        if let Some(id) =
+            self.origins.poll_ping(now, is_base_silent, timeout + situation.queue_delay)
+        {
+            send_ping(core, relay, now, id);
+        }
+        // Behind a full downlink, the primary origin's silence says nothing, and answers add to it.
+        if situation.is_window_closed {
+            return;
+        }
+        for index in
+            self.origins.poll_dials(now, is_base_silent, core.config.descriptor.origins.len())
+        {
+            // One handshake per key runs at a time, so a fixed order can repeat a dead address forever.
+            let origins = &core.config.descriptor.origins;
+            let addresses: Vec<_> =
+                origins.iter().filter(|other| other.key == origins[index].key).collect();
+            let origin = *addresses[core.random.usize(..addresses.len())];
+            match self.connect(core, now, origin) {
+                Some(id) if core.endpoint.connections[id].is_established() => {
+                    self.greet_origin(core, relay, now, id)
+                }
+                // The next origins are dialled sooner than this one would be again.
+                Some(id)
+                    if core.is_upload_paused && core.get_base_age(now) < core.get_horizon() =>
+                {
+                    core.endpoint.stop_retransmission(id)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Asks an origin for the clock, and while the base layer is silent, also for relays.
+    fn greet_origin<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &Relay,
+        now: Instant,
+        id: SessionId,
+    ) {
+        send_ping(core, relay, now, id);
+        if core.get_base_age(now) > CHUNK_DURATION * 3 {
+            let demand = Demand { stripe: 0, value: value::compute_value(0, 0.0, 1.0) };
+            self.send_query(core, now, id, (demand, 1), Urgency::Base);
+        }
+    }
+
+    fn send_query<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        id: SessionId,
+        (demand, subtree_size): (Demand, u16),
+        urgency: Urgency,
+    ) {
+        let offer_count = self.discovery.record_query(now, id, urgency);
+        let query = Query {
+            demand,
+            subtree_size,
+            reachability: self.tester.get_reachability(now),
+            offer_count,
+        };
+        core.endpoint.send_message(now, id, &Message::Query(query));
+    }
+
+    /// Opens a session to an offered peer, and has its `introducer` open that peer's NAT.
+    fn follow_offer<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &mut Relay,
+        now: Instant,
+        introducer: SessionId,
+        (contact, advertisement): (Contact, Advertisement),
+    ) {
+        let Some(id) = self.connect(core, now, contact) else { return };
+        if advertisement.reachability != Reachability::Open {
+            core.endpoint.send_message(now, introducer, &Message::Introduce { key: contact.key });
+        }
+        relay.neighbours.set_advertisement(id, advertisement);
+    }
+
+    fn connect<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        contact: Contact,
+    ) -> Option<SessionId> {
+        self.tester.record_contact(now, contact.address);
+        core.endpoint.connect(now, contact)
+    }
+}
+
+fn send_ping<S: Suite>(core: &mut PeerCore<S>, relay: &Relay, now: Instant, id: SessionId) {
+    core.endpoint.connections[id].renew_lease(now);
+    core.endpoint.send_message(now, id, &Message::Ping { sent_at: now - Instant::ZERO });
+    relay.send_advertisement(core, now, id);
+}
+
+/// Returns whether a `contact` that a neighbour supplied is a viewer that this one may connect to.
+/// Only the descriptor names origins: a handshake with a false address would block the true one.
+fn is_stranger<S: Suite>(core: &PeerCore<S>, relay: &Relay, contact: Contact) -> bool {
+    AddressPolicy::new(&core.config.descriptor.origins).is_allowed(contact.address)
+        && core.endpoint.classify_key(&contact.key) == PeerKind::Viewer
+        && core.endpoint.find_connection(&contact.key).is_none()
+        && !relay.neighbours.is_banned(&contact.key)
+}

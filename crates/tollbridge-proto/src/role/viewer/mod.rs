@@ -1,0 +1,365 @@
+//! A viewer: receives, relays and plays.
+
+mod membership;
+mod playback;
+mod reception;
+mod subscriptions;
+
+use self::membership::{Membership, Situation};
+use self::playback::Playback;
+use self::reception::Reception;
+use self::subscriptions::Subscriptions;
+use super::core::PeerCore;
+use super::relay::{
+    ACKNOWLEDGEMENT_INTERVAL, ADVERTISEMENT_INTERVAL, PIGGYBACK_DELAY, Relay, Supply,
+};
+use crate::allocation::Supplier;
+use crate::connection::{ConnectionEvent, PeerKind};
+use crate::delivery::Availability;
+use crate::parameters::{BASE_SILENCE_TIMEOUT, Deadlines, get_layers_wire_rate};
+use crate::session::SessionId;
+use crate::wire::{Message, PeerTag, Pong, TreePath};
+use crate::{
+    CHUNK_DURATION, Duration, Event, Instant, LAYER_COUNT, Phase, SkipReason, Status, Suite,
+};
+
+/// The interval between the bids that renew a viewer's subscriptions at a parent.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(700);
+
+/// What one round of bids and requests is decided on.
+pub struct Round<'a> {
+    now: Instant,
+    deadlines: Deadlines,
+    suppliers: Vec<Supplier<'a>>,
+}
+
+pub struct Viewer {
+    reception: Reception,
+    subscriptions: Subscriptions,
+    relay: Relay,
+    playback: Playback,
+    membership: Membership,
+    /// Whether the downlink has room for the base layer, and none for neighbours' control traffic.
+    is_base_only: bool,
+    /// Whether the viewer has lacked capacity and has had no picture since it joined.
+    is_awaiting_capacity: bool,
+}
+
+impl Viewer {
+    pub fn new<S: Suite>(core: &mut PeerCore<S>, now: Instant) -> Self {
+        Self {
+            subscriptions: Subscriptions::new(core),
+            reception: Reception::new(core),
+            relay: Relay::new(false, 0),
+            playback: Playback::new(core, now),
+            membership: Membership::new(core),
+            is_base_only: false,
+            is_awaiting_capacity: false,
+        }
+    }
+
+    pub fn has_receivers(&self) -> bool {
+        self.relay.has_children()
+    }
+
+    pub fn get_child_path(&self, stripe: usize) -> TreePath {
+        self.subscriptions.get_child_path(stripe)
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.playback.poll_event()
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.reception.poll_timeout().min(self.playback.poll_timeout())
+    }
+
+    pub fn handle_timeout<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+        if self.playback.poll_timeout() <= now {
+            self.play_due_chunks(core, now);
+        }
+        let Self { reception, subscriptions, relay, .. } = self;
+        if reception.poll_timeout() <= now
+            && let Some(mut round) = reception.start_round(core, relay, subscriptions, now)
+        {
+            reception.schedule(core, relay, subscriptions, &mut round);
+        }
+    }
+
+    pub fn run_tick<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant, elapsed: Duration) {
+        self.update_link(core, now);
+        self.is_awaiting_capacity = !self.playback.has_started() && self.lacks_capacity(core, now);
+        if !self.playback.has_started() {
+            self.subscriptions.record_playout(now, core.get_horizon(), 0);
+            if let Some(first_chunk) = self.playback.postpone_start(core, now) {
+                self.subscriptions.layers.skip_backlog(first_chunk);
+            }
+        }
+        if !self.playback.is_ended() {
+            self.update_subscriptions(core, now);
+            let situation = Situation {
+                is_base_only: self.is_base_only,
+                is_window_closed: self.reception.window.is_closed(),
+                queue_delay: self.reception.get_queue_delay(core),
+            };
+            self.membership.run_tick(core, &self.relay, &self.subscriptions, now, situation);
+        }
+        // Media may be what keeps this viewer's own packets from the origin.
+        core.is_upload_paused = core.get_base_age(now) > BASE_SILENCE_TIMEOUT
+            && self.membership.get_primary_origin().is_none();
+        self.relay.advertisement.unmet =
+            self.subscriptions.get_unmet_need().map(|need| need.get_demand());
+        self.relay.advertisement.reachability = self.membership.get_reachability(now);
+        let supply = Supply {
+            received: self.subscriptions.get_received_stripes(),
+            subscribable: self.subscriptions.get_subscribable_stripes(),
+            is_enabled: !self.is_base_only,
+            queue_delay: self.reception.window.get_queue_delay(),
+        };
+        self.relay.run_tick(core, now, elapsed, supply);
+        self.send_periodic_messages(core, now);
+        let primary = self.membership.get_primary_origin();
+        self.playback.report_audience(core, now, self.relay.get_uplink_sample(), primary);
+    }
+
+    pub fn handle_connection_event<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        event: ConnectionEvent,
+    ) {
+        self.membership.handle_connection_event(core, &self.relay, now, event);
+        match event {
+            ConnectionEvent::Established { .. } => self.reception.request_schedule(now),
+            ConnectionEvent::Removed { id, .. } => {
+                self.subscriptions.parents.remove_supplier(id);
+                self.reception.remove_source(now, id);
+                self.relay.remove_neighbour(id);
+            }
+        }
+    }
+
+    pub fn handle_message<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        id: SessionId,
+        message: Message<'_>,
+    ) {
+        let connection = &core.endpoint.connections[id];
+        let Self { reception, subscriptions, relay, .. } = self;
+        match message {
+            Message::Block(block) => {
+                let is_verified =
+                    reception.handle_block(core, relay, subscriptions, now, id, &block);
+                if is_verified && !self.playback.has_started() {
+                    self.play_due_chunks(core, now);
+                }
+            }
+            Message::Grant { .. } | Message::Revoke { .. } | Message::Decline { .. } => {
+                reception.handle_answer(core, relay, subscriptions, now, id, message);
+            }
+            Message::Pong(pong) if connection.get_kind() == PeerKind::Origin => {
+                self.handle_pong(core, now, id, &pong)
+            }
+            Message::Offer { .. }
+            | Message::Punch(_)
+            | Message::DialBack(_)
+            | Message::ObservedAddress(_) => {
+                self.membership.handle_message(core, relay, now, id, message);
+            }
+            message => {
+                let tag = PeerTag::from(connection.get_key());
+                let get_path = |stripe| {
+                    Some(subscriptions.get_child_path(stripe)).filter(|path| !path.contains(tag))
+                };
+                relay.handle_message(core, now, id, message, get_path);
+            }
+        }
+    }
+
+    pub fn complete_status<S: Suite>(&self, core: &PeerCore<S>, now: Instant, status: &mut Status) {
+        self.relay.complete_status(status);
+        self.subscriptions.complete_status(core, &self.relay, status);
+        self.playback.complete_status(core, now, status);
+        status.phase = match status.phase {
+            Phase::Ended => Phase::Ended,
+            _ if self.membership.is_unauthorized() => Phase::Unauthorized,
+            Phase::Joining | Phase::Live | Phase::Stalled if self.lacks_capacity(core, now) => {
+                Phase::NoCapacity
+            }
+            phase => phase,
+        };
+    }
+
+    /// Returns whether an origin answers and has the feed.
+    fn has_feed<S: Suite>(&self, core: &PeerCore<S>, now: Instant) -> bool {
+        let primary =
+            self.membership.get_primary_origin().and_then(|id| core.endpoint.connections.get(id));
+        primary.is_some_and(|origin| origin.get_silence(now) < core.get_horizon())
+            && !self.membership.is_in_outage(now, core.get_playout_delay())
+    }
+
+    /// Returns whether an origin has the feed, and yet no supplier grants or sends the base layer.
+    fn lacks_capacity<S: Suite>(&self, core: &PeerCore<S>, now: Instant) -> bool {
+        let has_stopped = (core.get_horizon()..Duration::MAX).contains(&core.get_base_age(now));
+        self.has_feed(core, now)
+            && (has_stopped
+                || self.is_awaiting_capacity
+                || self.subscriptions.get_base_orphan_duration(now) > core.get_horizon() / 2)
+    }
+
+    /// Returns whether the base layer has stopped so recently that its recovery needs the link. The
+    /// link may have collapsed, and then any other packet delays the requests and bids.
+    fn is_recovering<S: Suite>(&self, core: &PeerCore<S>, now: Instant) -> bool {
+        (BASE_SILENCE_TIMEOUT..core.get_horizon()).contains(&core.get_base_age(now))
+            && !self.membership.is_in_outage(now, core.get_playout_delay())
+    }
+
+    /// Updates the estimates of the link. Padding goes to the parents, or else to the origin.
+    fn update_link<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+        let is_recovering = self.is_recovering(core, now);
+        let Self { reception, subscriptions, .. } = self;
+        // One slow parent lowers the estimate too, so it counts only after a queue has confirmed it.
+        let is_confirmed =
+            self.is_base_only || reception.window.is_queued() || reception.window.is_closed();
+        let is_base_only = is_confirmed && core.has_slow_downlink();
+        if is_base_only && !self.is_base_only {
+            core.endpoint.link.limit_uplink_to_downlink(now);
+        }
+        self.is_base_only = is_base_only;
+        let primary = self.membership.get_primary_origin();
+        let mut receivers = subscriptions.list_parents();
+        if receivers.is_empty()
+            && subscriptions.get_base_orphan_duration(now) > BASE_SILENCE_TIMEOUT
+        {
+            receivers.extend(primary);
+        }
+        let mut load = self
+            .relay
+            .get_link_load(core, !receivers.is_empty() && !is_base_only && !is_recovering);
+        let arrived_chunk = core
+            .get_deadlines(now)
+            .map_or(0, |deadlines| deadlines.get_live_chunk().saturating_sub(2));
+        let layer_count = subscriptions.layers.count_started_layers(arrived_chunk);
+        load.subscribed = get_layers_wire_rate(&core.get_layout(), layer_count);
+        // A stalled feed leaves no queue and no estimate, which looks like a fast downlink.
+        let has_next_layer =
+            layer_count < LAYER_COUNT && core.get_base_age(now) < BASE_SILENCE_TIMEOUT;
+        load.next_layer =
+            has_next_layer.then(|| get_layers_wire_rate(&core.get_layout(), layer_count + 1));
+        core.endpoint.link.update(now, &load);
+        core.endpoint.queue_padding(now, &receivers);
+        let origin = primary.and_then(|id| core.endpoint.connections.get(id));
+        let round_trip =
+            origin.map_or(CHUNK_DURATION, |origin| origin.get_round_trip().get_smoothed());
+        reception.update_window(core, subscriptions, now, round_trip);
+    }
+
+    /// Takes the periodic steps of the allocation: layers, parents, and the requests that follow.
+    fn update_subscriptions<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+        let has_feed = self.has_feed(core, now);
+        let Self { reception, subscriptions, relay, .. } = self;
+        if subscriptions.layers.get_layer_count() > 0
+            && let Some(mut round) = reception.start_round(core, relay, subscriptions, now)
+        {
+            subscriptions.judge_chunks(
+                core,
+                now,
+                &round.deadlines,
+                has_feed && !reception.window.is_closed(),
+            );
+            let upgrade = subscriptions.update_upgrade(core, relay, &round);
+            subscriptions.update_needs(core, relay);
+            reception.try_switch_parent(core, relay, subscriptions, &mut round);
+            reception.schedule(core, relay, subscriptions, &mut round);
+            subscriptions.update_unmet_need(core, now, upgrade);
+        }
+    }
+
+    fn handle_pong<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        id: SessionId,
+        pong: &Pong,
+    ) {
+        let sent_at = Instant::ZERO + pong.ping_sent_at;
+        if sent_at > now {
+            return;
+        }
+        core.endpoint.connections[id].record_round_trip(now - sent_at);
+        if let Some(unix_time) = pong.unix_time {
+            core.endpoint.set_unix_time(now, unix_time);
+        }
+        let is_current =
+            pong.clock.is_some_and(|report| core.clock.record_report(now, sent_at, &report));
+        self.membership.handle_pong(now, id, pong.is_feed_stalled || !is_current);
+        let has_jumped = is_current && core.apply_clock(now);
+        if has_jumped {
+            self.forget_stripes(core);
+        }
+        self.playback.handle_pong(now, pong, is_current, has_jumped);
+        if is_current && !self.playback.is_ended() {
+            if self.subscriptions.layers.get_layer_count() == 0 {
+                self.subscriptions
+                    .layers
+                    .start_base_layer(self.playback.select_start(core, now, pong));
+            }
+            self.reception.request_schedule(now);
+            self.play_due_chunks(core, now);
+        }
+    }
+
+    /// Drops all state that holds a chunk number. The parents' credit expires.
+    fn forget_stripes<S: Suite>(&mut self, core: &mut PeerCore<S>) {
+        (self.subscriptions, self.reception) = (Subscriptions::new(core), Reception::new(core));
+        self.relay.availability = Availability::default();
+    }
+
+    fn play_due_chunks<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+        let skip_reason = if self.membership.is_in_outage(now, core.get_playout_delay()) {
+            SkipReason::NoFeed
+        } else if self.membership.get_primary_origin().is_none() {
+            SkipReason::Disconnected
+        } else if self.lacks_capacity(core, now) {
+            SkipReason::NoCapacity
+        } else {
+            SkipReason::Late
+        };
+        let received_count = self.subscriptions.layers.get_layer_count();
+        let layer_count = self.playback.play_due_chunks(core, now, received_count, skip_reason);
+        self.subscriptions.record_playout(now, core.get_horizon(), layer_count);
+        if self.playback.is_ended() {
+            self.forget_stripes(core);
+        }
+    }
+
+    /// Keeps the parents' credit, the subscriptions and the standby sessions alive, and advertises
+    /// to every neighbour.
+    fn send_periodic_messages<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+        let (deadline, parents) = (now + PIGGYBACK_DELAY, self.subscriptions.list_parents());
+        let is_recovering = self.is_recovering(core, now);
+        let established = core.endpoint.connections.iter().filter(|other| other.is_established());
+        let receivers = established.filter(|other| {
+            (other.get_kind() == PeerKind::Viewer && !is_recovering)
+                || parents.contains(&other.get_id())
+        });
+        for id in receivers.map(|other| other.get_id()).collect::<Vec<_>>() {
+            let is_parent = parents.contains(&id);
+            if is_parent
+                && !is_recovering
+                && core.endpoint.connections[id].get_idle_time(now) >= ACKNOWLEDGEMENT_INTERVAL
+            {
+                core.endpoint.connections.schedule_flush(now, id);
+            }
+            let interval = if is_parent { RENEWAL_INTERVAL } else { ADVERTISEMENT_INTERVAL };
+            if self.relay.neighbours.take_advertisement_turn(now, id, interval) {
+                if is_parent || self.membership.is_standby(id) {
+                    self.subscriptions.send_bids(core, deadline, id);
+                }
+                self.relay.send_advertisement(core, deadline, id);
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The player's side of a viewer: due chunks, its phase, and its report on its own quality.
+
+use std::collections::VecDeque;
+
+use super::super::core::PeerCore;
+use crate::audience::aggregation::{UplinkSample, ViewerReporter, ViewerSample};
+use crate::feed::FeedMonitor;
+use crate::parameters::BASE_SILENCE_TIMEOUT;
+use crate::session::SessionId;
+use crate::stream::{Playout, get_chunk_at};
+use crate::wire::{Message, Pong};
+use crate::{CHUNK_DURATION, Event, Instant, LAYER_COUNT, Phase, SkipReason, Status, Suite};
+
+/// Events that may wait for the caller: the skips of a long pause are produced in batches.
+const EVENT_CAPACITY: usize = 4_096;
+/// On a slow downlink, playback starts with this share of the horizon buffered, and not at an older
+/// keyframe.
+const SLOW_START_SHARE: f64 = 0.43;
+
+pub struct Playback {
+    /// The keyframes that were held at the join, oldest first, until the start is postponed.
+    join_keyframes: Option<Vec<u32>>,
+    playout: Playout,
+    /// When the next chunk is due at the player.
+    playout_at: Instant,
+    events: VecDeque<Event>,
+    played_layer_count: usize,
+    monitor: FeedMonitor,
+    reporter: Box<ViewerReporter>,
+}
+
+impl Playback {
+    pub fn new<S: Suite>(core: &PeerCore<S>, now: Instant) -> Self {
+        Self {
+            playout: Playout::new(core.get_playout_delay()),
+            join_keyframes: None,
+            playout_at: Instant::NEVER,
+            events: VecDeque::new(),
+            played_layer_count: 0,
+            monitor: FeedMonitor::new(now),
+            reporter: Box::default(),
+        }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.playout.get_next_chunk().is_some()
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.playout.is_ended()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.playout_at
+    }
+
+    /// Returns the first chunk to fetch: the oldest keyframe of `pong` that can arrive in time.
+    pub fn select_start<S: Suite>(&mut self, core: &PeerCore<S>, now: Instant, pong: &Pong) -> u32 {
+        let Some(deadlines) = core.get_deadlines(now) else { return 0 };
+        let min_slack = (now - (Instant::ZERO + pong.ping_sent_at)) + CHUNK_DURATION / 2;
+        let ages = (0..u32::BITS).rev().filter(|age| (pong.keyframe_mask >> age) & 1 == 1);
+        let keyframes = self
+            .join_keyframes
+            .insert(ages.map(|age| pong.newest_chunk.saturating_sub(age)).collect());
+        let keyframe =
+            keyframes.iter().copied().find(|&chunk| deadlines.get_slack(chunk) >= min_slack);
+        keyframe.unwrap_or(deadlines.get_live_chunk())
+    }
+
+    /// Returns a later first chunk, once, if the downlink is too slow to catch up with the backlog.
+    pub fn postpone_start<S: Suite>(&mut self, core: &PeerCore<S>, now: Instant) -> Option<u32> {
+        let deadlines = core.get_deadlines(now).filter(|_| core.has_slow_downlink())?;
+        let max_age = deadlines.playout_delay - deadlines.scale_horizon(1.0 - SLOW_START_SHARE);
+        let min_chunk = deadlines.get_first_chunk_within(max_age);
+        Some(
+            self.join_keyframes
+                .take()?
+                .into_iter()
+                .find(|&chunk| chunk >= min_chunk)
+                .unwrap_or(min_chunk),
+        )
+    }
+
+    /// Handles an origin's answer. `is_current` says that its clock is the viewer's.
+    pub fn handle_pong(&mut self, now: Instant, pong: &Pong, is_current: bool, has_jumped: bool) {
+        self.monitor.record_answer(now, !pong.is_feed_stalled && !pong.has_ended);
+        if has_jumped {
+            self.playout.restart_at_keyframe();
+        }
+        if is_current && pong.has_ended {
+            self.playout.set_last_chunk(pong.newest_chunk);
+        }
+    }
+
+    /// Reports the chunks that are due, and returns the number of decodable layers. No layer beyond
+    /// `received_count` is added, since only its buffered chunks would play.
+    pub fn play_due_chunks<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        received_count: usize,
+        skip_reason: SkipReason,
+    ) -> usize {
+        let Some(stream_time) = core.clock.get_time(now) else { return 0 };
+        self.playout.set_max_layer_count(core.config.limits.max_layer_count);
+        // A slow downlink refills the buffer slowly, so it must start with more.
+        let start_buffer = if core.has_slow_downlink() {
+            core.get_horizon().scale_by(SLOW_START_SHARE)
+        } else {
+            BASE_SILENCE_TIMEOUT
+        };
+        self.playout.set_start_chunk_count(get_chunk_at(start_buffer));
+        self.playout.set_sustained_layer_count(received_count);
+        while self.events.len() < EVENT_CAPACITY
+            && let Some(event) = self.playout.poll_event(&core.store, now, stream_time, skip_reason)
+        {
+            match &event {
+                Event::Played(played) => {
+                    self.monitor.record_playback(now);
+                    core.endpoint.counters.played_chunk_count += 1;
+                    self.played_layer_count = played.layer_count;
+                }
+                Event::Skipped { .. } => {
+                    core.endpoint.counters.skipped_chunk_count += 1;
+                    self.played_layer_count = 0;
+                }
+                Event::Ended => {}
+            }
+            self.events.push_back(event);
+        }
+        let due_time = self.playout.poll_timeout(&core.store);
+        self.playout_at = due_time.map_or(Instant::NEVER, |due| now + (due - stream_time));
+        self.playout.get_decodable_layer_count()
+    }
+
+    /// Tells the `primary` origin how this viewer fares, if a report is due.
+    pub fn report_audience<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        uplink: UplinkSample,
+        primary: Option<SessionId>,
+    ) {
+        let max_layer_count = core.config.limits.max_layer_count.max(1);
+        let sample = ViewerSample {
+            decodable_layer_count: self.playout.get_decodable_layer_count(),
+            downlink_capacity: core.endpoint.link.get_downlink_capacity(),
+            max_payload_rate: (core
+                .store
+                .get_newest_layout()
+                .filter(|_| max_layer_count < LAYER_COUNT))
+            .map(|layout| layout.get_cumulative_rate(max_layer_count)),
+            uplink,
+        };
+        self.reporter.update_summary(now, &sample, &core.endpoint.counters);
+        let Some(primary) = primary.and_then(|id| core.endpoint.connections.get(id)) else {
+            return;
+        };
+        let has_pending_packet = primary.get_pending_bytes().is_some();
+        for (id, report) in self.reporter.poll_reports(now, primary.get_id(), has_pending_packet) {
+            core.endpoint.send_message(now, id, &Message::Audience(report));
+        }
+    }
+
+    pub fn complete_status<S: Suite>(&self, core: &PeerCore<S>, now: Instant, status: &mut Status) {
+        status.played_layer_count = self.played_layer_count;
+        status.audience = *self.reporter.get_summary();
+        let is_last_chunk_held =
+            core.store.get_newest_header().is_some_and(|header| header.is_last);
+        let is_stalled = core.get_base_age(now) > core.get_horizon() / 2 && !is_last_chunk_held;
+        status.phase = match self.monitor.get_phase(now) {
+            _ if self.playout.is_ended() => Phase::Ended,
+            Some(phase) => phase,
+            None if core.endpoint.counters.played_chunk_count == 0 => Phase::Joining,
+            None if is_stalled => Phase::Stalled,
+            None => Phase::Live,
+        };
+    }
+}
