@@ -66,15 +66,21 @@ fn check_delays(check: fn(&str) -> Value) {
         check(&format!("{SMALL_AUDIENCE} --playout-delay-ms {delay_ms} --threads 2"));
     }
     let matchday = Scenario::parse_text(include_str!("../../../../scenarios/matchday.toml"));
-    let scenario = Scenario { core_delay_ms: [LONG_CORE_DELAY_MS; 2].into(), ..matchday.unwrap() };
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, scenario.format_text().unwrap()).unwrap();
+    let scenario = Scenario {
+        core_delay_ms: [LONG_CORE_DELAY_MS; 2].into(),
+        ..matchday.expect("matchday.toml is valid")
+    };
+    let file = tempfile::NamedTempFile::new().expect("a temporary file can be created");
+    std::fs::write(&file, scenario.format_text().expect("the scenario is valid"))
+        .expect("the file is writable");
     check(&format!("{} {SMALL_AUDIENCE} --threads 2", file.path().display()));
 }
 
 fn check_regressions(is_selected: fn(&str) -> bool) {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/regressions");
-    let names = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().file_name());
+    let names = std::fs::read_dir(directory)
+        .expect("the directory exists")
+        .map(|entry| entry.expect("the directory is readable").file_name());
     let names = names.map(|name| name.display().to_string()).filter(|name| is_selected(name));
     let mut paths: Vec<_> = names.map(|name| format!("scenarios/regressions/{name}")).collect();
     paths.sort();
