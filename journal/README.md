@@ -5,6 +5,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 
 | Entry | Question |
 |---|---|
+| [Push and pull](push-pull.md) | How do prices, subscriptions and requests hold on audiences with NATs? Supersedes "Allocation", "Base protection" and "Failover". |
 | [Allocation](allocation.md) | How do bids, prices and damping divide scarce uplink? |
 | [Layer rates](layer-rates.md) | How does the publisher choose the three middle rates? |
 | [Link measurement](link-measurement.md) | How does a peer estimate its links from media timing? |

@@ -20,7 +20,7 @@ pub struct Status {
     pub layer_kbps: [u32; LAYER_COUNT],
     /// Number of layers in the last reported chunk.
     pub played_layer_count: usize,
-    /// Number of layers that the viewer receives or bids for.
+    /// Number of layers that the viewer receives.
     pub target_layer_count: usize,
     /// The measured uplink capacity.
     pub uplink_estimate_kbps: u64,
@@ -34,7 +34,7 @@ pub struct Status {
     pub granted_kbps: u64,
     /// Media that waits in the pacer.
     pub backlog_bytes: u64,
-    /// Whether bids were refused or children shed recently, so that the uplink is the limit.
+    /// Whether a neighbour has unmet demand that does not fit the spare uplink.
     pub is_in_demand: bool,
     /// The uplink price.
     pub price: u16,

@@ -201,7 +201,7 @@ pub struct TraceRow {
     pub downlink_estimate_kbps: u64,
     /// Layers in the last reported chunk.
     pub played_layer_count: usize,
-    /// Layers that the peer receives or bids for.
+    /// Layers that the peer receives.
     pub target_layer_count: usize,
     /// Subscriptions that it serves.
     pub child_count: usize,

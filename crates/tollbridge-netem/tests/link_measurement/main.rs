@@ -1,6 +1,6 @@
 //! Runs the peers' link estimators against the emulated links.
 //!
-//! The ignored tests print the tables in `docs/link-measurement.md`.
+//! The ignored tests print the estimators' accuracy; see `docs/link-measurement.md`.
 
 mod classes;
 mod network;

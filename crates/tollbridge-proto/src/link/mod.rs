@@ -56,7 +56,7 @@ pub enum Priority {
 pub struct LinkLoad {
     /// The mean rate of the subscriptions that children hold.
     pub granted: Bitrate,
-    /// Whether bids were refused or children shed recently.
+    /// Whether a neighbour has unmet demand that does not fit the spare uplink.
     pub is_in_demand: bool,
     /// Whether the peer relays, and has a parent to send padding to.
     pub may_relay: bool,
