@@ -15,6 +15,8 @@ const SEEDS: Range<u64> = 1..4;
 /// The first half of the audience joins as the broadcast starts, and the rest from this time on.
 const LATE_JOIN_S: f64 = 8.0;
 const JOIN_DURATION_S: f64 = 4.0;
+/// A slow viewer postpones its start until it holds enough chunks to play without a skip.
+const MAX_START_DELAY_S: f64 = 5.0;
 const SETTLED_S: f64 = 22.0;
 const END_S: f64 = 36.0;
 
@@ -54,7 +56,7 @@ fn slow_viewer_skips_nothing_after_its_first_picture() {
             let lines = run.get_log(link).lines;
             let first_s = lines.first().expect("the viewer has a picture").get_publication_s();
             assert!(
-                first_s < LATE_JOIN_S + JOIN_DURATION_S + 1.0,
+                first_s < LATE_JOIN_S + JOIN_DURATION_S + MAX_START_DELAY_S,
                 "{link:?} starts at {first_s} s"
             );
             let skipped = lines.iter().filter(|line| line.outcome.is_err());

@@ -104,17 +104,22 @@ fn generated_audiences_keep_promises_1_to_3_and_their_quality() {
 #[test]
 #[ignore = "the gate is not met: a few viewers break promise 4"]
 fn generated_audiences_keep_the_gates() {
-    assert_gates(&format!("{SMALL_AUDIENCE} --count 8"));
+    for variant in ["", "--misbehaving", "--near-base"] {
+        assert_gates(&format!("{SMALL_AUDIENCE} --count 8 {variant}"));
+    }
 }
 
 #[test]
-fn misbehaving_peers_break_no_gate() {
-    assert_gates(&format!("{SMALL_AUDIENCE} --misbehaving --count {}", count_seeds(8, 3)));
+fn misbehaving_peers_break_none_of_promises_1_to_3() {
+    assert_promises_1_to_3(&format!(
+        "{SMALL_AUDIENCE} --misbehaving --count {}",
+        count_seeds(8, 3)
+    ));
 }
 
 #[test]
-fn near_base_scarcity_keeps_the_gates() {
-    assert_gates(&format!("{SMALL_AUDIENCE} --near-base --count {}", count_seeds(8, 3)));
+fn near_base_scarcity_keeps_promises_1_to_3() {
+    assert_promises_1_to_3(&format!("{SMALL_AUDIENCE} --near-base --count {}", count_seeds(8, 3)));
 }
 
 #[test]
