@@ -38,8 +38,9 @@ const OUTAGE_LOSS_DURATION: Duration = Duration::from_millis(600);
 /// The loss on most paths that shows an overload, alone and with an estimate near the load.
 const MAX_LOSS: f64 = 0.15;
 const MAX_LOSS_WHEN_FULL: f64 = 0.04;
-/// A queue delay that shows an overload if it lasts for `STANDING_QUEUE_DURATION`.
-const STANDING_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// A queue delay that shows an overload if it lasts for `STANDING_QUEUE_DURATION`. It exceeds one
+/// chunk period, which the first segments of an upgrade leave on a link that holds the new rate.
+const STANDING_QUEUE_DELAY: Duration = Duration::from_millis(220);
 /// The time for which a queue may stand before it counts as an overload.
 const STANDING_QUEUE_DURATION: Duration = Duration::from_millis(1_500);
 /// A queue that has just drained counts as shared if it reached this delay.

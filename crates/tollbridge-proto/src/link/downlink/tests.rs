@@ -4,12 +4,27 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::queue::SharedQueue;
+use crate::link::LinkLoad;
 use crate::link::path::Arrival;
-use crate::{Duration, Instant};
+use crate::{Bitrate, Duration, Instant};
 
 const START: Instant = Instant::from_test_millis(0);
 /// The packet interval of a link that is busy at about 1 Mbit/s.
 const BUSY_INTERVAL_MS: u64 = 10;
+
+fn build_arrival(path_id: u16, excess_ms: u64) -> Arrival {
+    Arrival {
+        path_id,
+        wire_bytes: 1_200,
+        is_media: true,
+        lost_count: 0,
+        is_reordered: false,
+        is_path_new: false,
+        path_opened_at: Instant::ZERO,
+        delay: Duration::from_millis(excess_ms),
+        sender_delay: Duration::ZERO,
+    }
+}
 
 struct Downlink {
     queue: SharedQueue,
@@ -26,17 +41,8 @@ impl Downlink {
     /// Receives a packet after `interval_ms`, and returns the estimate in milliseconds.
     fn receive_packet(&mut self, interval_ms: u64, path_id: u16, excess_ms: u64) -> u64 {
         self.now += Duration::from_millis(interval_ms);
-        let arrival = Arrival {
-            path_id,
-            wire_bytes: 1_200,
-            is_media: true,
-            lost_count: 0,
-            is_reordered: false,
-            is_path_new: false,
-            path_opened_at: self.path_opened_at,
-            delay: Duration::from_millis(excess_ms),
-            sender_delay: Duration::ZERO,
-        };
+        let arrival =
+            Arrival { path_opened_at: self.path_opened_at, ..build_arrival(path_id, excess_ms) };
         self.queue.handle_arrival(self.now, &arrival, arrival.delay);
         self.queue.get_delay(self.now).as_millis()
     }
@@ -93,4 +99,33 @@ proptest! {
         }
         prop_assert_eq!(downlink.receive_packets(BUSY_INTERVAL_MS, &[(1, 0)]), 0);
     }
+}
+
+/// Receives 1,000 kbit/s on two paths behind a constant queue for 6 s, and returns whether the limit
+/// has fallen below that rate.
+fn is_limit_cut_by_queue(queue_ms: u64) -> bool {
+    let subscribed = Bitrate::from_kbps(1_000);
+    let mut downlink = super::Downlink::new(START);
+    let mut has_allowed_rate = false;
+    for index in 1..=600_u64 {
+        let now = START + Duration::from_millis(index * BUSY_INTERVAL_MS);
+        // The queue builds after 2 s.
+        let delay_ms = (index.saturating_sub(200) * 2).min(queue_ms);
+        downlink.queue.handle_arrival(
+            now,
+            &build_arrival((index % 2) as u16, delay_ms),
+            Duration::from_millis(delay_ms),
+        );
+        let next_layer = Some(subscribed * 2).filter(|_| !has_allowed_rate);
+        downlink.update(now, &LinkLoad { subscribed, next_layer, ..LinkLoad::default() });
+        has_allowed_rate |= downlink.get_limit() >= subscribed;
+    }
+    assert!(has_allowed_rate, "the limit never reached the subscribed rate");
+    downlink.get_limit() < subscribed
+}
+
+#[test]
+fn standing_queue_is_an_overload_only_beyond_one_chunk_period() {
+    assert!(!is_limit_cut_by_queue(200));
+    assert!(is_limit_cut_by_queue(300));
 }
