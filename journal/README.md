@@ -27,6 +27,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |
+| [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? |
 | [Scale](scale.md) | What happens with the full audience? |
 | [Side by side with mesh-pull](side-by-side-mesh-pull.md) | How does a tuned pull scheduler compare on the same links? |
 | [Side by side with p2p-media-loader](side-by-side-p2p-media-loader.md) | How does peer-assisted HLS compare? |

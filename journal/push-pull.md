@@ -60,6 +60,13 @@ traffic, and then 15 kB of padding. Stopping padding, bare acknowledgements and 
 during the recovery took the violators of promise 3 from 3 to 1 among about 365 viewers in 10 seeds. The
 remaining traffic still exceeds such a link, because control messages bypass the pacer.
 
+## A standing downlink queue
+A load that only just fits never drains its queue, so a queue that stands for 1.5 s counts as an overload. At a
+threshold of 150 ms, the queue that an upgrade leaves cost viewers a layer that their link held. At 400 ms, `matchday`
+and `scarce` broke a promise. A duration of 4.5 s broke the collapse tests. 220 ms was chosen among some 17 settings,
+several of which pass the same tests. Those tests have little margin: unrelated changes move single viewers across
+the limits of promises 3 and 4.
+
 ## The range of the playout delay
 300 viewers, 8 seeds, on the first version of this core.
 
