@@ -2,6 +2,7 @@
 
 mod core;
 mod origin;
+mod origin_feed;
 mod publisher;
 mod relay;
 mod viewer;

@@ -1,0 +1,214 @@
+//! The feed side of an origin: follows one publisher, repairs its pushes, and reports the feed's state.
+
+use std::sync::Arc;
+
+use super::core::PeerCore;
+use crate::allocation::{Need, Supplier};
+use crate::delivery::{Availability, DownloadScheduler, StripePlan};
+use crate::feed::PublisherSelector;
+use crate::parameters::get_stripe_wire_rate;
+use crate::session::SessionId;
+use crate::stream::{InsertOutcome, Segment};
+use crate::wire::{Advertisement, Block, Message, Pong};
+use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, Phase, Status, Suite};
+
+/// An origin without a base segment for this long has no feed.
+const FEED_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct OriginFeed {
+    selector: PublisherSelector,
+    downloads: DownloadScheduler,
+    /// A wall clock reading, and when it was taken.
+    unix_time: Option<(Instant, Duration)>,
+}
+
+impl OriginFeed {
+    pub fn new(random: fastrand::Rng) -> Self {
+        Self {
+            selector: PublisherSelector::default(),
+            downloads: DownloadScheduler::new(random),
+            unix_time: None,
+        }
+    }
+
+    pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
+        self.unix_time = Some((now, unix_time));
+    }
+
+    /// Returns the session of the followed publisher.
+    pub fn get_publisher(&self) -> Option<SessionId> {
+        self.selector.get_publisher()
+    }
+
+    /// Returns when [`request_repairs`](Self::request_repairs) is next due.
+    pub fn poll_timeout(&self) -> Instant {
+        self.downloads.poll_timeout()
+    }
+
+    pub fn remove_session(&mut self, now: Instant, id: SessionId) {
+        self.selector.remove_session(id);
+        self.downloads.remove_source(now, id);
+    }
+
+    /// Handles a message of the publisher `id`. Returns the segment that it completes, if any.
+    pub fn handle_message<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        id: SessionId,
+        message: Message<'_>,
+        availability: &mut Availability,
+    ) -> Option<Arc<Segment>> {
+        match message {
+            Message::Block(block) => return self.handle_block(core, now, id, &block, availability),
+            Message::Decline { stripe, chunk, is_held } => {
+                self.downloads.record_decline(now, id, (chunk, stripe.into()), is_held);
+            }
+            Message::Feed(status) => {
+                let newest_header = core.store.get_newest_header();
+                let answer =
+                    self.selector.handle_status(now, id, &status, &mut core.clock, newest_header);
+                core.endpoint.connections[id].renew_lease(now);
+                core.endpoint.send_message(now, id, &Message::Feed(answer));
+                if core.apply_clock(now) {
+                    *availability = Availability::default();
+                    self.downloads = DownloadScheduler::new(core.random.fork());
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Returns the answer to a viewer's ping.
+    pub fn build_pong<S: Suite>(
+        &self,
+        core: &PeerCore<S>,
+        now: Instant,
+        ping_sent_at: Duration,
+    ) -> Pong {
+        let newest_header = core.store.get_newest_header();
+        let newest_chunk = newest_header.map_or(0, |header| header.chunk);
+        let is_keyframe = |age: &u32| {
+            let header =
+                newest_chunk.checked_sub(*age).and_then(|chunk| core.store.get_header(chunk));
+            header.is_some_and(|header| header.is_keyframe())
+        };
+        Pong {
+            ping_sent_at,
+            clock: core.clock.get_report(now),
+            unix_time: (self.unix_time)
+                .filter(|_| core.config.descriptor.token_key.is_some())
+                .map(|(read_at, unix_time)| unix_time + (now - read_at)),
+            is_feed_stalled: core.get_base_age(now) > FEED_TIMEOUT,
+            has_ended: newest_header.is_some_and(|header| header.is_last),
+            newest_chunk,
+            keyframe_mask: (0..u32::BITS)
+                .filter(is_keyframe)
+                .fold(0, |mask, age| mask | (1 << age)),
+        }
+    }
+
+    pub fn complete_status<S: Suite>(&self, core: &PeerCore<S>, now: Instant, status: &mut Status) {
+        status.phase = match core.store.get_newest_header() {
+            None => Phase::Joining,
+            Some(header) if header.is_last => Phase::Ended,
+            Some(_) if core.get_base_age(now) > FEED_TIMEOUT * 3 => Phase::Stalled,
+            Some(_) => Phase::Live,
+        };
+    }
+
+    fn handle_block<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        id: SessionId,
+        block: &Block<'_>,
+        availability: &mut Availability,
+    ) -> Option<Arc<Segment>> {
+        if self.selector.get_publisher() != Some(id) {
+            return None;
+        }
+        let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
+        match core.insert_block(now, id, block) {
+            InsertOutcome::Pending => {
+                let is_last = block.index + 1 == block.block_count;
+                let answer = self.downloads.record_block(
+                    now,
+                    id,
+                    (chunk, stripe),
+                    (true, u64::from(!is_last)),
+                );
+                if let Some(round_trip) = answer.round_trip {
+                    core.endpoint.connections[id].record_round_trip(round_trip);
+                }
+            }
+            InsertOutcome::Complete(segment) => {
+                self.downloads.record_segment(now, chunk, stripe);
+                let is_newest = availability.get_newest_chunk(stripe) < Some(chunk);
+                let age = core.get_deadlines(now).filter(|_| is_newest).map(|d| d.get_age(chunk));
+                availability.record_segment(stripe, chunk, age);
+                return Some(segment);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Requests from the publisher what its pushes have not delivered.
+    pub fn request_repairs<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        availability: &Availability,
+    ) {
+        let Some(deadlines) = core.get_deadlines(now) else { return };
+        let (layout, publisher) = (core.get_layout(), self.selector.get_publisher());
+        let mut advertisement = Advertisement::default();
+        advertisement.budget_kbps = u32::MAX;
+        let plans: Vec<_> = (0..layout.get_stripe_count())
+            .map(|stripe| {
+                advertisement.set_lag(stripe, Duration::ZERO);
+                let (rate, lag) =
+                    (get_stripe_wire_rate(&layout, stripe), availability.get_expected_lag(stripe));
+                let need = Need {
+                    stripe,
+                    value: 0,
+                    rate,
+                    subtree_size: 1,
+                    expected_subtree_size: 1.0,
+                    lag,
+                };
+                let request_age = lag + CHUNK_DURATION * 2;
+                StripePlan {
+                    need,
+                    first_chunk: 0,
+                    parent: publisher,
+                    push: None,
+                    request_age,
+                    may_pull: false,
+                }
+            })
+            .collect();
+        // Without a feed, the missing chunks do not exist.
+        let connection = publisher.and_then(|id| core.endpoint.connections.get(id));
+        let mut supplier =
+            connection.filter(|_| core.get_base_age(now) < FEED_TIMEOUT).map(|connection| {
+                Supplier {
+                    timeout: connection.get_round_trip().get_timeout(),
+                    spare: Bitrate::MAX,
+                    ..Supplier::new(connection.get_id(), &advertisement)
+                }
+            });
+        let schedule = self.downloads.schedule_requests(
+            now,
+            &deadlines,
+            (&core.store, &plans),
+            supplier.as_mut_slice(),
+            Some(u64::MAX),
+        );
+        for (id, request) in &schedule.requests {
+            core.endpoint.send_message(now, *id, request);
+        }
+    }
+}
