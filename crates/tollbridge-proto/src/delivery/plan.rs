@@ -1,9 +1,9 @@
 //! When the segments of a stripe are expected, and when they are requested instead.
 
-use crate::Duration;
 use crate::allocation::Need;
 use crate::parameters::Deadlines;
 use crate::session::SessionId;
+use crate::{CHUNK_DURATION, Duration};
 
 /// The share of its remaining time for which a pushed segment may be late. A relay waits less than
 /// a leaf, down to the base layer's share, so that it recovers a segment before its children ask.
@@ -14,6 +14,10 @@ const MAX_OVERDUE_SHARE: f64 = 0.7;
 /// The share of the horizon by which most neighbours hold a segment. A leaf without a parent waits
 /// that long, so that its requests can use any idle uplink.
 const COMMON_AGE_SHARE: f64 = 0.35;
+
+/// A parent's segments may be this much later than its advertisement predicts, for the queue that
+/// a keyframe leaves in its uplink.
+const MAX_EXCESS_LAG: Duration = Duration::from_micros(2 * CHUNK_DURATION.as_micros());
 
 /// How the segments of one stripe are expected to arrive.
 #[derive(Debug, Clone, Copy)]
@@ -31,20 +35,23 @@ pub struct StripePlan {
 }
 
 impl StripePlan {
-    /// Returns the age at which a pushed segment of `need` is requested elsewhere. A parent that
-    /// reports a stall is recovering its segments itself, and gets longer.
+    /// Returns the age at which a pushed segment of `need` is requested elsewhere. A parent is held
+    /// to the `promised_lag` of its advertisement. One that reports a stall is recovering its
+    /// segments itself, and gets longer.
     pub fn compute_overdue_age(
         need: &Need,
         deadlines: &Deadlines,
+        promised_lag: Option<Duration>,
         is_parent_stalled: bool,
     ) -> Duration {
+        let lag = promised_lag.map_or(need.lag, |lag| need.lag.min(lag + MAX_EXCESS_LAG));
         let (wait_share, stall_share) = match need.stripe {
             0 => (BASE_WAIT_SHARE, COMMON_AGE_SHARE),
             _ => (LEAF_WAIT_SHARE / f64::from(need.subtree_size).sqrt(), 1.5 * COMMON_AGE_SHARE),
         };
-        let wait = (deadlines.get_horizon() - need.lag).scale_by(wait_share.max(BASE_WAIT_SHARE));
+        let wait = (deadlines.get_horizon() - lag).scale_by(wait_share.max(BASE_WAIT_SHARE));
         let min_age = deadlines.scale_horizon(if is_parent_stalled { stall_share } else { 0.0 });
-        (need.lag + wait).max(min_age).min(deadlines.scale_horizon(MAX_OVERDUE_SHARE))
+        (lag + wait).max(min_age).min(deadlines.scale_horizon(MAX_OVERDUE_SHARE))
     }
 
     /// Returns the age at which a segment of `need` that nobody pushes is requested.

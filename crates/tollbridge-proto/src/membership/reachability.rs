@@ -21,29 +21,39 @@ const CONTACT_CAPACITY: usize = 8_192;
 /// Classifies the NAT: by the ports that neighbours see, and by whether strangers get through.
 #[derive(Debug, Default)]
 pub struct ReachabilityTester {
-    /// The newest observers, each with the address at which it saw this peer.
-    observations: VecDeque<(PeerTag, SocketAddr)>,
+    /// The results for IPv4 and for IPv6, whose paths have different NATs and filters.
+    families: [FamilyResult; 2],
     /// Hashes of the addresses for which the filter may be open: of this lifetime and the last.
     contacts: [Vec<u32>; 2],
     contacts_started_at: Instant,
     tested_at: Instant,
     test_interval: Duration,
-    open_until: Instant,
     failed_connection_count: u32,
 }
 
+#[derive(Debug, Default)]
+struct FamilyResult {
+    /// The newest observers, each with the address at which it saw this peer.
+    observations: VecDeque<(PeerTag, SocketAddr)>,
+    open_until: Instant,
+}
+
 impl ReachabilityTester {
+    /// Returns the result for IPv4, which is the more restrictive one, or for IPv6 if no neighbour
+    /// has seen this peer over IPv4.
     pub fn get_reachability(&self, now: Instant) -> Reachability {
+        let observed = self.families.iter().find(|family| !family.observations.is_empty());
+        let FamilyResult { observations, open_until } = observed.unwrap_or(&self.families[0]);
         // A symmetric NAT shows each neighbour another port, so one false report, which
         // leaves two equal observations, is not mistaken for one.
-        let ports = || self.observations.iter().map(|(_, address)| address.port());
+        let ports = || observations.iter().map(|(_, address)| address.port());
         let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
-        let is_symmetric = match self.observations.len() {
+        let is_symmetric = match observations.len() {
             // Until a second neighbour has voted, failed connections alternate the guess.
             0 | 1 => self.failed_connection_count % 4 >= 2,
             _ => ports().all(is_unique),
         };
-        match (now < self.open_until, is_symmetric) {
+        match (now < *open_until, is_symmetric) {
             (true, _) => Reachability::Open,
             (false, true) => Reachability::Symmetric,
             (false, false) => Reachability::Cone,
@@ -53,19 +63,20 @@ impl ReachabilityTester {
     /// Records the address at which a new neighbour sees this peer. Only an origin's word shows
     /// that the public address has changed, which makes the results void.
     pub fn record_observation(&mut self, observer: PeerTag, address: SocketAddr, is_origin: bool) {
-        if self.observations.back().is_some_and(|(_, known)| known.ip() != address.ip()) {
+        let FamilyResult { observations, open_until } = &mut self.families[get_family(address)];
+        if observations.back().is_some_and(|(_, known)| known.ip() != address.ip()) {
             if !is_origin {
                 return;
             }
-            self.observations.clear();
-            (self.open_until, self.test_interval) = (Instant::ZERO, Duration::ZERO);
+            observations.clear();
+            (*open_until, self.test_interval) = (Instant::ZERO, Duration::ZERO);
         }
         // A second session with one observer reuses the mapping, even behind a symmetric NAT.
-        self.observations.retain(|(other, _)| *other != observer);
-        if self.observations.len() == OBSERVATION_COUNT {
-            self.observations.pop_front();
+        observations.retain(|(other, _)| *other != observer);
+        if observations.len() == OBSERVATION_COUNT {
+            observations.pop_front();
         }
-        self.observations.push_back((observer, address));
+        observations.push_back((observer, address));
     }
 
     pub fn record_failed_connection(&mut self) {
@@ -100,11 +111,16 @@ impl ReachabilityTester {
         let is_contacted =
             |contacts: &Vec<u32>| contacts.len() == CONTACT_CAPACITY || contacts.contains(&hash);
         if now - self.tested_at < TEST_DURATION && !self.contacts.iter().any(is_contacted) {
-            self.open_until = now + MAX_TEST_INTERVAL * 5 / 2;
+            self.families[get_family(address)].open_until = now + MAX_TEST_INTERVAL * 5 / 2;
             self.test_interval = MAX_TEST_INTERVAL;
         }
         self.record_contact(now, address);
     }
+}
+
+/// Returns 0 for IPv4 and 1 for IPv6.
+fn get_family(address: SocketAddr) -> usize {
+    address.ip().to_canonical().is_ipv6().into()
 }
 
 /// A collision only discards the evidence of one dial-back.

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use super::PLAYOUT_DELAY;
 use crate::allocation::{Need, ParentSelector, Supplier};
 use crate::parameters::Deadlines;
-use crate::session::SessionId;
+use crate::session::{PublicKey, SessionId};
 use crate::wire::{Advertisement, StripeSet, TreePath};
 use crate::{Duration, Instant};
 
@@ -121,6 +121,34 @@ fn failed_parent_cannot_reset_its_delivery_ratio_by_a_revocation() {
 }
 
 #[test]
+fn delivery_ratio_outlasts_a_revocation_and_a_new_session() {
+    let key = PublicKey([7; 32]);
+    let mut viewer = Viewer::with_parent();
+    viewer.record_deliveries(4, false);
+    viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, false);
+    viewer.selector.remove_supplier(viewer.now, CHEAP, key);
+    viewer.selector.add_supplier(CHEAP, key);
+    viewer.now += Duration::from_secs(2);
+    assert_eq!(viewer.place_bid(), Some(CHEAP));
+    viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE);
+    assert!(viewer.selector.has_working_parent(STRIPE));
+    viewer.record_deliveries(4, false);
+    assert!(!viewer.selector.has_working_parent(STRIPE));
+}
+
+#[test]
+fn backoff_follows_the_key_and_not_the_session_identifier() {
+    for (new_key, expected) in [(7, EXPENSIVE), (8, CHEAP)] {
+        let mut viewer = Viewer::with_parent();
+        viewer.record_deliveries(15, false);
+        viewer.selector.remove_supplier(viewer.now, CHEAP, PublicKey([7; 32]));
+        viewer.selector.add_supplier(CHEAP, PublicKey([new_key; 32]));
+        viewer.now += Duration::from_secs(10);
+        assert_eq!(viewer.place_bid(), Some(expected));
+    }
+}
+
+#[test]
 fn draining_parent_stays_while_the_viewer_bids_elsewhere() {
     let mut viewer = Viewer::with_parent();
     viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, true);
@@ -143,7 +171,7 @@ fn credit_only_advances_and_a_release_tells_the_parent() {
     viewer.selector.advance_credit(STRIPE, 400);
     assert_eq!(viewer.selector.get_push_start(STRIPE, true), Some(500));
     assert_eq!(viewer.drain_changed(), [CHEAP]);
-    viewer.selector.retain_stripes(StripeSet::EMPTY);
+    viewer.selector.retain_stripes(viewer.now, StripeSet::EMPTY);
     assert_eq!(viewer.drain_changed(), [CHEAP]);
     assert_eq!(viewer.selector.build_bid(CHEAP, &Need::for_leaf(STRIPE), true), None);
 }
@@ -167,7 +195,7 @@ proptest! {
             let id = SessionId::from_index(index);
             match (operation, viewer.selector.get_bid_receiver(STRIPE)) {
                 (0, _) => {
-                    viewer.selector.remove_supplier(id);
+                    viewer.selector.remove_supplier(viewer.now, id, PublicKey([index as u8; 32]));
                     prop_assert!(viewer.selector.build_bid(id, &need, true).is_none() && !viewer.drain_changed().contains(&id));
                 }
                 (1, _) => _ = viewer.selector.handle_revocation(viewer.now, id, STRIPE, false),
