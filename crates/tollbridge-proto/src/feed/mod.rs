@@ -6,6 +6,8 @@
 //! needed. `docs/stream-format.md` specifies the rules.
 
 mod election;
+#[allow(dead_code)]
+mod epoch_filter;
 mod monitor;
 mod selector;
 mod status;
@@ -13,6 +15,8 @@ mod status;
 mod tests;
 
 pub use election::{SigningElection, SigningPermission, SigningState};
+#[allow(unused_imports)]
+pub use epoch_filter::EpochFilter;
 pub use monitor::FeedMonitor;
 pub use selector::PublisherSelector;
 pub use status::{EpochState, FeedStatus};

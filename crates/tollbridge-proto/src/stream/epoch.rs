@@ -18,3 +18,13 @@ pub struct Epoch {
     /// The clock on which the chunks are numbered.
     pub timeline: Timeline,
 }
+
+/// Fourteen random bits of an epoch, which take two bytes in an advertisement.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochTag(pub u16);
+
+impl From<Epoch> for EpochTag {
+    fn from(epoch: Epoch) -> Self {
+        Self(epoch.number as u16 & 0x3fff)
+    }
+}

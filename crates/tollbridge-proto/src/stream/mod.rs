@@ -21,7 +21,7 @@ pub use crypto::{
     DIGEST_BYTES, Digest, HashDomain, SIGNATURE_BYTES, Signature, SigningKey, StreamCrypto,
     VerifyingKey,
 };
-pub use epoch::{Epoch, Timeline};
+pub use epoch::{Epoch, EpochTag, Timeline};
 pub use header::{ALL_SWITCH_POINTS, ChunkHeader, get_chunk_at, get_chunk_time};
 pub use layout::{Layout, LayoutError, MAX_STRIPE_COUNT, StripeMask};
 pub use playout::Playout;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::assembly::AssemblyTable;
 use super::{
-    Block, ChunkHeader, Digest, Layout, MAX_STRIPE_COUNT, MissingBlocks, Segment, StreamCrypto,
-    StripeMask, Timeline, VerifyingKey, merkle,
+    Block, ChunkHeader, Digest, EpochTag, Layout, MAX_STRIPE_COUNT, MissingBlocks, Segment,
+    StreamCrypto, StripeMask, Timeline, VerifyingKey, merkle,
 };
 use crate::Instant;
 
@@ -272,6 +272,11 @@ impl<S: StreamCrypto> SegmentStore<S> {
     /// Returns the header of the highest chunk ever stored, even if it has left the window.
     pub fn get_newest_header(&self) -> Option<&ChunkHeader> {
         self.newest_header.as_ref()
+    }
+
+    /// Returns the epoch of the newest base segment, as it is advertised.
+    pub fn get_epoch_tag(&self) -> Option<EpochTag> {
+        self.newest_header.map(|header| header.epoch.into())
     }
 
     /// Returns the layout of the highest chunk ever stored.

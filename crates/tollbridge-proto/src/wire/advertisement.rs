@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::{Demand, StripeSet};
 use crate::Duration;
+use crate::stream::EpochTag;
 
 /// Resolution of a lag on the wire.
 const LAG_UNIT: Duration = Duration::from_millis(20);
@@ -30,6 +31,8 @@ pub struct Advertisement {
     pub subscribable: StripeSet,
     /// At an origin, the stripes that no child relays.
     pub unseeded: StripeSet,
+    /// The epoch of the peer's base layer.
+    pub epoch: EpochTag,
     lags: SmallVec<[u8; 16]>,
 }
 
