@@ -40,7 +40,7 @@ impl EpochFilter {
 
     /// Returns whether a neighbour that advertises `epoch` may supply the viewer, and records it.
     pub fn admit_supplier(&mut self, now: Instant, epoch: EpochTag) -> bool {
-        if self.own.is_none_or(|own| own == epoch) {
+        if epoch == EpochTag::default() || self.own.is_none_or(|own| own == epoch) {
             return true;
         }
         if let Some(rival) = self.rivals.iter_mut().find(|rival| rival.epoch == epoch) {

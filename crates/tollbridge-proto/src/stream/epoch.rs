@@ -19,12 +19,13 @@ pub struct Epoch {
     pub timeline: Timeline,
 }
 
-/// Fourteen random bits of an epoch, which take two bytes in an advertisement.
+/// Fourteen random bits of an epoch, which take two bytes in an advertisement. The default, 0,
+/// is that of a peer without a chunk.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochTag(pub u16);
 
 impl From<Epoch> for EpochTag {
     fn from(epoch: Epoch) -> Self {
-        Self(epoch.number as u16 & 0x3fff)
+        Self((epoch.number as u16 & 0x3fff).max(1))
     }
 }
