@@ -20,6 +20,7 @@ pub mod session;
 mod status;
 pub mod stream;
 mod suite;
+mod token_bucket;
 mod units;
 // Public only for the tests and the fuzz target that act as a neighbour.
 #[doc(hidden)]

@@ -4,10 +4,15 @@ use smallvec::SmallVec;
 
 use crate::allocation::Supplier;
 use crate::session::SessionId;
+use crate::token_bucket::TokenBucket;
 use crate::{Duration, Instant};
 
 /// The share of the queries that go to the primary origin, whose sample of the audience is widest.
 const ORIGIN_QUERY_SHARE: f32 = 0.25;
+/// The queries that a viewer may send to origins at once, and the interval at which it regains one.
+/// An origin with 4,000 viewers therefore gets at most 2,700 queries a second over time.
+const ORIGIN_QUERY_BURST: usize = 12;
+const ORIGIN_QUERY_INTERVAL: Duration = Duration::from_millis(1_500);
 /// The interval between queries while the base layer lacks a parent. For another layer it doubles.
 const BASE_QUERY_INTERVAL: Duration = Duration::from_millis(400);
 /// The interval between queries while every stripe has a parent.
@@ -34,12 +39,19 @@ pub struct Discovery {
     interval_factor: f64,
     /// The neighbours that were queried last, each with the offers that may still be followed.
     pending: SmallVec<[(SessionId, u8); 2]>,
+    origin_queries: TokenBucket,
     random: fastrand::Rng,
 }
 
 impl Discovery {
     pub fn new(random: fastrand::Rng) -> Self {
-        Self { queried_at: Instant::ZERO, interval_factor: 1.0, pending: SmallVec::new(), random }
+        Self {
+            queried_at: Instant::ZERO,
+            interval_factor: 1.0,
+            pending: SmallVec::new(),
+            origin_queries: TokenBucket::new(ORIGIN_QUERY_INTERVAL),
+            random,
+        }
     }
 
     /// Returns the neighbour to query, if a query is due. A large relay knows most suppliers.
@@ -68,7 +80,14 @@ impl Discovery {
             (-self.random.f32().ln() / weight, supplier.id)
         });
         let sampled = drawn.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, id)| id);
-        origin.or(sampled).or(primary_origin)
+        let origin = if sampled.is_some() { origin } else { primary_origin };
+        origin.filter(|_| self.take_origin_query(now, urgency)).or(sampled)
+    }
+
+    /// Returns whether the viewer may query an origin now. Half of the burst is for the base layer.
+    pub fn take_origin_query(&mut self, now: Instant, urgency: Urgency) -> bool {
+        let divisor = if urgency == Urgency::Base { 1 } else { 2 };
+        self.origin_queries.take_token(now, ORIGIN_QUERY_BURST / divisor)
     }
 
     /// Records a query to `id`, and returns the number of offers to ask for.

@@ -31,9 +31,16 @@ fn list_queries(
 
 #[test]
 fn urgency_raises_the_query_rate_up_to_a_bound() {
+    let advertisements = [Advertisement::for_idle_uplink(0)];
     let [base, enhancement, none] = [Urgency::Base, Urgency::Enhancement, Urgency::None]
-        .map(|urgency| list_queries(urgency, Some(ORIGIN), &[]).len());
+        .map(|urgency| list_queries(urgency, Some(ORIGIN), &advertisements).len());
     assert!(0 < none && none < enhancement && none < base && base < 2_000);
+}
+
+#[test]
+fn viewer_without_neighbours_sends_its_origin_less_than_one_query_a_second() {
+    let query_count = list_queries(Urgency::Base, Some(ORIGIN), &[]).len();
+    assert!((100..150).contains(&query_count), "{query_count} queries in 200 s");
 }
 
 #[test]
