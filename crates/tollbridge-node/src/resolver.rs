@@ -1,7 +1,7 @@
 //! Keeps the addresses of the origins up to date with DNS. See `journal/reachability.md`.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(1);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 /// The same at a viewer that an origin serves.
 const CONNECTED_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+const UNKNOWN_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 type Lookup = dyn Fn(&OriginAddress) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 /// The index of an entry, and the result of its lookup.
@@ -49,7 +50,8 @@ impl OriginResolver {
         Self::start_with_lookup(descriptor, Arc::new(OriginAddress::resolve_host))
     }
 
-    /// Returns the descriptor with the addresses that are known so far, which may be none.
+    /// Returns the descriptor with the addresses that are known so far. An origin without any has
+    /// the unspecified address, so that the node counts it as missing.
     pub fn get_stream_descriptor(&self) -> StreamDescriptor {
         self.descriptor.build_stream_descriptor(self.list_contacts())
     }
@@ -137,7 +139,8 @@ impl OriginResolver {
         (self.descriptor.origins.iter().zip(&self.entries))
             .flat_map(|(origin, entry)| {
                 let key = PublicKey(origin.key.0);
-                entry.addresses.iter().map(move |&address| Contact { key, address })
+                let unknown = entry.addresses.is_empty().then_some(&UNKNOWN_ADDRESS);
+                entry.addresses.iter().chain(unknown).map(move |&address| Contact { key, address })
             })
             .collect()
     }
@@ -169,7 +172,7 @@ mod tests {
             None => Err(io::Error::other("no such name")),
         };
         let mut resolver = start_resolver(&["a.test:1"], Arc::new(lookup));
-        assert!(list_ports(&resolver).is_empty());
+        assert_eq!(resolver.list_contacts()[0].address, UNKNOWN_ADDRESS);
         for (has_changed, port) in [(true, 1), (false, 1), (false, 1), (true, 2)] {
             resolver.start_lookups();
             assert_eq!(resolver.receive_answer(Instant::now() + TIMEOUT), Some(has_changed));
@@ -186,7 +189,7 @@ mod tests {
             Ok(vec![([127, 0, 0, 1], address.get_port()).into()])
         };
         let mut resolver = start_resolver(&["a.test:1", "b.test:2", "[::1]:3"], Arc::new(lookup));
-        assert_eq!(list_ports(&resolver), [2, 3]);
+        assert_eq!(list_ports(&resolver), [0, 2, 3]);
         resolver.start_lookups();
         assert_eq!(resolver.receive_answer(Instant::now() + TIMEOUT), Some(false));
         drop(guard);

@@ -1,5 +1,7 @@
 //! What a peer is told at its start. No field describes the capacity of a link.
 
+use std::collections::BTreeSet;
+
 use crate::session::{Contact, PublicKey, SecretKey, ViewerToken};
 use crate::stream::VerifyingKey;
 use crate::{Bitrate, Duration, LAYER_COUNT};
@@ -11,12 +13,22 @@ pub struct StreamDescriptor {
     pub verifying_key: VerifyingKey,
     /// The session key of every publisher. Origins take their feed and clock only from this key.
     pub feed_key: PublicKey,
-    /// The origins. An origin with an IPv4 and an IPv6 address has one entry for each.
+    /// The origins. An origin with an IPv4 and an IPv6 address has one entry for each. One whose
+    /// address is not known has an entry with the unspecified IP address, which is never dialled.
     pub origins: Vec<Contact>,
     /// Time from the publication of a chunk to its playout.
     pub playout_delay: Duration,
     /// Verifies viewer tokens. If present, a viewer without a valid token gets no session.
     pub token_key: Option<VerifyingKey>,
+}
+
+impl StreamDescriptor {
+    /// Removes the entries without an address, and returns the number of distinct origins before.
+    pub(crate) fn remove_unresolved_origins(&mut self) -> u32 {
+        let keys: BTreeSet<_> = self.origins.iter().map(|origin| origin.key).collect();
+        self.origins.retain(|origin| !origin.address.ip().is_unspecified());
+        keys.len() as u32
+    }
 }
 
 /// The part that a peer plays in the overlay.
@@ -59,8 +71,24 @@ pub struct ViewerLimits {
     pub max_upload: Option<Bitrate>,
     /// The number of layers to receive at most, from 1 to [`LAYER_COUNT`].
     pub max_layer_count: usize,
-    /// The peer stops relaying once it has sent this many bytes.
+    /// The peer stops relaying once it has used this many bytes.
     pub upload_quota_bytes: Option<u64>,
+    /// The used bytes less those sent since the start: the count of earlier runs, or a negative
+    /// number after a reset of the count.
+    pub quota_offset_bytes: i64,
+}
+
+impl ViewerLimits {
+    /// Returns the bytes that count against the quota, after `sent_bytes` since the start.
+    pub fn get_quota_used_bytes(&self, sent_bytes: u64) -> u64 {
+        sent_bytes.saturating_add_signed(self.quota_offset_bytes)
+    }
+
+    /// Returns whether the limits let the peer relay, after `sent_bytes` since the start.
+    pub fn is_relaying_allowed(&self, sent_bytes: u64) -> bool {
+        let used_bytes = self.get_quota_used_bytes(sent_bytes);
+        self.relay && self.upload_quota_bytes.is_none_or(|quota| used_bytes < quota)
+    }
 }
 
 impl Default for ViewerLimits {
@@ -70,6 +98,7 @@ impl Default for ViewerLimits {
             max_upload: None,
             max_layer_count: LAYER_COUNT,
             upload_quota_bytes: None,
+            quota_offset_bytes: 0,
         }
     }
 }
@@ -90,5 +119,21 @@ pub struct Mechanisms {
 impl Default for Mechanisms {
     fn default() -> Self {
         Self { prices: true, push: true, pull: true, window: true }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quota_counts_the_offset_and_the_bytes_since_the_start() {
+        for (quota_offset_bytes, last_allowed_bytes) in [(0, 99), (60, 39), (-500, 599)] {
+            let upload_quota_bytes = Some(100);
+            let limits =
+                ViewerLimits { upload_quota_bytes, quota_offset_bytes, ..ViewerLimits::default() };
+            assert!(limits.is_relaying_allowed(last_allowed_bytes), "{limits:?}");
+            assert!(!limits.is_relaying_allowed(last_allowed_bytes + 1), "{limits:?}");
+        }
     }
 }

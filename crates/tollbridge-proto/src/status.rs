@@ -46,6 +46,10 @@ pub struct Status {
     pub stripes: Vec<StripeStatus>,
     /// At a viewer, that viewer. At the publisher and origins, the viewers of `origin_count` origins.
     pub audience: AudienceSummary,
+    /// At an origin, the number of publishers that send it their audience total.
+    pub publisher_count: usize,
+    /// The bytes that count against [`upload_quota_bytes`](crate::ViewerLimits::upload_quota_bytes).
+    pub quota_used_bytes: u64,
     /// Totals since the start.
     pub counters: Counters,
 }
@@ -105,6 +109,13 @@ pub struct TrafficBytes {
     pub control: u64,
     /// Padding that measures the uplink.
     pub probe: u64,
+}
+
+impl TrafficBytes {
+    /// Returns the bytes of all kinds.
+    pub fn get_total(&self) -> u64 {
+        self.media + self.repair + self.control + self.probe
+    }
 }
 
 /// Totals since the start of a peer.

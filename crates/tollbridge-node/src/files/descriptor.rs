@@ -152,7 +152,9 @@ impl Descriptor {
     /// Resolves the origins' host names once. A node needs an [`OriginResolver`] instead.
     pub fn resolve_origins(&self) -> Result<StreamDescriptor, DescriptorError> {
         Some(OriginResolver::start(self).get_stream_descriptor())
-            .filter(|descriptor| !descriptor.origins.is_empty())
+            .filter(|descriptor| {
+                descriptor.origins.iter().any(|origin| !origin.address.ip().is_unspecified())
+            })
             .ok_or(DescriptorError::Unresolved)
     }
 

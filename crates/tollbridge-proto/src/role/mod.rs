@@ -137,11 +137,10 @@ impl<S: Suite> Peer<S> {
     /// Replaces the origins of the descriptor. A handshake with a removed address is abandoned; an
     /// established session stays for as long as its origin answers.
     pub fn set_origins(&mut self, now: Instant, origins: Vec<Contact>) {
+        self.core.set_origins(origins);
         if let RoleState::Publisher(publisher) = &mut self.role {
-            publisher.set_origins(&origins);
+            publisher.set_origins(&self.core.config.descriptor.origins);
         }
-        self.core.config.descriptor.origins = origins;
-        self.core.endpoint.set_origins(&self.core.config);
         self.process_connection_events(now);
     }
 

@@ -12,7 +12,7 @@ const MOUNT_SCRIPT: &str = "mount --bind hosts /etc/hosts && \
 
 #[test]
 fn nodes_wait_for_an_origin_name_and_follow_it_to_a_new_address() {
-    let Some(stream) = create_stream() else { return };
+    let Some(stream) = create_stream(&["origin.test"]) else { return };
     let descriptor = Descriptor::load(stream.get_path("stream.toml").to_str().unwrap()).unwrap();
     let port = descriptor.origins[0].address.get_port();
     let _publisher = start_node(&stream, "publish stream.toml --source synthetic");
@@ -35,7 +35,7 @@ fn nodes_wait_for_an_origin_name_and_follow_it_to_a_new_address() {
 
 #[test]
 fn listening_address_may_be_a_name_which_requests_may_then_use() {
-    let Some(stream) = create_stream() else { return };
+    let Some(stream) = create_stream(&["origin.test"]) else { return };
     fs::write(stream.get_path("hosts"), "::1 tv.test\n127.0.0.5 tv.test\n").unwrap();
     let viewer = start_node(&stream, "view stream.toml --http tv.test:0 --listen tv.test:0");
     assert!(viewer.http_address.starts_with("127.0.0.5:"), "{}", viewer.http_address);
@@ -45,10 +45,26 @@ fn listening_address_may_be_a_name_which_requests_may_then_use() {
     assert!(message.contains("--http: cannot listen on absent.test:0"), "{message}");
 }
 
-/// Returns a stream whose origin's name does not resolve, or `None` if this user may not create
+#[test]
+fn origin_whose_name_does_not_resolve_is_missing_until_it_does() {
+    let Some(stream) = create_stream(&["127.0.0.1", "origin.test"]) else { return };
+    let origins = [0, 1]
+        .map(|index| start_node(&stream, &format!("origin stream.toml --key origin-{index}.key")));
+    let publisher = start_node(&stream, "publish stream.toml --source synthetic");
+    for (hosts, expected) in [("", (1, 1)), ("127.0.0.1 origin.test\n", (2, 0))] {
+        fs::write(stream.get_path("hosts"), hosts).unwrap();
+        for node in [&publisher, &origins[0]] {
+            node.wait_for_status(&format!("the coverage is {expected:?}"), |status| {
+                (status.audience.origin_count, status.audience.missing_origin_count) == expected
+            });
+        }
+    }
+}
+
+/// Returns a stream in which no name of `hosts` resolves, or `None` if this user may not create
 /// mount namespaces.
-fn create_stream() -> Option<Stream> {
-    let stream = Stream::create(&["origin.test"], "");
+fn create_stream(hosts: &[&str]) -> Option<Stream> {
+    let stream = Stream::create(hosts, "");
     fs::write(stream.get_path("hosts"), "").unwrap();
     fs::write(stream.get_path("nsswitch.conf"), "hosts: files\n").unwrap();
     let output = build_command(&stream, "--version").output().unwrap();

@@ -51,7 +51,7 @@ impl CounterHistory {
             played_chunk_count: counters.played_chunk_count,
             skipped_chunk_count: counters.skipped_chunk_count,
             media_bytes: sent.media + sent.repair,
-            sent_bytes: sent.media + sent.repair + sent.control + sent.probe,
+            sent_bytes: sent.get_total(),
         });
         true
     }

@@ -12,11 +12,12 @@
 mod counter_history;
 mod origin;
 mod publisher;
-mod report_table;
+mod summary_table;
 #[cfg(test)]
 mod tests;
 mod viewer;
 mod viewer_report;
+mod viewer_table;
 
 pub use origin::OriginAggregator;
 pub use publisher::PublisherAggregator;

@@ -1,9 +1,10 @@
 //! An origin's share of the audience, and its copy of the publisher's total.
 
+use super::UplinkSample;
 use super::counter_history::{CounterHistory, RATE_WINDOW};
-use super::report_table::ReportTable;
+use super::summary_table::SummaryTable;
 use super::viewer_report::ViewerReport;
-use super::{TOTAL_LIFETIME, UplinkSample};
+use super::viewer_table::ViewerTable;
 use crate::audience::AudienceSummary;
 use crate::session::SessionId;
 use crate::{Counters, Duration, Instant};
@@ -16,16 +17,26 @@ pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(13);
 pub struct OriginAggregator {
     history: CounterHistory,
     uplink: UplinkSample,
-    reports: ReportTable<ViewerReport>,
+    viewers: ViewerTable,
     /// By publisher, because a standby publisher sums the audience too.
-    totals: ReportTable<AudienceSummary>,
+    totals: SummaryTable,
     summary: AudienceSummary,
+    publisher_count: usize,
 }
 
 impl OriginAggregator {
     /// Records the report of the viewer `id`, which counts for one viewer at most.
     pub fn handle_report(&mut self, now: Instant, id: SessionId, summary: &AudienceSummary) {
-        self.reports.set_report(id, ViewerReport::from_summary(summary), now + REPORT_LIFETIME);
+        match ViewerReport::from_summary(summary) {
+            Some(report) => self.viewers.set_report(id, report, now + REPORT_LIFETIME),
+            None => self.viewers.remove_report(id),
+        }
+    }
+
+    /// Removes the report or the total of the session `id`, which has ended.
+    pub fn remove_session(&mut self, id: SessionId) {
+        self.viewers.remove_report(id);
+        self.totals.remove_summary(id);
     }
 
     /// Records the total of the publisher `id`, and returns the share to answer with at once.
@@ -35,28 +46,28 @@ impl OriginAggregator {
         id: SessionId,
         total: &AudienceSummary,
     ) -> AudienceSummary {
-        self.totals.set_report(id, Some(*total), now + TOTAL_LIFETIME);
+        self.totals.set_summary(now, id, total);
         self.sum_share()
     }
 
     /// Refreshes the summary once a second. Call it at every tick. `origin_count` is the number of
-    /// origins of the stream, and `is_open` says whether a session still exists.
+    /// origins of the stream.
     pub fn update_summary(
         &mut self,
         now: Instant,
         uplink: UplinkSample,
         counters: &Counters,
         origin_count: u32,
-        is_open: impl Fn(SessionId) -> bool,
     ) {
         if !self.history.record_if_due(now, counters) {
             return;
         }
         self.uplink = uplink;
-        self.reports.remove_stale_reports(now, &is_open);
-        self.totals.remove_stale_reports(now, &is_open);
+        self.viewers.remove_expired_reports(now);
+        self.totals.remove_stale_summaries(now, |_| true);
+        self.publisher_count = self.totals.iter_summaries().len();
         // A total of one origin covers no more than the own share, and is older.
-        let totals = self.totals.iter_reports().filter(|total| total.origin_count > 1);
+        let totals = self.totals.iter_summaries().filter(|total| total.origin_count > 1);
         let total = totals.max_by_key(|total| total.origin_count).copied();
         self.summary = total.unwrap_or_else(|| AudienceSummary {
             missing_origin_count: origin_count.saturating_sub(1),
@@ -69,17 +80,21 @@ impl OriginAggregator {
         &self.summary
     }
 
+    /// Returns the number of publishers that reported when the summary was refreshed. If it is not
+    /// 0, the origins that the summary lacks do not answer a publisher.
+    pub fn get_publisher_count(&self) -> usize {
+        self.publisher_count
+    }
+
     fn sum_share(&self) -> AudienceSummary {
         let increase = self.history.get_increase(RATE_WINDOW);
-        let mut share = AudienceSummary {
+        AudienceSummary {
             origin_budget_kbps: self.uplink.budget.as_kbps(),
             origin_granted_kbps: self.uplink.granted.as_kbps(),
             origin_media_kbps: increase.get_media_rate().as_kbps(),
             origin_sent_kbps: increase.get_send_rate().as_kbps(),
             origin_count: 1,
-            ..AudienceSummary::default()
-        };
-        self.reports.iter_reports().for_each(|report| report.add_to(&mut share));
-        share
+            ..self.viewers.sum_reports()
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The publisher's total over the origins' shares.
 
-use super::report_table::ReportTable;
-use super::{TOTAL_INTERVAL, TOTAL_LIFETIME};
+use super::TOTAL_INTERVAL;
+use super::summary_table::SummaryTable;
 use crate::Instant;
 use crate::audience::AudienceSummary;
 use crate::session::SessionId;
@@ -9,7 +9,7 @@ use crate::session::SessionId;
 /// Sums the shares of the origins.
 #[derive(Debug, Default)]
 pub struct PublisherAggregator {
-    shares: ReportTable<AudienceSummary>,
+    shares: SummaryTable,
     total: AudienceSummary,
     total_due_at: Instant,
 }
@@ -17,7 +17,7 @@ pub struct PublisherAggregator {
 impl PublisherAggregator {
     /// Records the share of the origin `id`.
     pub fn handle_share(&mut self, now: Instant, id: SessionId, share: &AudienceSummary) {
-        self.shares.set_report(id, Some(*share), now + TOTAL_LIFETIME);
+        self.shares.set_summary(now, id, share);
     }
 
     /// Returns the total once a second, to send to every origin at once. Call it at every tick.
@@ -33,9 +33,9 @@ impl PublisherAggregator {
             return None;
         }
         self.total_due_at = now + TOTAL_INTERVAL;
-        self.shares.remove_stale_reports(now, is_open);
+        self.shares.remove_stale_summaries(now, is_open);
         self.total = AudienceSummary::default();
-        self.shares.iter_reports().for_each(|share| self.total += share);
+        self.shares.iter_summaries().for_each(|share| self.total += share);
         self.total.missing_origin_count = origin_count.saturating_sub(self.total.origin_count);
         Some(self.total)
     }

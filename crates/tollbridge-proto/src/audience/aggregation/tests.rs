@@ -65,7 +65,7 @@ impl Overlay {
         let uplink =
             UplinkSample { budget: Bitrate::from_kbps(900), granted: Bitrate::from_kbps(700) };
         for origin in &mut self.origins {
-            origin.update_summary(now, uplink, &self.origin_counters, origin_count, |_| true);
+            origin.update_summary(now, uplink, &self.origin_counters, origin_count);
         }
         if let Some(total) = self.publisher.poll_total(now, origin_count, |_| true) {
             for (index, origin) in (0..).zip(&mut self.origins[..self.reachable_origin_count]) {
@@ -129,14 +129,24 @@ fn sum_names_the_origins_that_it_lacks() {
 }
 
 #[test]
+fn origin_tells_a_dead_origin_from_an_absent_publisher() {
+    let mut overlay = Overlay::new(2, &[1; 4]);
+    for (reachable_origin_count, expected_publisher_count) in [(1, 1), (0, 0)] {
+        overlay.reachable_origin_count = reachable_origin_count;
+        overlay.run_for(Duration::from_secs(6));
+        assert_eq!(get_coverage(overlay.origins[0].get_summary()), (2, 1, 1));
+        assert_eq!(overlay.origins[0].get_publisher_count(), expected_publisher_count);
+    }
+}
+
+#[test]
 fn origin_shows_the_most_complete_of_several_totals() {
     let mut origin = OriginAggregator::default();
     for (index, origin_count) in [(0, 2), (1, 4), (2, 3)] {
         let total = AudienceSummary { origin_count, ..AudienceSummary::default() };
         origin.handle_total(Instant::ZERO, SessionId::from_index(index), &total);
     }
-    origin
-        .update_summary(Instant::ZERO, UplinkSample::default(), &Counters::default(), 4, |_| true);
+    origin.update_summary(Instant::ZERO, UplinkSample::default(), &Counters::default(), 4);
     assert_eq!(origin.get_summary().origin_count, 4);
 }
 
@@ -156,8 +166,8 @@ fn report_ends_with_its_session() {
     let mut overlay = Overlay::new(1, &[1, 1]);
     overlay.run_tick();
     let (origin, now) = (&mut overlay.origins[0], overlay.now + TOTAL_INTERVAL);
-    let is_open = |id: SessionId| id.get_index() == 1;
-    origin.update_summary(now, UplinkSample::default(), &Counters::default(), 1, is_open);
+    origin.remove_session(SessionId::from_index(0));
+    origin.update_summary(now, UplinkSample::default(), &Counters::default(), 1);
     assert_eq!(origin.get_summary().get_viewer_count(), 1);
 }
 

@@ -42,4 +42,14 @@ impl ViewerReport {
         sum.viewer_granted_kbps += u64::from(self.granted_kbps);
         sum.viewer_media_kbps += u64::from(self.media_kbps);
     }
+
+    /// Reverts [`add_to`](Self::add_to).
+    pub fn subtract_from(&self, sum: &mut AudienceSummary) {
+        sum.layer_counts[usize::from(self.layer_count)] -= 1;
+        sum.downlink_counts[usize::from(self.downlink_bucket)] -= 1;
+        sum.recent_skip_count -= u32::from(self.skip_count);
+        sum.viewer_budget_kbps -= u64::from(self.budget_kbps);
+        sum.viewer_granted_kbps -= u64::from(self.granted_kbps);
+        sum.viewer_media_kbps -= u64::from(self.media_kbps);
+    }
 }
