@@ -67,6 +67,7 @@ pub(super) fn check_health(status: &Status, is_picture_frozen: bool) -> Result<(
         (Phase::Draining, _) => Err("draining".into()),
         (Phase::Unauthorized, _) => Err("an origin refused the viewer token".into()),
         (Phase::NoCapacity, _) => Err("the origins and relays have no uplink to spare".into()),
+        (Phase::Stalled, None) => Err("the broadcast is interrupted: no chunk is arriving".into()),
         (_, None) => Err("no chunk has arrived yet".into()),
         (_, Some(0..=MAX_BASE_AGE_MS)) => Ok(()),
         (_, Some(age_ms)) => Err(format!("the feed has stalled: no chunk for {age_ms} ms")),

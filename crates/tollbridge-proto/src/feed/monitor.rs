@@ -1,30 +1,36 @@
 //! A viewer's knowledge of why it receives no chunks.
 
+use crate::wire::Pong;
 use crate::{Duration, Instant, Phase};
 
 /// Without an answer or a chunk for this long, no origin is reachable. It covers the interval
 /// between pings, the timeout of one origin and the handshake with the next.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Tells a broadcast that has not started from origins that do not answer.
+/// Tells a broadcast that has not started from an interrupted one, and from origins that do not
+/// answer.
 #[derive(Debug)]
 pub struct FeedMonitor {
     /// The start, or the last answer or chunk.
     contacted_at: Instant,
     /// Whether the last answer showed no live feed.
     is_feed_absent: bool,
+    /// Whether an origin has held a chunk of a broadcast that has not ended since. It outlasts the
+    /// answer of a restarted origin, which holds none.
+    has_begun: bool,
     has_played: bool,
 }
 
 impl FeedMonitor {
     /// Creates the state of a viewer that starts at `now`.
     pub fn new(now: Instant) -> Self {
-        Self { contacted_at: now, is_feed_absent: false, has_played: false }
+        Self { contacted_at: now, is_feed_absent: false, has_begun: false, has_played: false }
     }
 
     /// Records an origin's answer.
-    pub fn record_answer(&mut self, now: Instant, is_feed_live: bool) {
-        (self.contacted_at, self.is_feed_absent) = (now, !is_feed_live);
+    pub fn record_answer(&mut self, now: Instant, pong: &Pong) {
+        (self.contacted_at, self.is_feed_absent) = (now, pong.is_feed_stalled || pong.has_ended);
+        self.has_begun = !pong.has_ended && (self.has_begun || pong.newest_chunk > 0);
     }
 
     /// Records that a chunk was played.
@@ -32,12 +38,14 @@ impl FeedMonitor {
         (self.contacted_at, self.has_played) = (now, true);
     }
 
-    /// Returns [`Phase::Unreachable`] or [`Phase::Waiting`], if one of them applies.
+    /// Returns [`Phase::Unreachable`] or, before the first chunk plays, [`Phase::Waiting`] or
+    /// [`Phase::Stalled`], if one of them applies.
     pub fn get_phase(&self, now: Instant) -> Option<Phase> {
         if now - self.contacted_at > ANSWER_TIMEOUT {
             Some(Phase::Unreachable)
         } else {
-            (self.is_feed_absent && !self.has_played).then_some(Phase::Waiting)
+            let phase = if self.has_begun { Phase::Stalled } else { Phase::Waiting };
+            (self.is_feed_absent && !self.has_played).then_some(phase)
         }
     }
 }
@@ -46,19 +54,43 @@ impl FeedMonitor {
 mod tests {
     use super::*;
 
+    const EMPTY_PONG: Pong = Pong {
+        ping_sent_at: Duration::ZERO,
+        clock: None,
+        unix_time: None,
+        is_feed_stalled: true,
+        has_ended: false,
+        newest_chunk: 0,
+        keyframe_mask: 0,
+    };
+
+    #[test]
+    fn viewer_that_starts_in_an_outage_is_stalled_until_the_broadcast_ends() {
+        let mut monitor = FeedMonitor::new(Instant::ZERO);
+        for (newest_chunk, has_ended, expected) in [
+            (0, false, Phase::Waiting),
+            (900, false, Phase::Stalled),
+            (0, false, Phase::Stalled),
+            (950, true, Phase::Waiting),
+        ] {
+            monitor.record_answer(Instant::ZERO, &Pong { newest_chunk, has_ended, ..EMPTY_PONG });
+            assert_eq!(monitor.get_phase(Instant::ZERO), Some(expected), "{newest_chunk}");
+        }
+    }
+
     #[test]
     fn waiting_needs_an_answer_and_ends_with_a_live_feed_or_the_first_chunk() {
         let to_instant = |seconds| Instant::ZERO + Duration::from_secs(seconds);
         let mut monitor = FeedMonitor::new(to_instant(100));
         assert_eq!(monitor.get_phase(to_instant(101)), None);
         assert_eq!(monitor.get_phase(to_instant(106)), Some(Phase::Unreachable));
-        monitor.record_answer(to_instant(107), false);
+        monitor.record_answer(to_instant(107), &EMPTY_PONG);
         assert_eq!(monitor.get_phase(to_instant(108)), Some(Phase::Waiting));
         assert_eq!(monitor.get_phase(to_instant(113)), Some(Phase::Unreachable));
-        monitor.record_answer(to_instant(114), true);
+        monitor.record_answer(to_instant(114), &Pong { is_feed_stalled: false, ..EMPTY_PONG });
         assert_eq!(monitor.get_phase(to_instant(114)), None);
         monitor.record_playback(to_instant(114));
-        monitor.record_answer(to_instant(115), false);
+        monitor.record_answer(to_instant(115), &EMPTY_PONG);
         assert_eq!(monitor.get_phase(to_instant(116)), None);
     }
 }
