@@ -7,16 +7,20 @@ use std::sync::{Arc, OnceLock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tollbridge_proto::session::Contact;
 use tollbridge_proto::stream::Segment;
-use tollbridge_proto::{Duration, Instant, PeerConfig, Role, SigningState, Status, ViewerLimits};
+use tollbridge_proto::{
+    Duration, Instant, Peer, PeerConfig, Role, SigningState, StandardSuite, Status, ViewerLimits,
+};
 
 use crate::playout::{ChunkReader, PlayoutLog};
+
+type PeerAccess = Box<dyn FnOnce(&mut Peer<StandardSuite>, Instant) + Send>;
 
 /// A request to the event loop.
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<(Status, ViewerLimits)>),
     UpdateLimits(Box<dyn FnOnce(&mut ViewerLimits) + Send>, oneshot::Sender<ViewerLimits>),
     GetSigningState { has_chunk: bool, reply: oneshot::Sender<(Instant, SigningState)> },
-    PublishChunk(Vec<Arc<Segment>>, oneshot::Sender<bool>),
+    AccessPeer(PeerAccess),
     SetOrigins(Vec<Contact>),
     Drain,
 }
@@ -120,7 +124,19 @@ impl NodeHandle {
         &self,
         segments: Vec<Arc<Segment>>,
     ) -> Result<bool, NodeStopped> {
-        self.send_request(|reply| Command::PublishChunk(segments, reply)).await
+        self.access_peer(|peer, now| peer.publish_chunk(now, segments)).await
+    }
+
+    /// Runs `access` on the event loop, with the peer and its time.
+    pub(crate) async fn access_peer<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&mut Peer<StandardSuite>, Instant) -> T + Send + 'static,
+    ) -> Result<T, NodeStopped> {
+        // The requester may have disconnected.
+        self.send_request(|reply| {
+            Command::AccessPeer(Box::new(|peer, now| _ = reply.send(access(peer, now))))
+        })
+        .await
     }
 
     /// Makes the [`Publisher`](crate::publisher::Publisher) publish the input that its source holds,

@@ -28,6 +28,7 @@ pub mod quantity;
 mod resolver;
 mod service;
 mod socket;
+mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};
 pub use handle::{NodeHandle, NodeStopped};

@@ -6,6 +6,10 @@ use std::os::unix::net::UnixDatagram;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::sync::{mpsc, watch};
+use tollbridge_proto::inbox::{
+    INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, QueuedInput, get_send_slice,
+};
+use tollbridge_proto::session::MAX_INITIATION_AGE;
 use tollbridge_proto::{
     Duration, Event, Instant, Peer, PeerConfig, Phase, PlaintextHook, Role, StandardSuite, Status,
     ViewerLimits,
@@ -16,6 +20,7 @@ use crate::clock::{read_clock, read_unix_time};
 use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
 use crate::socket::{DatagramBatch, DatagramSocket, UdpSocket};
+use crate::workers::Workers;
 
 /// The longest time that a datagram waits in the socket of a busy node. Wake-ups dominate a
 /// viewer's CPU time, and arrival times come from the kernel, so reading late does not distort
@@ -27,10 +32,13 @@ const BUSY_TIME: Duration = Duration::from_millis(50);
 const TIMER_TICK: Duration = Duration::from_millis(4);
 /// The longest wait. The wait's own clock stops during suspend, so this bounds the wake-up delay.
 const MAX_WAIT: Duration = Duration::from_millis(250);
-/// The datagrams of one iteration share one send time, and those that arrive meanwhile are read
-/// next. Ending the iteration after this long bounds the error of both times, even when the thread
-/// is descheduled, which the estimators would otherwise take for a queue in the link.
-const MAX_SEND_TIME: Duration = Duration::from_micros(500);
+/// The datagrams of one round share one send time, and those that arrive meanwhile count as arriving
+/// no earlier. Ending the round after this long bounds the error of both times, even when the thread
+/// is descheduled, which the estimators would otherwise take for a queue in the link. Only an
+/// iteration that has had much input gets several rounds.
+const MAX_ROUND_TIME: Duration = Duration::from_micros(500);
+/// The interval at which the loop collects the results of pending key exchanges.
+const WORKER_TICK: Duration = Duration::from_millis(2);
 /// A standby whose source yields no chunk for this long cannot take over, and reports a stall.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 const COMMAND_QUEUE_LENGTH: usize = 64;
@@ -42,6 +50,9 @@ const COMMAND_QUEUE_LENGTH: usize = 64;
 pub struct Node<S = UdpSocket> {
     peer: Peer<StandardSuite>,
     socket: S,
+    inbox: Inbox,
+    /// Only an origin has them. Any other node has few handshakes, and runs them itself.
+    workers: Option<Workers>,
     batcher: Batcher,
     handle: NodeHandle,
     commands: mpsc::Receiver<Command>,
@@ -72,9 +83,14 @@ impl<S: DatagramSocket> Node<S> {
         let limits = config.limits;
         let seed = crate::generate_random_bytes()?;
         let now = read_clock();
+        let workers = (config.role == Role::Origin).then(Workers::start).transpose()?;
+        let mut peer = Peer::new(config, seed, now);
+        peer.set_worker_count(workers.as_ref().map_or(0, Workers::get_thread_count));
         Ok(Self {
-            peer: Peer::new(config, seed, now),
+            peer,
             socket,
+            inbox: Inbox::new(INBOX_CAPACITY),
+            workers,
             batcher: Batcher::default(),
             handle,
             commands,
@@ -111,7 +127,9 @@ impl<S: DatagramSocket> Node<S> {
             self.peer.set_unix_time(self.now, read_unix_time() - (self.woke_at - self.now));
         }
         self.receive_datagrams()?;
+        self.handle_queued_input();
         self.now = read_clock().max(self.now);
+        self.exchange_jobs();
         if self.peer.poll_timeout() <= self.now {
             self.peer.handle_timeout(self.now);
         }
@@ -152,10 +170,13 @@ impl<S: DatagramSocket> Node<S> {
     /// wake-up serves all of them. Otherwise waits for the socket or the peer's next timer.
     fn wait_for_work(&mut self) -> io::Result<()> {
         let timer_tick = self.socket.get_tick().unwrap_or(TIMER_TICK);
-        let timer_deadline = self.peer.poll_timeout().max(self.woke_at + timer_tick);
+        let mut timer_deadline = self.peer.poll_timeout().max(self.woke_at + timer_tick);
+        if self.workers.as_ref().is_some_and(Workers::has_pending_jobs) {
+            timer_deadline = timer_deadline.min(self.woke_at + WORKER_TICK);
+        }
         let socket_fd = self.socket.get_readiness_fd();
         let (peer_deadline, socket_fd) = match socket_fd {
-            _ if self.has_unsent_datagrams => (Instant::ZERO, None),
+            _ if self.has_unsent_datagrams || !self.inbox.is_empty() => (Instant::ZERO, None),
             Some(_) if self.woke_at < self.busy_until => {
                 (timer_deadline.min(self.woke_at + READ_TICK), None)
             }
@@ -178,15 +199,66 @@ impl<S: DatagramSocket> Node<S> {
         Ok(())
     }
 
+    /// Handles datagrams in their order of arrival for one slice. After it, and while the inbox has
+    /// a backlog, only the feed is handled at once.
     fn receive_datagrams(&mut self) -> io::Result<()> {
-        self.socket.receive(self.woke_at, &mut |arrival, source, datagram| {
-            self.busy_until = self.woke_at + BUSY_TIME;
+        let woke_at = self.woke_at;
+        self.peer.set_overloaded(self.inbox.is_overloaded(woke_at));
+        let mut is_in_order = self.inbox.is_empty();
+        self.socket.receive(woke_at, &mut |arrival, source, datagram| {
+            self.busy_until = woke_at + BUSY_TIME;
+            if !is_in_order || woke_at - arrival > MAX_INITIATION_AGE {
+                let mut queue_input = |session| {
+                    let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
+                    self.inbox.push_input(woke_at, session, input);
+                };
+                match self.peer.classify_datagram(datagram) {
+                    InputClass::Unknown => return queue_input(None),
+                    InputClass::Session(id) if !is_in_order => return queue_input(Some(id)),
+                    InputClass::Session(_) | InputClass::Feed => {}
+                }
+            }
             self.now = arrival.max(self.now);
             self.peer.handle_datagram(self.now, source, datagram);
+            is_in_order = is_in_order && read_clock() - woke_at < INPUT_SLICE;
         })
     }
 
+    fn handle_queued_input(&mut self) {
+        let started_at = read_clock();
+        while let Some(mut input) = self.inbox.pop_input(started_at) {
+            self.now = input.arrival.max(self.now);
+            self.peer.handle_datagram(self.now, input.source, &mut input.datagram);
+            if read_clock() - started_at >= INPUT_SLICE {
+                break;
+            }
+        }
+    }
+
+    fn exchange_jobs(&mut self) {
+        let Some(workers) = &mut self.workers else { return };
+        while let Some(result) = workers.poll_result() {
+            self.peer.handle_key_exchange(self.now, result);
+        }
+        while let Some(job) = self.peer.poll_key_exchange() {
+            workers.submit_job(job);
+        }
+    }
+
     fn send_datagrams(&mut self) {
+        let mut now = read_clock();
+        let deadline = now + get_send_slice(now - self.woke_at);
+        loop {
+            self.now = now.max(self.now);
+            self.send_round();
+            now = read_clock();
+            if !self.has_unsent_datagrams || now >= deadline {
+                break;
+            }
+        }
+    }
+
+    fn send_round(&mut self) {
         let now = self.now;
         let mut send = |batch: DatagramBatch<'_>| self.socket.send(now, batch);
         self.has_unsent_datagrams = false;
@@ -194,7 +266,7 @@ impl<S: DatagramSocket> Node<S> {
             && let Some(transmit) = self.peer.poll_transmit(now, self.batcher.get_buffer_mut())
         {
             self.batcher.commit_datagram(transmit.destination, &mut send);
-            self.has_unsent_datagrams = read_clock() - now > MAX_SEND_TIME;
+            self.has_unsent_datagrams = read_clock() - now > MAX_ROUND_TIME;
         }
         self.batcher.flush(send);
         self.socket.flush(now);
@@ -229,9 +301,7 @@ impl<S: DatagramSocket> Node<S> {
                     let _ = reply.send((self.now, state));
                 }
             }
-            Command::PublishChunk(segments, reply) => {
-                let _ = reply.send(self.peer.publish_chunk(self.now, segments));
-            }
+            Command::AccessPeer(access) => access(&mut self.peer, self.now),
             Command::SetOrigins(origins) => self.peer.set_origins(self.now, origins),
             Command::Drain => self.start_drain(),
         }

@@ -12,6 +12,7 @@ mod connection;
 mod delivery;
 mod event;
 mod feed;
+pub mod inbox;
 pub mod link;
 mod membership;
 mod parameters;

@@ -1,6 +1,7 @@
 //! The peer state machine: three roles, which own their components and wire them together.
 
 mod core;
+mod load;
 mod origin;
 mod origin_feed;
 mod publisher;

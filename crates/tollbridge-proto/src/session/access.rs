@@ -11,10 +11,27 @@ pub(super) const CREDENTIAL_BYTES: usize = 32 + 8 + 64 + 64;
 /// A smaller correction of the Unix time is ignored, because a correction reschedules every timer.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
-/// The access policy of one stream.
-pub(super) struct AccessControl {
+/// Checks the signatures of credentials. It is `Copy`, so that a worker thread can do so.
+#[derive(Clone, Copy)]
+pub(super) struct CredentialVerifier {
     stream_key: VerifyingKey,
     token_key: Option<VerifyingKey>,
+}
+
+impl CredentialVerifier {
+    /// Returns the Unix time at which `credential` expires, if it is valid for `remote_key`.
+    pub fn verify_credential<S: StreamCrypto>(
+        &self,
+        remote_key: &PublicKey,
+        credential: &[u8],
+    ) -> Option<Duration> {
+        verify_credential::<S>(credential, self.token_key.as_ref()?, &self.stream_key, remote_key)
+    }
+}
+
+/// The access policy of one stream.
+pub(super) struct AccessControl {
+    verifier: CredentialVerifier,
     exempt_keys: Vec<PublicKey>,
     /// Empty on an open stream. All zero for a node without a token, so that initiations and
     /// responses have payloads of one size.
@@ -31,8 +48,10 @@ impl AccessControl {
             (Some(_), Some(token)) => token.create_credential::<S>(local_key),
         };
         Self {
-            stream_key: config.stream_key,
-            token_key: config.token_key,
+            verifier: CredentialVerifier {
+                stream_key: config.stream_key,
+                token_key: config.token_key,
+            },
             exempt_keys: config.exempt_keys.clone(),
             local_credential,
             clock: None,
@@ -45,6 +64,10 @@ impl AccessControl {
 
     pub fn is_exempt(&self, remote_key: &PublicKey) -> bool {
         self.exempt_keys.contains(remote_key)
+    }
+
+    pub fn get_verifier(&self) -> CredentialVerifier {
+        self.verifier
     }
 
     pub fn get_local_credential(&self) -> &[u8] {
@@ -60,26 +83,26 @@ impl AccessControl {
         if !is_accurate {
             self.clock = Some((now, unix_time));
         }
-        !is_accurate && self.token_key.is_some()
+        !is_accurate && self.verifier.token_key.is_some()
     }
 
     /// Returns whether a decision on `remote_key` is possible: it is exempt, or the time is known.
     pub fn can_decide(&self, remote_key: &PublicKey) -> bool {
-        self.clock.is_some() || self.get_required_token_key(remote_key).is_none()
+        self.clock.is_some() || !self.is_token_required(remote_key)
     }
 
     /// Returns the Unix time until which `remote_key` is authorized, if that is after `now`.
-    pub fn authorize_key<S: StreamCrypto>(
+    /// `credential_expiry` is the result of [`CredentialVerifier::verify_credential`].
+    pub fn authorize_key(
         &self,
         now: Instant,
         remote_key: &PublicKey,
-        credential: &[u8],
+        credential_expiry: Option<Duration>,
     ) -> Option<Duration> {
-        let Some(token_key) = self.get_required_token_key(remote_key) else {
+        if !self.is_token_required(remote_key) {
             return Some(Duration::MAX);
-        };
-        verify_credential::<S>(credential, token_key, &self.stream_key, remote_key)
-            .filter(|&expiry| now < self.get_deadline(expiry))
+        }
+        credential_expiry.filter(|&expiry| now < self.get_deadline(expiry))
     }
 
     /// Converts `expiry` from Unix time. A finite expiry has passed while the time is unknown.
@@ -91,7 +114,7 @@ impl AccessControl {
         }
     }
 
-    fn get_required_token_key(&self, remote_key: &PublicKey) -> Option<&VerifyingKey> {
-        self.token_key.as_ref().filter(|_| !self.is_exempt(remote_key))
+    fn is_token_required(&self, remote_key: &PublicKey) -> bool {
+        self.verifier.token_key.is_some() && !self.is_exempt(remote_key)
     }
 }

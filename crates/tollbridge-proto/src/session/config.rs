@@ -4,6 +4,9 @@ use super::{PublicKey, SecretKey, ViewerToken};
 use crate::stream::VerifyingKey;
 use crate::{PeerConfig, Role};
 
+/// The most threads that a node gives to key exchanges. Its event loop admits no more joins.
+pub const MAX_WORKER_COUNT: u32 = 4;
+
 /// The configuration of [`Sessions`](super::Sessions).
 #[derive(Debug, Clone)]
 pub struct SessionConfig {
@@ -46,21 +49,21 @@ impl From<&PeerConfig> for SessionConfig {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SessionLimits {
     /// Largest number of sessions, including unconfirmed ones. Remote peers cannot take the last
-    /// sixteenth, which is reserved for `connect`.
+    /// sixteenth, which is reserved for `connect` and the publishers.
     pub capacity: u16,
-    /// Initiations per second beyond which an initiator must prove its address with a cookie.
+    /// Initiations per second and thread beyond which an initiator must prove its address with a cookie.
     pub cookie_threshold: u32,
-    /// Initiations per second beyond which all further ones are dropped.
+    /// Initiations per second and thread beyond which all further ones are refused.
     pub max_initiation_rate: u32,
 }
 
 impl SessionLimits {
-    /// The limits of a viewer or the publisher.
+    /// The limits of a viewer or the publisher. The rate takes about 15 % of a core.
     pub const VIEWER: Self =
-        Self { capacity: 1_024, cookie_threshold: 200, max_initiation_rate: 1_000 };
-    /// The limits of an origin.
+        Self { capacity: 1_024, cookie_threshold: 200, max_initiation_rate: 500 };
+    /// The limits of an origin. The rate takes about 75 % of a core.
     pub const ORIGIN: Self =
-        Self { capacity: 65_000, cookie_threshold: 1_500, max_initiation_rate: 20_000 };
+        Self { capacity: 65_000, cookie_threshold: 1_500, max_initiation_rate: 2_500 };
 }
 
 /// How a node answers the initiation of a handshake.
@@ -70,6 +73,4 @@ pub enum InboundPolicy {
     Accept,
     /// Refuses a new session, which ends the retransmissions and so spares the downlink.
     Refuse,
-    /// Sends nothing, which spares the uplink.
-    Ignore,
 }

@@ -16,16 +16,21 @@ pub type Mac = [u8; 16];
 /// [`RESPONSE_OVERHEAD_BYTES`]. Each `seed` is fresh randomness for one ephemeral key.
 pub trait SessionCrypto {
     /// The local static key pair and the prologue.
-    type Identity: Send;
+    type Identity: Send + Sync;
     /// A handshake that has written its initiation.
     type Initiator: Send;
     /// A handshake that has read an initiation.
-    type Responder;
+    type Responder: Send;
     /// The keys of both directions that one handshake yields.
     type TransportKeys: Send;
 
     /// Returns the public key of `secret_key`.
     fn derive_public_key(secret_key: &SecretKey) -> PublicKey;
+
+    /// Returns the secret that the two static keys share, or `None` if `remote_key` is invalid.
+    fn derive_shared_secret(_secret_key: &SecretKey, _remote_key: &PublicKey) -> Option<[u8; 32]> {
+        None
+    }
 
     /// Prepares handshakes that succeed only with peers that use the same `prologue`.
     fn create_identity(secret_key: &SecretKey, prologue: &[u8]) -> Self::Identity;

@@ -1,10 +1,13 @@
 //! What the session layer reports to its caller.
 
+use serde::{Deserialize, Serialize};
+
 use super::SessionId;
+use crate::Duration;
 
 /// A change in the state of a session.
 ///
-/// After `ConnectFailed`, `Unauthorized` or `Closed`, the session is unusable and its key is
+/// After `ConnectFailed`, `Busy`, `Unauthorized` or `Closed`, the session is unusable and its key is
 /// unknown to `find`, but its `id` stays reserved until the caller passes it to `close`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SessionEvent {
@@ -27,6 +30,13 @@ pub enum SessionEvent {
         /// The session.
         id: SessionId,
     },
+    /// The remote peer has no capacity for a handshake.
+    Busy {
+        /// The session.
+        id: SessionId,
+        /// The time after which a new handshake is likely to be accepted.
+        retry_after: Duration,
+    },
     /// The remote peer refused the session. Only an origin's refusal shows that the token is bad.
     Unauthorized {
         /// The session.
@@ -48,10 +58,20 @@ impl SessionEvent {
             Self::Established { id, .. }
             | Self::Replaced { id }
             | Self::ConnectFailed { id }
+            | Self::Busy { id, .. }
             | Self::Unauthorized { id }
             | Self::Closed { id, .. } => id,
         }
     }
+}
+
+/// Totals of a responder since its start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandshakeCounters {
+    /// Initiations that got a key exchange.
+    pub key_exchange_count: u64,
+    /// Initiations and probes that were told to return later.
+    pub refused_count: u64,
 }
 
 /// Why an established session ended.
@@ -83,7 +103,7 @@ pub enum DropReason {
     /// The remote peer has no valid token, or the time to check it against is unknown.
     #[error("viewer token is invalid or cannot be checked")]
     Unauthorized,
-    /// The remote peer speaks the previous wire version.
+    /// The remote peer speaks another wire version.
     #[error("the remote peer speaks another wire version")]
     VersionMismatch,
     /// A limit in [`SessionLimits`](super::SessionLimits) is reached.

@@ -1,4 +1,4 @@
-//! Defences that keep no state per remote peer: `mac1`, cookies, rate limits and reset tokens.
+//! Defences that keep no state per remote peer: `mac1`, cookies and reset tokens.
 
 use std::marker::PhantomData;
 use std::net::{IpAddr, SocketAddr};
@@ -6,35 +6,29 @@ use std::net::{IpAddr, SocketAddr};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
+use super::budget::Proof;
 use super::packet::Initiation;
-use super::{DropReason, Mac, PublicKey, SessionConfig, SessionCrypto, SessionLimits};
+use super::{DropReason, Mac, PublicKey, SecretKey, SessionConfig, SessionCrypto};
 use crate::stream::VerifyingKey;
 use crate::{Duration, Instant};
 
 /// A cookie is valid in the epoch of its creation and in the next one.
-const COOKIE_EPOCH: Duration = Duration::from_secs(5);
-/// The interval over which initiations are counted.
-const RATE_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const COOKIE_EPOCH: Duration = Duration::from_secs(5);
 /// A burst of packets for one unknown index gets one reset in this interval.
 const RESET_INTERVAL: Duration = Duration::from_millis(100);
 const RECENT_RESET_COUNT: usize = 8;
-
-/// The decision on an initiation, made before any public-key operation.
-pub(super) enum Admission {
-    Accept,
-    RequireCookie(Mac),
-}
 
 /// Filters packets from unknown senders.
 pub(super) struct Guard<S> {
     local_key: PublicKey,
     stream_key: VerifyingKey,
-    limits: SessionLimits,
+    /// At a publisher, the feed key.
+    feed_key: Option<SecretKey>,
+    /// At an origin, the cookie that only it and the publishers can compute.
+    feed_cookie: Option<Zeroizing<Mac>>,
     cookie_key: Zeroizing<[u8; 32]>,
     /// Derived from the static key, so that it is the same after a restart.
     reset_key: Zeroizing<Mac>,
-    rate_interval_end: Instant,
-    initiation_count: u32,
     /// A direct-mapped cache of reset tokens, each with the earliest time to send it again.
     recent_resets: [(u64, Instant); RECENT_RESET_COUNT],
     suite: PhantomData<S>,
@@ -44,14 +38,17 @@ impl<S: SessionCrypto> Guard<S> {
     pub fn new(config: &SessionConfig, local_key: PublicKey, cookie_key: [u8; 32]) -> Self {
         let reset_key =
             S::compute_mac(&config.secret_key.0, &[b"tollbridge reset 1", &config.stream_key.0]);
+        let is_publisher = config.shared_key == Some(local_key);
+        let feed_cookie = (config.shared_key)
+            .filter(|_| !is_publisher && config.exempt_keys.contains(&local_key))
+            .and_then(|feed_key| derive_feed_cookie::<S>(&config.secret_key, &feed_key));
         Self {
             local_key,
             stream_key: config.stream_key,
-            limits: config.limits,
+            feed_key: is_publisher.then(|| config.secret_key.clone()),
+            feed_cookie: feed_cookie.map(Zeroizing::new),
             cookie_key: cookie_key.into(),
             reset_key: reset_key.into(),
-            rate_interval_end: Instant::ZERO,
-            initiation_count: 0,
             recent_resets: Default::default(),
             suite: PhantomData,
         }
@@ -68,43 +65,51 @@ impl<S: SessionCrypto> Guard<S> {
         S::compute_mac(cookie, &[mac1])
     }
 
-    pub fn verify_mac1(&self, initiation: &Initiation<'_>) -> Result<(), DropReason> {
-        let expected = self.compute_mac1(&self.local_key, initiation.authenticated_bytes);
-        let is_valid = bool::from(expected.ct_eq(&initiation.reference.mac1));
-        is_valid.then_some(()).ok_or(DropReason::AuthenticationFailed)
+    pub fn verify_mac1(&self, authenticated_bytes: &[u8], mac1: &Mac) -> Result<(), DropReason> {
+        let expected = self.compute_mac1(&self.local_key, authenticated_bytes);
+        bool::from(expected.ct_eq(mac1)).then_some(()).ok_or(DropReason::AuthenticationFailed)
     }
 
-    /// Applies the rate limits. They ignore the IP address, which many viewers may share.
-    pub fn admit_initiation(
-        &mut self,
+    /// Returns the cookie that proves that its holder receives at `address`.
+    pub fn compute_cookie(&self, now: Instant, address: SocketAddr) -> Mac {
+        let epoch = now.as_micros() / COOKIE_EPOCH.as_micros();
+        compute_address_mac::<S>(&*self.cookie_key, epoch, address)
+    }
+
+    /// At a publisher, returns the cookie that proves the feed key to the origin `origin_key`.
+    pub fn compute_feed_cookie(&self, origin_key: &PublicKey) -> Option<Mac> {
+        derive_feed_cookie::<S>(self.feed_key.as_ref()?, origin_key)
+    }
+
+    pub fn is_publisher(&self) -> bool {
+        self.feed_key.is_some()
+    }
+
+    /// Returns whether `initiation` has the `mac2` of a publisher.
+    pub fn has_feed_cookie(&self, initiation: &Initiation<'_>) -> bool {
+        self.feed_cookie.as_ref().is_some_and(|cookie| Self::has_cookie(initiation, cookie))
+    }
+
+    pub fn verify_mac2(
+        &self,
         now: Instant,
         source: SocketAddr,
         initiation: &Initiation<'_>,
-    ) -> Result<Admission, DropReason> {
-        if now >= self.rate_interval_end {
-            self.rate_interval_end = now + RATE_INTERVAL;
-            self.initiation_count = 0;
+    ) -> Proof {
+        let is_proven_at = |time| Self::has_cookie(initiation, &self.compute_cookie(time, source));
+        if initiation.mac2 == Mac::default() {
+            Proof::None
+        } else if self.has_feed_cookie(initiation) {
+            Proof::Feed
+        } else if is_proven_at(now) || is_proven_at(now - COOKIE_EPOCH) {
+            Proof::Address
+        } else {
+            Proof::None
         }
-        if self.initiation_count >= self.limits.cookie_threshold {
-            let epoch = now.as_micros() / COOKIE_EPOCH.as_micros();
-            let cookie = compute_address_mac::<S>(&*self.cookie_key, epoch, source);
-            let is_proven = |cookie: &Mac| -> bool {
-                Self::compute_mac2(cookie, &initiation.reference.mac1)
-                    .ct_eq(&initiation.mac2)
-                    .into()
-            };
-            let previous_epoch = epoch.wrapping_sub(1);
-            if !is_proven(&cookie)
-                && !is_proven(&compute_address_mac::<S>(&*self.cookie_key, previous_epoch, source))
-            {
-                return Ok(Admission::RequireCookie(cookie));
-            }
-        }
-        if self.initiation_count >= self.limits.max_initiation_rate {
-            return Err(DropReason::Overloaded);
-        }
-        self.initiation_count += 1;
-        Ok(Admission::Accept)
+    }
+
+    fn has_cookie(initiation: &Initiation<'_>, cookie: &Mac) -> bool {
+        Self::compute_mac2(cookie, &initiation.reference.mac1).ct_eq(&initiation.mac2).into()
     }
 
     /// Returns the token that resets the session of `remote_address` with `local_index`.
@@ -125,6 +130,15 @@ impl<S: SessionCrypto> Guard<S> {
         }
         is_admitted
     }
+}
+
+/// Noise encrypts the initiator's key, so a publisher needs another proof to skip the queue.
+fn derive_feed_cookie<S: SessionCrypto>(
+    secret_key: &SecretKey,
+    remote_key: &PublicKey,
+) -> Option<Mac> {
+    let secret = Zeroizing::new(S::derive_shared_secret(secret_key, remote_key)?);
+    Some(S::compute_mac(&*secret, &[b"tollbridge feed cookie 1"]))
 }
 
 fn compute_address_mac<S: SessionCrypto>(key: &[u8], number: u64, address: SocketAddr) -> Mac {

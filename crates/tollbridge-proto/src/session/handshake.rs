@@ -1,32 +1,23 @@
-//! Both sides of the handshake, and the installation of its keys.
-//!
-//! An initiation has no timestamp, so it may be a replay. It therefore changes nothing in an
-//! existing session until a transport packet confirms the new keys.
+//! The initiator's side of the handshake, and the installation of either side's keys.
 
 use std::net::SocketAddr;
 
 use rand_chacha::rand_core::RngCore;
 
-use super::guard::{Admission, Guard};
-use super::packet::{self, Control, Initiation, InitiationReference, Parameters, TRANSPORT_FLAG};
+use super::budget::MAX_RETRY_DELAY;
+use super::guard::Guard;
+use super::packet::{self, Control, InitiationReference, Parameters, TRANSPORT_FLAG};
 use super::sessions::generate_seed;
-use super::table::{
-    CompletedHandshake, Epoch, IncomingHandshake, OutgoingHandshake, Phase, PreviousEpoch,
-};
+use super::table::{CompletedHandshake, Epoch, OutgoingHandshake, Phase, PreviousEpoch};
 use super::timers::{
-    CONFIRMATION_TIMEOUT, HANDSHAKE_TIMEOUT, INITIATOR_REKEY_AGE, PREVIOUS_EPOCH_RETENTION,
-    REKEY_CONFIRMATION_TIMEOUT, REKEY_JITTER, RESPONDER_REKEY_AGE, get_handshake_deadline,
+    INITIATOR_REKEY_AGE, PREVIOUS_EPOCH_RETENTION, REKEY_JITTER, RESPONDER_REKEY_AGE,
+    get_handshake_deadline,
 };
 use super::{
-    CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, InboundPolicy, Mac,
-    RESPONSE_OVERHEAD_BYTES, SessionEvent, SessionId, Sessions,
+    CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, SessionEvent, SessionId,
+    Sessions,
 };
 use crate::{Duration, Instant, Suite};
-
-/// Unconfirmed handshakes per remote key. A further one evicts the oldest.
-const MAX_INCOMING_COUNT: usize = 4;
-/// The inverse of the share of the table that only `connect` can use.
-const RESERVE_DIVISOR: u16 = 16;
 
 /// The initiator.
 impl<S: Suite> Sessions<S> {
@@ -41,16 +32,21 @@ impl<S: Suite> Sessions<S> {
             S::write_initiation(&self.identity, &remote_key, seed, &payload, &mut message)?;
         let prefix = packet::encode_initiation_prefix(sender_index, &message);
         let mac1 = self.guard.compute_mac1(&remote_key, &prefix);
+        let contact = Contact { key: remote_key, address: self.table[id].address };
+        let cookie = (self.guard.compute_feed_cookie(&remote_key))
+            .or_else(|| self.prober.find_cookie(now, contact));
         self.table[id].state.outgoing = Some(Box::new(OutgoingHandshake {
             initiator,
             reference: InitiationReference { sender_index, mac1 },
             prefix,
-            cookie: None,
+            cookie,
+            has_received_cookie: false,
+            transmission_times: Vec::new(),
             started_at: now,
             is_retransmitted: true,
             deadline: get_handshake_deadline(now, now),
         }));
-        self.send_initiation(id);
+        self.send_initiation(now, id);
         Some(())
     }
 
@@ -62,25 +58,54 @@ impl<S: Suite> Sessions<S> {
         }
     }
 
+    /// Returns the round trip that the handshake of `id` measured, if the local peer initiated it.
+    /// A response names the transmission that it answers, so retransmissions do not lengthen it.
+    pub fn get_handshake_round_trip(&self, id: SessionId) -> Option<Duration> {
+        self.table.get(id)?.state.round_trip
+    }
+
     /// Every transmission has the same Noise message, so the response to any of them is valid.
-    pub(super) fn send_initiation(&mut self, id: SessionId) {
-        let session = &self.table[id];
-        let Some(handshake) = &session.state.outgoing else { return };
+    pub(super) fn send_initiation(&mut self, now: Instant, id: SessionId) {
+        let session = &mut self.table[id];
+        let Some(handshake) = &mut session.state.outgoing else { return };
         let mac1 = handshake.reference.mac1;
         let mac2 = handshake.cookie.map(|cookie| Guard::<S>::compute_mac2(&cookie, &mac1));
-        let datagram = [&handshake.prefix[..], &mac1, &mac2.unwrap_or_default()].concat();
-        self.queue_transmit(session.address, datagram);
+        let transmission = [handshake.transmission_times.len() as u8];
+        handshake.transmission_times.push(now);
+        let datagram =
+            [&handshake.prefix[..], &mac1, &mac2.unwrap_or_default(), &transmission].concat();
+        let destination = session.address;
+        self.queue_transmit(destination, datagram);
     }
 
     pub(super) fn handle_cookie(
         &mut self,
+        now: Instant,
         reference: InitiationReference,
         cookie: Mac,
     ) -> Result<(), DropReason> {
         let (id, handshake) = self.find_outgoing(reference)?;
+        handshake.cookie = Some(cookie);
         // Only the first cookie causes a transmission, so that cookies cannot sustain a loop.
-        if handshake.cookie.replace(cookie).is_none() {
-            self.send_initiation(id);
+        if !std::mem::replace(&mut handshake.has_received_cookie, true) {
+            self.send_initiation(now, id);
+        }
+        Ok(())
+    }
+
+    /// Ends a first handshake. A rekey has its own retries, and in a simultaneous open the other
+    /// handshake may still complete.
+    pub(super) fn handle_busy(
+        &mut self,
+        reference: InitiationReference,
+        retry_after: Duration,
+    ) -> Result<(), DropReason> {
+        let (id, handshake) = self.find_outgoing(reference)?;
+        handshake.is_retransmitted = false;
+        let state = &self.table[id].state;
+        if state.phase == Phase::Connecting && state.incoming.is_empty() {
+            let retry_after = retry_after.min(MAX_RETRY_DELAY);
+            self.terminate_session(SessionEvent::Busy { id, retry_after });
         }
         Ok(())
     }
@@ -89,10 +114,12 @@ impl<S: Suite> Sessions<S> {
         &mut self,
         now: Instant,
         reference: InitiationReference,
-        message: &[u8],
+        (message, transmission): (&[u8], u8),
     ) -> Result<(), DropReason> {
         let mut payload = vec![0; self.payload_bytes];
         let (id, handshake) = self.find_outgoing(reference)?;
+        let sent_at = handshake.transmission_times.get(usize::from(transmission));
+        let round_trip = now - *sent_at.ok_or(DropReason::Malformed)?;
         let keys = S::read_response(&mut handshake.initiator, message, &mut payload)
             .ok_or(DropReason::AuthenticationFailed)?;
         let Some((remote, credential)) = Parameters::parse(&payload) else {
@@ -101,8 +128,9 @@ impl<S: Suite> Sessions<S> {
         };
         let state = &self.table[id].state;
         let is_rekey = state.phase == Phase::Established;
-        let Some(token_expiry) = self.access.authorize_key::<S>(now, &state.remote_key, credential)
-        else {
+        let expiry =
+            self.access.get_verifier().verify_credential::<S>(&state.remote_key, credential);
+        let Some(token_expiry) = self.access.authorize_key(now, &state.remote_key, expiry) else {
             self.terminate_session(if is_rekey {
                 SessionEvent::Closed { id, reason: CloseReason::TokenExpired }
             } else {
@@ -115,6 +143,7 @@ impl<S: Suite> Sessions<S> {
         });
         let epoch = Epoch::new(keys, reference.sender_index, remote.index);
         self.install_epoch(now, id, CompletedHandshake { epoch, remote, token_expiry }, true);
+        self.table[id].state.round_trip = Some(round_trip);
         if is_rekey {
             // The caller sees no rekey, so it may send nothing that confirms the keys.
             self.send_control(id, Control::EchoReply(0));
@@ -135,129 +164,14 @@ impl<S: Suite> Sessions<S> {
     }
 }
 
-/// The responder.
-impl<S: Suite> Sessions<S> {
-    pub(super) fn handle_initiation(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        initiation: &Initiation<'_>,
-    ) -> Result<(), DropReason> {
-        self.guard.verify_mac1(initiation)?;
-        if self.inbound_policy == InboundPolicy::Ignore {
-            return Err(DropReason::Overloaded);
-        }
-        let reply = match self.find_cached_response(source, initiation.reference) {
-            Some(response) => response,
-            None => match self.guard.admit_initiation(now, source, initiation)? {
-                Admission::RequireCookie(cookie) => initiation.reference.encode_cookie(&cookie),
-                Admission::Accept => self.create_response(now, source, initiation)?,
-            },
-        };
-        self.queue_transmit(source, reply);
-        Ok(())
-    }
-
-    fn find_cached_response(
-        &self,
-        source: SocketAddr,
-        reference: InitiationReference,
-    ) -> Option<Vec<u8>> {
-        let id = *self.table.ids_by_initiation.get(&(reference.mac1, source))?;
-        let mut incoming = self.table[id].state.incoming.iter();
-        let handshake = incoming.find(|own| own.reference == reference && own.source == source)?;
-        Some(handshake.response.clone())
-    }
-
-    fn create_response(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        initiation: &Initiation<'_>,
-    ) -> Result<Vec<u8>, DropReason> {
-        let reference = initiation.reference;
-        let mut payload = vec![0; self.payload_bytes];
-        let seed = generate_seed(&mut self.random);
-        let (responder, remote_key) =
-            S::read_initiation(&self.identity, seed, initiation.message, &mut payload)
-                .ok_or_else(|| self.refuse_previous_version(now, source, initiation))?;
-        let (remote, credential) = Parameters::parse(&payload)
-            .filter(|(remote, _)| {
-                remote.index == reference.sender_index && remote_key != self.local_key
-            })
-            .ok_or(DropReason::AuthenticationFailed)?;
-        if !self.access.can_decide(&remote_key) {
-            // A refusal would tell a viewer with a valid token that it is unauthorized.
-            return Err(DropReason::Unauthorized);
-        }
-        let is_accepted =
-            self.inbound_policy == InboundPolicy::Accept || self.find(&remote_key).is_some();
-        let Some(token_expiry) =
-            self.access.authorize_key::<S>(now, &remote_key, credential).filter(|_| is_accepted)
-        else {
-            let (_, refusal) = write_response::<S>(responder, reference, &vec![0; payload.len()])?;
-            self.queue_transmit(source, refusal);
-            return Err(DropReason::Unauthorized);
-        };
-
-        let contact = Contact { key: remote_key, address: source };
-        let capacity = self.capacity - self.capacity / RESERVE_DIVISOR;
-        let instance = if self.shared_key == Some(remote_key) { remote.incarnation } else { 0 };
-        let id = self
-            .find_or_insert_session(contact, instance, capacity)
-            .ok_or(DropReason::Overloaded)?;
-        let state = &self.table[id].state;
-        let is_rekey = state.is_same_session(&remote);
-        if is_rekey && remote.sequence <= state.remote_sequence {
-            return Err(DropReason::Replayed);
-        }
-        let timeout = if is_rekey { REKEY_CONFIRMATION_TIMEOUT } else { CONFIRMATION_TIMEOUT };
-        let excess_count = (state.incoming.len() + 1).saturating_sub(MAX_INCOMING_COUNT);
-        let (local_index, local_payload) = self.create_payload(id, source);
-        let (keys, response) = write_response::<S>(responder, reference, &local_payload)?;
-        let epoch = Epoch::new(keys, local_index, remote.index);
-        let handshake = IncomingHandshake {
-            completed: CompletedHandshake { epoch, remote, token_expiry },
-            reference,
-            source,
-            response: response.clone(),
-            received_at: now,
-            expires_at: now + timeout,
-        };
-        self.table.remove_oldest_incoming(id, excess_count);
-        self.table.add_incoming(id, handshake);
-        self.schedule_timer(id);
-        Ok(response)
-    }
-
-    /// Installs the incoming handshake at `position`, which a transport packet has confirmed, and
-    /// discards the older ones.
-    pub(super) fn confirm_incoming(&mut self, now: Instant, id: SessionId, position: usize) {
-        let Some(handshake) = self.table.remove_oldest_incoming(id, position + 1) else { return };
-        let remote = handshake.completed.remote;
-        let session = &mut self.table[id];
-        let state = &mut session.state;
-        // After a simultaneous open, both sides send with the epoch that the greater key initiated.
-        let is_superseded = state.is_same_session(&remote)
-            && state.is_local_epoch
-            && handshake.received_at <= state.installed_at + HANDSHAKE_TIMEOUT
-            && self.local_key > state.remote_key;
-        if is_superseded {
-            state.previous = Some(retain_epoch(now, handshake.completed.epoch));
-            self.schedule_timer(id);
-        } else {
-            session.address = handshake.source;
-            state.path_probe = None;
-            self.install_epoch(now, id, handshake.completed, false);
-        }
-        self.table[id].state.remote_sequence = remote.sequence;
-    }
-}
-
 /// Both roles.
 impl<S: Suite> Sessions<S> {
     /// Returns a new local index, and the handshake payload that announces it to `remote_address`.
-    fn create_payload(&mut self, id: SessionId, remote_address: SocketAddr) -> (u32, Vec<u8>) {
+    pub(super) fn create_payload(
+        &mut self,
+        id: SessionId,
+        remote_address: SocketAddr,
+    ) -> (u32, Vec<u8>) {
         let session = &self.table[id];
         let index = loop {
             let index = TRANSPORT_FLAG | self.random.next_u32() << u16::BITS | u32::from(id.0);
@@ -275,7 +189,7 @@ impl<S: Suite> Sessions<S> {
     }
 
     /// Makes the epoch of `completed` the current one, and reports a new or replaced session.
-    fn install_epoch(
+    pub(super) fn install_epoch(
         &mut self,
         now: Instant,
         id: SessionId,
@@ -302,6 +216,7 @@ impl<S: Suite> Sessions<S> {
         }
         state.phase = Phase::Established;
         state.outgoing = None;
+        state.round_trip = None;
         state.token_expiry = token_expiry;
         state.installed_at = now;
         state.is_local_epoch = is_local_epoch;
@@ -311,17 +226,6 @@ impl<S: Suite> Sessions<S> {
     }
 }
 
-pub(super) fn write_response<S: Suite>(
-    responder: S::Responder,
-    reference: InitiationReference,
-    payload: &[u8],
-) -> Result<(S::TransportKeys, Vec<u8>), DropReason> {
-    let mut message = vec![0; RESPONSE_OVERHEAD_BYTES + payload.len()];
-    let keys = S::write_response(responder, payload, &mut message)
-        .ok_or(DropReason::AuthenticationFailed)?;
-    Ok((keys, reference.encode_response(&message)))
-}
-
-fn retain_epoch<S: Suite>(now: Instant, epoch: Epoch<S>) -> Box<PreviousEpoch<S>> {
+pub(super) fn retain_epoch<S: Suite>(now: Instant, epoch: Epoch<S>) -> Box<PreviousEpoch<S>> {
     Box::new(PreviousEpoch { epoch, next_check_at: now + PREVIOUS_EPOCH_RETENTION })
 }

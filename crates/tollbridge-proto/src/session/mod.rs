@@ -5,15 +5,19 @@
 //! peers. `docs/sessions.md` specifies the wire format and the timers.
 
 mod access;
+mod budget;
 mod config;
 mod crypto;
 mod event;
 mod guard;
 mod handshake;
+mod key_exchange;
 mod keys;
 mod noise;
 mod packet;
+mod probe;
 mod replay;
+mod responder;
 mod sessions;
 mod table;
 mod timers;
@@ -21,11 +25,13 @@ mod token;
 mod transport;
 mod version;
 
-pub use config::{InboundPolicy, SessionConfig, SessionLimits};
+pub use config::{InboundPolicy, MAX_WORKER_COUNT, SessionConfig, SessionLimits};
 pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionCrypto};
-pub use event::{CloseReason, DropReason, SessionEvent};
+pub use event::{CloseReason, DropReason, HandshakeCounters, SessionEvent};
+pub use key_exchange::{KeyExchange, KeyExchangeResult, MAX_INITIATION_AGE};
 pub use keys::{Contact, PublicKey, SecretKey};
-pub use sessions::Sessions;
+pub use probe::ProbeAnswer;
+pub use sessions::{Sender, Sessions};
 pub use table::SessionId;
 pub use token::{ParseTokenError, ViewerToken};
 

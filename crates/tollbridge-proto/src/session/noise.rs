@@ -39,6 +39,12 @@ impl SessionCrypto for StandardSuite {
         PublicKey(MontgomeryPoint::mul_base_clamped(secret_key.0).0)
     }
 
+    fn derive_shared_secret(secret_key: &SecretKey, remote_key: &PublicKey) -> Option<[u8; 32]> {
+        let mut secret = [0; KEY_BYTES];
+        X25519::new(secret_key.clone()).dh(&remote_key.0, &mut secret).ok()?;
+        Some(secret)
+    }
+
     fn create_identity(secret_key: &SecretKey, prologue: &[u8]) -> NoiseIdentity {
         NoiseIdentity { key_pair: X25519::new(secret_key.clone()), prologue: prologue.to_vec() }
     }

@@ -4,12 +4,18 @@ use super::access::CREDENTIAL_BYTES;
 use super::{
     DropReason, HEADER_BYTES, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, TAG_BYTES,
 };
+use crate::Duration;
 
 const INITIATION_TYPE: u8 = 1;
 const RESPONSE_TYPE: u8 = 2;
 const COOKIE_TYPE: u8 = 3;
 const RESET_TYPE: u8 = 4;
 const PUNCH_TYPE: u8 = 5;
+const PROBE_TYPE: u8 = 6;
+const PROBE_ANSWER_TYPE: u8 = 7;
+const BUSY_TYPE: u8 = 8;
+/// Makes a probe as long as its answer.
+const PROBE_PADDING: [u8; 2] = [0; 2];
 
 /// Set in every receiver index, and so in the first byte of every transport packet.
 pub(super) const TRANSPORT_FLAG: u32 = 1 << 31;
@@ -29,10 +35,42 @@ const _: () =
 pub(super) enum Packet<'a> {
     Transport(Transport<'a>),
     Initiation(Initiation<'a>),
-    Response { reference: InitiationReference, message: &'a [u8] },
-    Cookie { reference: InitiationReference, cookie: Mac },
-    Reset { token: u64 },
+    /// `transmission` repeats that of the initiation.
+    Response {
+        reference: InitiationReference,
+        message: &'a [u8],
+        transmission: Option<u8>,
+    },
+    Cookie {
+        reference: InitiationReference,
+        cookie: Mac,
+    },
+    Busy {
+        reference: InitiationReference,
+        retry_after: Duration,
+    },
+    Reset {
+        token: u64,
+    },
     Punch,
+    /// The formats of a probe and its answer are the same in every later wire version.
+    Probe {
+        version: u8,
+        nonce: u64,
+        authenticated_bytes: &'a [u8],
+        mac1: Mac,
+    },
+    ProbeAnswer(ProbeReply),
+}
+
+/// The answer to a probe.
+#[derive(Clone, Copy)]
+pub(super) struct ProbeReply {
+    pub version: u8,
+    pub nonce: u64,
+    /// Zero if the sender accepts handshakes.
+    pub retry_after: Duration,
+    pub cookie: Mac,
 }
 
 /// A packet of an established session.
@@ -58,6 +96,8 @@ pub(super) struct Initiation<'a> {
     /// The bytes that `mac1` covers.
     pub authenticated_bytes: &'a [u8],
     pub mac2: Mac,
+    /// Counts the earlier transmissions of this initiation. Wire versions 1 and 2 lack it.
+    pub transmission: Option<u8>,
 }
 
 /// Identifies an initiation. A reply echoes it, which an off-path sender cannot do.
@@ -78,7 +118,7 @@ impl<'a> Packet<'a> {
         packet.ok_or(DropReason::Malformed)
     }
 
-    fn parse_unencrypted(datagram: &'a [u8], payload_bytes: usize) -> Option<Self> {
+    pub fn parse_unencrypted(datagram: &'a [u8], payload_bytes: usize) -> Option<Self> {
         let (&packet_type, mut rest) = datagram.split_first()?;
         let packet = match packet_type {
             INITIATION_TYPE => {
@@ -87,11 +127,19 @@ impl<'a> Packet<'a> {
                 let authenticated_bytes = &datagram[..datagram.len() - rest.len()];
                 let reference = InitiationReference { sender_index, mac1: take_array(&mut rest)? };
                 let mac2 = take_array(&mut rest)?;
-                Self::Initiation(Initiation { reference, message, authenticated_bytes, mac2 })
+                let transmission = rest.split_off_first().copied();
+                Self::Initiation(Initiation {
+                    reference,
+                    message,
+                    authenticated_bytes,
+                    mac2,
+                    transmission,
+                })
             }
             RESPONSE_TYPE => Self::Response {
                 reference: InitiationReference::parse(&mut rest)?,
                 message: rest.split_off(..RESPONSE_OVERHEAD_BYTES + payload_bytes)?,
+                transmission: rest.split_off_first().copied(),
             },
             COOKIE_TYPE => Self::Cookie {
                 reference: InitiationReference::parse(&mut rest)?,
@@ -99,6 +147,23 @@ impl<'a> Packet<'a> {
             },
             RESET_TYPE => Self::Reset { token: u64::from_be_bytes(take_array(&mut rest)?) },
             PUNCH_TYPE => Self::Punch,
+            BUSY_TYPE => Self::Busy {
+                reference: InitiationReference::parse(&mut rest)?,
+                retry_after: take_delay(&mut rest)?,
+            },
+            PROBE_TYPE => {
+                let version = *rest.split_off_first()?;
+                let nonce = u64::from_be_bytes(take_array(&mut rest)?);
+                rest.split_off(..PROBE_PADDING.len())?;
+                let authenticated_bytes = &datagram[..datagram.len() - rest.len()];
+                Self::Probe { version, nonce, authenticated_bytes, mac1: take_array(&mut rest)? }
+            }
+            PROBE_ANSWER_TYPE => Self::ProbeAnswer(ProbeReply {
+                version: *rest.split_off_first()?,
+                nonce: u64::from_be_bytes(take_array(&mut rest)?),
+                retry_after: take_delay(&mut rest)?,
+                cookie: take_array(&mut rest)?,
+            }),
             _ => return None,
         };
         rest.is_empty().then_some(packet)
@@ -142,13 +207,44 @@ impl InitiationReference {
         [&[packet_type][..], &self.sender_index.to_be_bytes(), &self.mac1, body].concat()
     }
 
-    pub fn encode_response(self, message: &[u8]) -> Vec<u8> {
-        self.encode_reply(RESPONSE_TYPE, message)
+    pub fn encode_response(self, message: &[u8], transmission: Option<u8>) -> Vec<u8> {
+        let mut datagram = self.encode_reply(RESPONSE_TYPE, message);
+        datagram.extend(transmission);
+        datagram
+    }
+
+    pub fn encode_busy(self, retry_after: Duration) -> Vec<u8> {
+        self.encode_reply(BUSY_TYPE, &encode_delay(retry_after))
     }
 
     pub fn encode_cookie(self, cookie: &Mac) -> Vec<u8> {
         self.encode_reply(COOKIE_TYPE, cookie)
     }
+}
+
+impl ProbeReply {
+    pub fn encode(self) -> Vec<u8> {
+        let (nonce, delay) = (self.nonce.to_be_bytes(), encode_delay(self.retry_after));
+        [&[PROBE_ANSWER_TYPE, self.version][..], &nonce, &delay, &self.cookie].concat()
+    }
+}
+
+/// Returns the bytes of a probe that precede `mac1`.
+pub(super) fn encode_probe_prefix(version: u8, nonce: u64) -> Vec<u8> {
+    [&[PROBE_TYPE, version][..], &nonce.to_be_bytes(), &PROBE_PADDING].concat()
+}
+
+/// Returns the receiver index of `datagram`, if it is a transport packet.
+pub(super) fn peek_receiver_index(datagram: &[u8]) -> Option<u32> {
+    Some(u32::from_be_bytes(*datagram.first_chunk()?)).filter(|index| index & TRANSPORT_FLAG != 0)
+}
+
+fn encode_delay(delay: Duration) -> [u8; 2] {
+    u16::try_from(delay.as_millis()).unwrap_or(u16::MAX).to_be_bytes()
+}
+
+fn take_delay(input: &mut &[u8]) -> Option<Duration> {
+    Some(Duration::from_millis(u16::from_be_bytes(take_array(input)?).into()))
 }
 
 /// Returns the bytes of an initiation that precede `mac1` and `mac2`.

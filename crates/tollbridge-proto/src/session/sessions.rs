@@ -2,23 +2,47 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use super::access::AccessControl;
+use super::budget::HandshakeBudget;
 use super::guard::Guard;
 use super::packet::{self, Packet, Parameters};
+use super::probe::Prober;
 use super::table::{Phase, Session, Table};
-use super::timers::TimerQueue;
+use super::timers::{ORIGIN_RETRANSMIT_INTERVAL, TimerQueue};
 use super::version::{VersionDetector, WIRE_VERSION, create_identity};
 use super::{
-    Contact, DropReason, InboundPolicy, PublicKey, SessionConfig, SessionEvent, SessionId,
+    Contact, DropReason, HandshakeCounters, InboundPolicy, KeyExchange, PublicKey, SessionConfig,
+    SessionEvent, SessionId, SessionLimits,
 };
+use crate::token_bucket::TokenBucket;
 use crate::{Duration, Instant, Suite};
 
 /// The transmit queue holds one packet per session and this many more.
 const SPARE_TRANSMIT_COUNT: usize = 64;
+/// A reply that has waited for this long is dropped. Its receiver has asked again, or has given up.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Who a datagram appears to come from, before it is authenticated.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sender {
+    /// The remote peer of a session, or of a handshake in progress.
+    Session(SessionId),
+    /// A publisher that initiates a handshake.
+    Publisher,
+    /// Anyone else.
+    Unknown,
+}
+
+struct QueuedDatagram {
+    destination: SocketAddr,
+    bytes: Vec<u8>,
+    expires_at: Instant,
+}
 
 /// All sessions of one node.
 ///
@@ -31,17 +55,23 @@ pub struct Sessions<S: Suite> {
     pub(super) table: Table<S>,
     pub(super) timers: TimerQueue,
     pub(super) events: VecDeque<SessionEvent>,
-    transmits: VecDeque<(SocketAddr, Vec<u8>)>,
+    transmits: VecDeque<QueuedDatagram>,
     pub(super) payload_bytes: usize,
-    pub(super) capacity: u16,
+    pub(super) limits: SessionLimits,
     pub(super) local_key: PublicKey,
-    pub(super) identity: S::Identity,
+    pub(super) identity: Arc<S::Identity>,
     pub(super) shared_key: Option<PublicKey>,
     pub(super) version_detector: Box<VersionDetector<S>>,
     pub(super) access: AccessControl,
     pub(super) guard: Guard<S>,
     pub(super) random: ChaCha20Rng,
     pub(super) inbound_policy: InboundPolicy,
+    pub(super) budget: Box<HandshakeBudget>,
+    pub(super) has_workers: bool,
+    pub(super) key_exchanges: VecDeque<KeyExchange<S>>,
+    pub(super) counters: HandshakeCounters,
+    pub(super) prober: Prober,
+    pub(super) origin_retransmissions: TokenBucket,
 }
 
 impl<S: Suite> Sessions<S> {
@@ -57,7 +87,7 @@ impl<S: Suite> Sessions<S> {
             events: VecDeque::new(),
             transmits: VecDeque::new(),
             payload_bytes: Parameters::get_payload_bytes(config.token_key.is_some()),
-            capacity: config.limits.capacity,
+            limits: config.limits,
             local_key,
             identity: create_identity::<S>(&config, WIRE_VERSION),
             shared_key: config.shared_key,
@@ -66,6 +96,12 @@ impl<S: Suite> Sessions<S> {
             guard: Guard::new(&config, local_key, generate_seed(&mut random)),
             random,
             inbound_policy: InboundPolicy::Accept,
+            budget: Box::new(HandshakeBudget::new(config.limits, 1.0)),
+            has_workers: false,
+            key_exchanges: VecDeque::new(),
+            counters: HandshakeCounters::default(),
+            prober: Prober::default(),
+            origin_retransmissions: TokenBucket::new(ORIGIN_RETRANSMIT_INTERVAL),
         }
     }
 
@@ -77,6 +113,11 @@ impl<S: Suite> Sessions<S> {
     /// Returns the number of table entries, including unconfirmed and terminated sessions.
     pub fn get_session_count(&self) -> usize {
         self.table.get_session_count()
+    }
+
+    /// Returns the totals of the responder's side.
+    pub fn get_handshake_counters(&self) -> HandshakeCounters {
+        self.counters
     }
 
     /// Sets the time since the Unix epoch at `now`, against which tokens are checked. Until the
@@ -110,7 +151,7 @@ impl<S: Suite> Sessions<S> {
         if contact.key == self.local_key || !self.access.can_decide(&contact.key) {
             return None;
         }
-        let id = self.find_or_insert_session(contact, 0, self.capacity)?;
+        let id = self.find_or_insert_session(contact, 0, self.limits.capacity)?;
         let session = &mut self.table[id];
         session.state.phase = Phase::Connecting;
         session.address = contact.address;
@@ -156,6 +197,29 @@ impl<S: Suite> Sessions<S> {
         self.queue_transmit(address, packet::encode_punch());
     }
 
+    /// Classifies `datagram` without decrypting it, so that a busy caller can order its input.
+    pub fn identify_sender(&self, datagram: &[u8]) -> Sender {
+        let index = match packet::peek_receiver_index(datagram) {
+            Some(index) => index,
+            None => match Packet::parse_unencrypted(datagram, self.payload_bytes) {
+                Some(Packet::Initiation(initiation)) if self.guard.has_feed_cookie(&initiation) => {
+                    return Sender::Publisher;
+                }
+                Some(
+                    Packet::Response { reference, .. }
+                    | Packet::Cookie { reference, .. }
+                    | Packet::Busy { reference, .. },
+                ) => reference.sender_index,
+                _ => return Sender::Unknown,
+            },
+        };
+        let id = SessionId::from_receiver_index(index);
+        match self.table.get(id) {
+            Some(session) if session.has_index(index) => Sender::Session(id),
+            _ => Sender::Unknown,
+        }
+    }
+
     /// Processes a datagram, and returns the plaintext, decrypted in place, if it carries any.
     #[inline]
     pub fn handle_datagram<'a>(
@@ -167,11 +231,19 @@ impl<S: Suite> Sessions<S> {
         match Packet::parse(datagram, self.payload_bytes)? {
             Packet::Transport(packet) => return self.handle_transport(now, source, packet),
             Packet::Initiation(initiation) => self.handle_initiation(now, source, &initiation)?,
-            Packet::Response { reference, message } => {
-                self.check_probe_response(now, reference, message)?;
-                self.handle_response(now, reference, message)?;
+            Packet::Response { reference, message, transmission: Some(transmission) } => {
+                self.handle_response(now, reference, (message, transmission))?;
             }
-            Packet::Cookie { reference, cookie } => self.handle_cookie(reference, cookie)?,
+            Packet::Response { reference, message, transmission: None } => {
+                return Err(self.version_detector.check_earlier_response(now, reference, message));
+            }
+            Packet::Cookie { reference, cookie } => self.handle_cookie(now, reference, cookie)?,
+            Packet::Busy { reference, retry_after } => self.handle_busy(reference, retry_after)?,
+            Packet::Probe { version, nonce, authenticated_bytes, mac1 } => {
+                self.guard.verify_mac1(authenticated_bytes, &mac1)?;
+                self.answer_probe(now, source, version, nonce)?;
+            }
+            Packet::ProbeAnswer(reply) => self.handle_probe_reply(now, reply)?,
             Packet::Reset { token } => self.handle_reset(token)?,
             Packet::Punch => {}
         }
@@ -180,10 +252,14 @@ impl<S: Suite> Sessions<S> {
 
     /// Appends the layer's next own packet to `buffer`, and returns its destination.
     #[inline]
-    pub fn poll_transmit(&mut self, _now: Instant, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
-        let (destination, datagram) = self.transmits.pop_front()?;
-        buffer.extend_from_slice(&datagram);
-        Some(destination)
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        loop {
+            let datagram = self.transmits.pop_front()?;
+            if now < datagram.expires_at {
+                buffer.extend_from_slice(&datagram.bytes);
+                return Some(datagram.destination);
+            }
+        }
     }
 
     /// Returns the next change in the state of a session.
@@ -212,10 +288,19 @@ impl<S: Suite> Sessions<S> {
         self.events.push_back(event);
     }
 
+    pub(super) fn queue_transmit(&mut self, destination: SocketAddr, bytes: Vec<u8>) {
+        self.queue_datagram(QueuedDatagram { destination, bytes, expires_at: Instant::NEVER });
+    }
+
+    /// Queues the answer to a sender that has no session. It expires if it is not sent soon.
+    pub(super) fn queue_reply(&mut self, now: Instant, destination: SocketAddr, bytes: Vec<u8>) {
+        self.queue_datagram(QueuedDatagram { destination, bytes, expires_at: now + REPLY_TIMEOUT });
+    }
+
     /// Drops `datagram` if the queue is full, as the network might.
-    pub(super) fn queue_transmit(&mut self, destination: SocketAddr, datagram: Vec<u8>) {
-        if self.transmits.len() < usize::from(self.capacity) + SPARE_TRANSMIT_COUNT {
-            self.transmits.push_back((destination, datagram));
+    fn queue_datagram(&mut self, datagram: QueuedDatagram) {
+        if self.transmits.len() < usize::from(self.limits.capacity) + SPARE_TRANSMIT_COUNT {
+            self.transmits.push_back(datagram);
         }
     }
 }

@@ -69,6 +69,8 @@ pub(super) struct SessionState<S: SessionCrypto> {
     pub installed_at: Instant,
     /// Whether the local peer initiated the current epoch.
     pub is_local_epoch: bool,
+    /// The round trip of the last handshake, if the local peer initiated it.
+    pub round_trip: Option<Duration>,
     pub rekey_at: Instant,
     /// The deadline under which the session is in the timer queue.
     pub scheduled_at: Instant,
@@ -102,6 +104,10 @@ pub(super) struct OutgoingHandshake<S: SessionCrypto> {
     /// The datagram without `mac1` and `mac2`.
     pub prefix: Vec<u8>,
     pub cookie: Option<Mac>,
+    /// Whether the responder has demanded a cookie.
+    pub has_received_cookie: bool,
+    /// When each transmission was sent. A response names one by its index.
+    pub transmission_times: Vec<Instant>,
     pub started_at: Instant,
     pub is_retransmitted: bool,
     /// The time of the next retransmission, or of the failure.
@@ -113,7 +119,7 @@ pub(super) struct IncomingHandshake<S: SessionCrypto> {
     pub completed: CompletedHandshake<S>,
     pub reference: InitiationReference,
     pub source: SocketAddr,
-    /// Sent again when the initiation is retransmitted.
+    /// The Noise message, which is sent again when the initiation is retransmitted.
     pub response: Vec<u8>,
     pub received_at: Instant,
     pub expires_at: Instant,
@@ -145,6 +151,11 @@ impl<S: SessionCrypto> SessionState<S> {
     pub fn is_same_session(&self, remote: &Parameters) -> bool {
         self.phase == Phase::Established && self.remote_incarnation == remote.incarnation
     }
+
+    /// Returns whether an initiation with `remote` is no newer than the last confirmed one.
+    pub fn is_replay(&self, remote: &Parameters) -> bool {
+        self.is_same_session(remote) && remote.sequence <= self.remote_sequence
+    }
 }
 
 impl<S: SessionCrypto> Session<S> {
@@ -161,6 +172,7 @@ impl<S: SessionCrypto> Session<S> {
             token_expiry: Duration::MAX,
             installed_at: Instant::ZERO,
             is_local_epoch: false,
+            round_trip: None,
             rekey_at: Instant::NEVER,
             scheduled_at: Instant::NEVER,
             outgoing: None,

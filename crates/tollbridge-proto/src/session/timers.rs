@@ -10,6 +10,10 @@ use crate::{Duration, Instant, Suite};
 /// Times after the first initiation at which it is sent again.
 const RETRANSMIT_OFFSETS: [Duration; 3] =
     [Duration::from_millis(150), Duration::from_millis(400), Duration::from_millis(800)];
+/// A viewer's retransmissions to all origins together: their sustained interval and burst. The whole audience
+/// retransmits when the origins are overloaded.
+pub(super) const ORIGIN_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(1);
+const ORIGIN_RETRANSMIT_BURST_COUNT: usize = 6;
 /// Time after the first initiation at which a handshake fails.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Time for which a responder waits for the first transport packet.
@@ -136,6 +140,21 @@ impl<S: Suite> Sessions<S> {
         }
     }
 
+    fn retransmit_initiation(&mut self, now: Instant, id: SessionId, is_last: bool) {
+        let Some(contact) = self.get_contact(id) else { return };
+        let is_origin_dial =
+            self.table[id].state.phase == Phase::Connecting && self.access.is_exempt(&contact.key);
+        if is_origin_dial && is_last {
+            self.send_version_probe(now, contact);
+        }
+        if !is_origin_dial
+            || self.guard.is_publisher()
+            || self.origin_retransmissions.take_token(now, ORIGIN_RETRANSMIT_BURST_COUNT)
+        {
+            self.send_initiation(now, id);
+        }
+    }
+
     fn run_handshake_timer(&mut self, now: Instant, id: SessionId) {
         let state = &mut self.table[id].state;
         match &mut state.outgoing {
@@ -147,13 +166,7 @@ impl<S: Suite> Sessions<S> {
                 handshake.deadline = get_handshake_deadline(handshake.started_at, now);
                 let is_last = handshake.deadline == handshake.started_at + HANDSHAKE_TIMEOUT;
                 if handshake.is_retransmitted {
-                    if is_last
-                        && state.phase == Phase::Connecting
-                        && let Some(contact) = self.get_contact(id)
-                    {
-                        self.send_version_probe(now, contact);
-                    }
-                    self.send_initiation(id);
+                    self.retransmit_initiation(now, id, is_last);
                 }
             }
             None if now >= state.rekey_at => {

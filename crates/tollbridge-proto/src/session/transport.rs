@@ -95,7 +95,7 @@ impl<S: Suite> Sessions<S> {
         let Some(session) = session else {
             let token = self.guard.compute_reset_token(receiver_index, source);
             if self.guard.admit_reset(now, token) {
-                self.queue_transmit(source, packet::encode_reset(token));
+                self.queue_reply(now, source, packet::encode_reset(token));
             }
             return Err(DropReason::UnknownSession);
         };

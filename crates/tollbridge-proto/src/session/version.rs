@@ -1,73 +1,131 @@
-//! The wire version, and the detection of peers that speak version 1.
+//! The wire version, and the detection of peers that speak another one.
 //!
-//! The version is part of the handshake's prologue, so a peer of another version fails
-//! authentication. Version 1 then sends nothing. To name the cause, a responder tries the prologue
-//! of version 1 too, and an initiator that gets no response probes with it.
+//! A probe and its answer name their version. Versions 1 and 2 have no probe, and their initiations
+//! are one byte shorter. They ignore an initiation of this version, so an initiator that gets no
+//! response sends one of version 2 to name the cause.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use rand_chacha::rand_core::RngCore;
 
-use super::handshake::write_response;
 use super::packet::{self, Initiation, InitiationReference, Parameters, TRANSPORT_FLAG};
 use super::sessions::generate_seed;
 use super::{
-    Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, SessionConfig, SessionCrypto, Sessions,
+    Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionConfig,
+    SessionCrypto, Sessions,
 };
 use crate::{Duration, Instant, Suite};
 
 /// The version of every format that travels between peers.
-pub(super) const WIRE_VERSION: u8 = 2;
-const PREVIOUS_VERSION: u8 = 1;
-/// Least time between two probes, and between two log lines.
+pub(super) const WIRE_VERSION: u8 = 3;
+const PREVIOUS_VERSION: u8 = 2;
+/// Least time between two log lines, and between the first two version probes.
 const MISMATCH_INTERVAL: Duration = Duration::from_secs(3);
-/// The sequence of a probe. A real initiation has a sequence of at least 1.
-const PROBE_SEQUENCE: u32 = 0;
+/// The interval between version probes doubles up to this.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(48);
+/// The `mac2` of a version probe, by which a responder of this version drops it unread.
+const PROBE_MAC2: Mac = [0xff; 16];
 
 /// Returns the local handshake identity for wire version `version`.
 pub(super) fn create_identity<S: SessionCrypto>(
     config: &SessionConfig,
     version: u8,
-) -> S::Identity {
-    let label = format!("tollbridge session {version}");
-    S::create_identity(&config.secret_key, &[label.as_bytes(), &config.stream_key.0].concat())
+) -> Arc<S::Identity> {
+    let prologue =
+        [format!("tollbridge session {version}").as_bytes(), &config.stream_key.0].concat();
+    Arc::new(S::create_identity(&config.secret_key, &prologue))
 }
 
 pub(super) struct VersionDetector<S: SessionCrypto> {
-    identity: S::Identity,
+    /// That of the previous version.
+    identity: Arc<S::Identity>,
     probe: Option<(S::Initiator, InitiationReference, SocketAddr)>,
     probe_at: Instant,
+    probe_interval: Duration,
     log_at: Instant,
 }
 
 impl<S: SessionCrypto> VersionDetector<S> {
     pub fn new(config: &SessionConfig) -> Self {
-        let identity = create_identity::<S>(config, PREVIOUS_VERSION);
-        Self { identity, probe: None, probe_at: Instant::ZERO, log_at: Instant::ZERO }
+        Self {
+            identity: create_identity::<S>(config, PREVIOUS_VERSION),
+            probe: None,
+            probe_at: Instant::ZERO,
+            probe_interval: MISMATCH_INTERVAL,
+            log_at: Instant::ZERO,
+        }
     }
 
-    fn report_mismatch(&mut self, now: Instant, address: SocketAddr) -> DropReason {
+    /// Checks the `version` that the node at `address` has named.
+    pub fn check_version(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        version: u8,
+    ) -> Result<(), DropReason> {
+        if version == WIRE_VERSION {
+            return Ok(());
+        }
+        self.log_mismatch(now, address, version, "");
+        Err(DropReason::VersionMismatch)
+    }
+
+    /// Returns the identity with which to refuse `initiation`, which has an earlier format.
+    pub fn check_earlier_initiation(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        initiation: &Initiation<'_>,
+    ) -> Result<&Arc<S::Identity>, DropReason> {
+        if initiation.mac2 == PROBE_MAC2 {
+            return Err(DropReason::UnknownSession);
+        }
+        self.log_mismatch(now, source, PREVIOUS_VERSION, " or earlier");
+        Ok(&self.identity)
+    }
+
+    /// Returns [`DropReason::VersionMismatch`] if `message` is a valid response to the version probe.
+    pub fn check_earlier_response(
+        &mut self,
+        now: Instant,
+        reference: InitiationReference,
+        message: &[u8],
+    ) -> DropReason {
+        let mut payload = vec![0; message.len() - RESPONSE_OVERHEAD_BYTES];
+        if let Some((mut initiator, _, address)) = self.probe.take_if(|probe| probe.1 == reference)
+            && S::read_response(&mut initiator, message, &mut payload).is_some()
+        {
+            self.log_mismatch(now, address, PREVIOUS_VERSION, "");
+            return DropReason::VersionMismatch;
+        }
+        DropReason::UnknownSession
+    }
+
+    fn log_mismatch(&mut self, now: Instant, address: SocketAddr, version: u8, qualifier: &str) {
         if now >= self.log_at {
             self.log_at = now + MISMATCH_INTERVAL;
+            let older_node = match version < WIRE_VERSION {
+                true => format!("the node at {address}"),
+                false => "this node".to_owned(),
+            };
             tracing::error!(
-                "the node at {address} speaks wire version {PREVIOUS_VERSION} and this node speaks \
-                 version {WIRE_VERSION}; upgrade the node at {address}"
+                "the node at {address} speaks wire version {version}{qualifier} and this node \
+                 speaks version {WIRE_VERSION}; upgrade {older_node}"
             );
         }
-        DropReason::VersionMismatch
     }
 }
 
 impl<S: Suite> Sessions<S> {
     /// Sends `contact`, which has not responded, an initiation of the previous version.
     pub(super) fn send_version_probe(&mut self, now: Instant, contact: Contact) -> Option<()> {
-        if now < self.version_detector.probe_at || !self.access.is_exempt(&contact.key) {
+        if now < self.version_detector.probe_at {
             return None;
         }
         let index = TRANSPORT_FLAG | self.random.next_u32();
-        let payload =
-            Parameters { index, incarnation: 0, sequence: PROBE_SEQUENCE, reset_token: 0 }
-                .encode(self.access.get_local_credential());
+        let payload = Parameters { index, incarnation: 0, sequence: 0, reset_token: 0 }
+            .encode(self.access.get_local_credential());
         let mut message = vec![0; INITIATION_OVERHEAD_BYTES + payload.len()];
         let (detector, seed) = (&mut self.version_detector, generate_seed(&mut self.random));
         let initiator =
@@ -76,50 +134,10 @@ impl<S: Suite> Sessions<S> {
         let mac1 = self.guard.compute_mac1(&contact.key, &prefix);
         let reference = InitiationReference { sender_index: index, mac1 };
         detector.probe = Some((initiator, reference, contact.address));
-        detector.probe_at = now + MISMATCH_INTERVAL;
-        self.queue_transmit(contact.address, [&prefix[..], &mac1, &Mac::default()].concat());
+        detector.probe_at = now + detector.probe_interval;
+        detector.probe_interval = (detector.probe_interval * 2).min(MAX_PROBE_INTERVAL);
+        self.queue_transmit(contact.address, [&prefix[..], &mac1, &PROBE_MAC2].concat());
         Some(())
-    }
-
-    /// Returns [`DropReason::VersionMismatch`] if the response is a valid one to the probe.
-    pub(super) fn check_probe_response(
-        &mut self,
-        now: Instant,
-        reference: InitiationReference,
-        message: &[u8],
-    ) -> Result<(), DropReason> {
-        let detector = &mut self.version_detector;
-        if let Some((mut initiator, _, address)) = detector.probe.take_if(|p| p.1 == reference)
-            && S::read_response(&mut initiator, message, &mut vec![0; self.payload_bytes]).is_some()
-        {
-            return Err(detector.report_mismatch(now, address));
-        }
-        Ok(())
-    }
-
-    /// Returns why `initiation` failed authentication. One of the previous version gets a refusal,
-    /// which is the only error that its sender can display.
-    pub(super) fn refuse_previous_version(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        initiation: &Initiation<'_>,
-    ) -> DropReason {
-        let mut payload = vec![0; self.payload_bytes];
-        let (identity, seed) = (&self.version_detector.identity, generate_seed(&mut self.random));
-        let Some((responder, _)) =
-            S::read_initiation(identity, seed, initiation.message, &mut payload)
-        else {
-            return DropReason::AuthenticationFailed;
-        };
-        if Parameters::parse(&payload).is_none_or(|(remote, _)| remote.sequence == PROBE_SEQUENCE) {
-            return DropReason::UnknownSession;
-        }
-        payload.fill(0);
-        if let Ok((_, refusal)) = write_response::<S>(responder, initiation.reference, &payload) {
-            self.queue_transmit(source, refusal);
-        }
-        self.version_detector.report_mismatch(now, source)
     }
 }
 
@@ -127,18 +145,22 @@ impl<S: Suite> Sessions<S> {
 mod tests {
     use super::*;
     use crate::StandardSuite;
-    use crate::session::{SecretKey, SessionEvent, SessionLimits};
+    use crate::session::packet::Packet;
+    use crate::session::{SecretKey, SessionLimits};
     use crate::stream::VerifyingKey;
 
     type Node = Sessions<StandardSuite>;
+
+    const PAYLOAD_BYTES: usize = Parameters::get_payload_bytes(false);
+    const START: Instant = Instant::ZERO;
 
     fn get_contact(index: u8) -> Contact {
         let key = StandardSuite::derive_public_key(&SecretKey([index + 1; 32]));
         Contact { key, address: ([198, 51, 100, index], 7000).into() }
     }
 
-    /// A node of the previous version knows no other version.
-    fn create_node(index: u8, version: u8) -> Node {
+    /// Node 1 is an origin.
+    fn create_node(index: u8) -> Node {
         let config = SessionConfig {
             secret_key: SecretKey([index + 1; 32]),
             stream_key: VerifyingKey([7; 32]),
@@ -148,54 +170,109 @@ mod tests {
             shared_key: None,
             limits: SessionLimits::VIEWER,
         };
-        let mut node = Node::new(config.clone(), [index; 32], Instant::ZERO);
-        node.identity = create_identity::<StandardSuite>(&config, version);
-        node.version_detector.identity = create_identity::<StandardSuite>(&config, version - 1);
-        node
+        Node::new(config, [index; 32], START)
     }
 
-    /// Lets node 0 connect to node 1, which misses the first `loss_count` datagrams. Returns
-    /// whether each node detected a mismatch, and the event of node 0.
-    fn run_handshake(versions: [u8; 2], mut loss_count: usize) -> ([bool; 2], SessionEvent) {
-        let mut nodes = [0, 1].map(|index| create_node(index, versions[usize::from(index)]));
-        nodes[0].connect(Instant::ZERO, get_contact(1));
-        let mut has_detected = [false; 2];
-        for now in (0..40).map(|step| Instant::ZERO + Duration::from_millis(50 * step)) {
-            for sender in 0..2 {
-                nodes[sender].handle_timeout(now);
-                let mut datagram = Vec::new();
-                while nodes[sender].poll_transmit(now, &mut datagram).is_some() {
-                    if loss_count == 0 {
-                        let source = get_contact(sender as u8).address;
-                        let result = nodes[1 - sender].handle_datagram(now, source, &mut datagram);
-                        has_detected[1 - sender] |= result == Err(DropReason::VersionMismatch);
-                    }
-                    loss_count = loss_count.saturating_sub(1);
-                    datagram.clear();
-                }
-            }
-        }
-        (has_detected, nodes[0].poll_event().unwrap())
+    fn take_datagrams(node: &mut Node, now: Instant) -> Vec<Vec<u8>> {
+        node.handle_timeout(now);
+        let take_datagram = || {
+            let mut datagram = Vec::new();
+            node.poll_transmit(now, &mut datagram).map(|_| datagram)
+        };
+        std::iter::from_fn(take_datagram).collect()
+    }
+
+    fn deliver_datagram(node: &mut Node, mut datagram: Vec<u8>) -> Option<DropReason> {
+        node.handle_datagram(START, get_contact(9).address, &mut datagram).err()
+    }
+
+    /// Returns what node 1 would answer if it spoke version 2.
+    fn respond_in_previous_version(datagram: &[u8]) -> Option<Vec<u8>> {
+        let Packet::Initiation(initiation @ Initiation { transmission: None, .. }) =
+            Packet::parse_unencrypted(datagram, PAYLOAD_BYTES)?
+        else {
+            return None;
+        };
+        let (identity, mut payload) =
+            (create_node(1).version_detector.identity, [0; PAYLOAD_BYTES]);
+        let (responder, _) =
+            StandardSuite::read_initiation(&identity, [0; 32], initiation.message, &mut payload)?;
+        let mut message = [0; RESPONSE_OVERHEAD_BYTES + PAYLOAD_BYTES];
+        StandardSuite::write_response(responder, &payload, &mut message)?;
+        Some(initiation.reference.encode_response(&message, None))
+    }
+
+    fn create_version_probe(node: &mut Node) -> Vec<u8> {
+        node.send_version_probe(START, get_contact(1));
+        take_datagrams(node, START).remove(0)
     }
 
     #[test]
     fn initiator_detects_a_responder_of_the_previous_version() {
-        let (has_detected, event) = run_handshake([WIRE_VERSION, PREVIOUS_VERSION], 0);
-        assert_eq!(has_detected, [true, false]);
-        assert!(matches!(event, SessionEvent::ConnectFailed { .. }));
+        let (mut dialler, mut prober) = (create_node(0), create_node(0));
+        let now = START + Duration::from_millis(800);
+        dialler.connect(START, get_contact(1));
+        prober.send_probe(START, get_contact(1));
+        prober.send_probe(now, get_contact(1));
+        for mut node in [dialler, prober] {
+            let datagrams = take_datagrams(&mut node, now);
+            let response = datagrams.iter().find_map(|sent| respond_in_previous_version(sent));
+            let reason = deliver_datagram(&mut node, response.unwrap());
+            assert_eq!(reason, Some(DropReason::VersionMismatch));
+        }
     }
 
     #[test]
     fn responder_detects_and_refuses_an_initiator_of_the_previous_version() {
-        let (has_detected, event) = run_handshake([PREVIOUS_VERSION, WIRE_VERSION], 0);
-        assert_eq!(has_detected, [false, true]);
-        assert!(matches!(event, SessionEvent::Unauthorized { .. }));
+        let (mut initiator, mut responder) = (create_node(0), create_node(1));
+        let mut initiation = create_version_probe(&mut initiator);
+        *initiation.last_chunk_mut().unwrap() = Mac::default();
+        assert_eq!(deliver_datagram(&mut responder, initiation), Some(DropReason::VersionMismatch));
+        assert_eq!(responder.get_session_count(), 0);
+
+        let response = take_datagrams(&mut responder, START).remove(0);
+        let Some(Packet::Response { message, transmission: None, .. }) =
+            Packet::parse_unencrypted(&response, PAYLOAD_BYTES)
+        else {
+            panic!("the reply is no response of version 2");
+        };
+        let (mut state, mut payload) =
+            (initiator.version_detector.probe.unwrap().0, [1; PAYLOAD_BYTES]);
+        StandardSuite::read_response(&mut state, message, &mut payload).unwrap();
+        assert_eq!(payload, [0; PAYLOAD_BYTES]);
     }
 
     #[test]
-    fn probe_after_packet_loss_is_no_mismatch() {
-        let (has_detected, event) = run_handshake([WIRE_VERSION; 2], 3);
-        assert_eq!(has_detected, [false, false]);
-        assert!(matches!(event, SessionEvent::Established { .. }));
+    fn version_probe_after_packet_loss_is_no_mismatch_and_costs_no_key_exchange() {
+        let mut responder = create_node(1);
+        let reason = deliver_datagram(&mut responder, create_version_probe(&mut create_node(0)));
+        assert_eq!(reason, Some(DropReason::UnknownSession));
+        assert_eq!(responder.get_handshake_counters().key_exchange_count, 0);
+        assert!(take_datagrams(&mut responder, START).is_empty());
+    }
+
+    #[test]
+    fn version_probes_back_off() {
+        let mut node = create_node(0);
+        let seconds = (0..150).filter(|&second| {
+            node.send_version_probe(START + Duration::from_secs(second), get_contact(1)).is_some()
+        });
+        assert_eq!(seconds.collect::<Vec<_>>(), [0, 3, 9, 21, 45, 93, 141]);
+    }
+
+    #[test]
+    fn both_sides_of_a_probe_detect_a_later_version() {
+        let (mut viewer, mut origin) = (create_node(0), create_node(1));
+        let mut probe = packet::encode_probe_prefix(WIRE_VERSION + 1, 0);
+        probe.extend(viewer.guard.compute_mac1(&get_contact(1).key, &probe));
+        assert_eq!(deliver_datagram(&mut origin, probe), Some(DropReason::VersionMismatch));
+        assert_eq!(take_datagrams(&mut origin, START)[0][1], WIRE_VERSION);
+
+        viewer.send_probe(START, get_contact(1));
+        deliver_datagram(&mut origin, take_datagrams(&mut viewer, START).remove(0));
+        let mut answer = take_datagrams(&mut origin, START).remove(0);
+        answer[1] += 1;
+        assert_eq!(deliver_datagram(&mut viewer, answer), Some(DropReason::VersionMismatch));
+        assert_eq!(viewer.poll_probe_answer(), None);
     }
 }

@@ -36,11 +36,12 @@ fn wire_reveals_neither_plaintext_nor_static_keys() {
 
 #[test]
 fn every_altered_byte_is_rejected_and_handshake_continues() {
-    const MAC2_BYTES: usize = 16;
+    // No MAC covers `mac2` and the transmission number at the end of an initiation.
+    const TRAILER_BYTES: usize = 17;
     let mut network = Network::create_pair();
     network.loss_ratio = 1.0;
     network.connect(0, 1);
-    for (receiver, unchecked_bytes) in [(1, MAC2_BYTES), (0, 0), (1, 0)] {
+    for (receiver, unchecked_bytes) in [(1, TRAILER_BYTES), (0, 0), (1, 0)] {
         let datagram = network.log.pop().unwrap();
         network.clear_records();
         let checked_bytes = datagram.bytes.len() - unchecked_bytes;

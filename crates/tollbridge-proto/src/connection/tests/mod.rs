@@ -20,6 +20,6 @@ impl ConnectionTable {
     pub(crate) fn insert_established(&mut self, now: Instant, id: SessionId, kind: PeerKind) {
         let key = PublicKey([id.get_index() as u8; 32]);
         self.insert(now, id, key, kind, RoundTrip::new(Duration::from_millis(50)));
-        self[id].establish(now);
+        self[id].establish(now, None);
     }
 }

@@ -61,7 +61,7 @@ fn valid_tokens_open_sessions() {
     for (local, remote) in pairs {
         assert!(network.nodes[remote].sessions.is_established(network.get_id(remote, local)));
     }
-    assert_eq!(network.list_sizes()[..6], [325, 325, 325, 261, 261, 261]);
+    assert_eq!(network.list_sizes()[..6], [326, 326, 326, 262, 262, 262]);
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn initiator_with_invalid_token_is_refused_and_leaves_no_state() {
             assert_eq!(network.nodes[1].events, [SessionEvent::Unauthorized { id }]);
             assert_eq!(network.nodes[responder].drops, [DropReason::Unauthorized]);
             assert_eq!(network.nodes[responder].sessions.get_session_count(), 0);
-            assert_eq!(network.list_sizes(), [325, 261]);
+            assert_eq!(network.list_sizes(), [326, 262]);
         }
     }
 }

@@ -25,7 +25,7 @@ fn handshake_takes_one_round_trip_and_has_documented_wire_format() {
     let id = network.get_id(1, 0);
     assert_eq!(network.nodes[1].events, [SessionEvent::Established { id, is_initiator: false }]);
     assert_eq!(network.nodes[1].sessions.get_contact(id), Some(network.get_contact(0)));
-    assert_eq!(network.list_sizes(), [157, 93, GREETING.len() + 24]);
+    assert_eq!(network.list_sizes(), [158, 94, GREETING.len() + 24]);
     assert_eq!([network.log[0].bytes[0], network.log[1].bytes[0]], [1, 2]);
     network.assert_connectivity();
 }
@@ -89,7 +89,9 @@ fn retransmitted_initiation_gets_the_same_response() {
     network.run_for_millis(2_000);
     let responses: Vec<_> = network.log.iter().filter(|sent| sent.bytes[0] == 2).collect();
     assert_eq!(responses.len(), 3);
-    assert!(responses.iter().all(|response| response.bytes == responses[0].bytes));
+    for (transmission, response) in (0..).zip(&responses) {
+        assert_eq!(response.bytes.split_last(), Some((&transmission, &responses[0].bytes[..93])));
+    }
     assert_eq!(network.nodes[1].events.len(), 1);
     network.assert_connectivity();
 }
@@ -237,7 +239,7 @@ fn cookie_costs_one_round_trip_and_is_bound_to_address() {
     assert_eq!(network.nodes[1].sessions.get_session_count(), 0);
     network.run_for_millis(40);
     assert!(network.nodes[0].sessions.is_established(id));
-    assert_eq!(network.list_sizes()[..4], [157, 37, 157, 93]);
+    assert_eq!(network.list_sizes()[..4], [158, 37, 158, 94]);
 
     let with_cookie = network.log[2].clone();
     network.deliver(Datagram { source: create_address(9), ..with_cookie });
@@ -286,18 +288,5 @@ fn refusing_peers_still_rekey_their_session() {
     network.run_for_millis(200_000);
 
     assert!(network.nodes.iter().all(|node| node.events.is_empty()));
-    network.assert_connectivity();
-}
-
-#[test]
-fn ignoring_responder_sends_nothing_until_it_accepts_again() {
-    let mut network = Network::create_pair();
-    network.nodes[1].sessions.set_inbound_policy(InboundPolicy::Ignore);
-    network.connect(0, 1);
-    network.run_for_millis(600);
-    assert_eq!(network.count_bytes_to(create_address(0)), 0);
-
-    network.nodes[1].sessions.set_inbound_policy(InboundPolicy::Accept);
-    network.run_for_millis(600);
     network.assert_connectivity();
 }

@@ -3,6 +3,7 @@
 mod access;
 mod handshake;
 pub mod network;
+mod overload;
 mod rekey;
 mod script;
 mod transport;

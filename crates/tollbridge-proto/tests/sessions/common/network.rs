@@ -211,7 +211,7 @@ impl Network {
         self.log.iter().map(|datagram| datagram.bytes.len()).collect()
     }
 
-    fn drain_node(&mut self, number: usize) {
+    pub fn drain_node(&mut self, number: usize) {
         while let Some(event) = self.nodes[number].sessions.poll_event() {
             self.nodes[number].events.push(event);
             if let SessionEvent::Established { id, is_initiator: true } = event {

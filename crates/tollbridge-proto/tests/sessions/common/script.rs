@@ -205,7 +205,7 @@ impl World {
                 }
             }
             SessionEvent::Replaced { id } => assert!(node.established.contains(&id)),
-            SessionEvent::ConnectFailed { id } => {
+            SessionEvent::ConnectFailed { id } | SessionEvent::Busy { id, .. } => {
                 assert!(!node.established.contains(&id));
                 node.sessions.close(id);
             }

@@ -123,7 +123,7 @@ proptest! {
     #[test]
     fn arbitrary_datagram_is_dropped_without_amplification(
         packet_type in prop_oneof![0..5_u8, 6..=u8::MAX],
-        size in prop_oneof![prop::sample::select(vec![0, 9, 23, 24, 37, 93, 157]), 0..1_500_usize],
+        size in prop_oneof![prop::sample::select(vec![0, 9, 23, 24, 28, 37, 93, 94, 157, 158]), 0..1_500_usize],
         mut bytes in prop::collection::vec(any::<u8>(), 1_500),
     ) {
         bytes[0] = packet_type;

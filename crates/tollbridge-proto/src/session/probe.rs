@@ -1,0 +1,134 @@
+//! Probes, by which a viewer finds an origin that accepts handshakes before either pays for one.
+//!
+//! The responder keeps no state. Its answer repeats the probe's random nonce, which an off-path
+//! sender cannot do.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use rand_chacha::rand_core::RngCore;
+
+use super::budget::MAX_RETRY_DELAY;
+use super::guard::COOKIE_EPOCH;
+use super::packet::{self, ProbeReply};
+use super::version::WIRE_VERSION;
+use super::{Contact, DropReason, Mac, Sessions};
+use crate::{Duration, Instant, Suite};
+
+/// A later answer is ignored.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A contact that has not answered a probe for this long may speak an earlier wire version.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
+/// Probes that are remembered, and answers that wait for the caller. The oldest is dropped.
+const MAX_PROBE_COUNT: usize = 64;
+
+/// The answer to [`Sessions::send_probe`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ProbeAnswer {
+    /// The probed node.
+    pub contact: Contact,
+    /// The time from the probe to the answer.
+    pub round_trip: Duration,
+    /// When to return, or `None` if the node accepts handshakes now.
+    pub retry_after: Option<Duration>,
+}
+
+struct SentProbe {
+    contact: Contact,
+    nonce: u64,
+    sent_at: Instant,
+    /// Present once the probe is answered.
+    cookie: Option<Mac>,
+}
+
+/// The recent probes, oldest first.
+#[derive(Default)]
+pub(super) struct Prober {
+    probes: VecDeque<SentProbe>,
+    answers: VecDeque<ProbeAnswer>,
+}
+
+impl Prober {
+    /// Returns the cookie of a recent answer from `contact`, which saves a round trip under load.
+    pub fn find_cookie(&self, now: Instant, contact: Contact) -> Option<Mac> {
+        let recent = self.probes.iter().rev().take_while(|own| now - own.sent_at < COOKIE_EPOCH);
+        recent.filter(|probe| probe.contact == contact).find_map(|probe| probe.cookie)
+    }
+
+    fn is_silent(&self, now: Instant, contact: Contact) -> bool {
+        let own_probes = self.probes.iter().rev().filter(|probe| probe.contact == contact);
+        let mut unanswered = own_probes.take_while(|probe| probe.cookie.is_none());
+        unanswered.any(|probe| now - probe.sent_at >= SILENCE_TIMEOUT)
+    }
+}
+
+impl<S: Suite> Sessions<S> {
+    /// Asks `contact`, with one datagram, whether it accepts handshakes.
+    pub fn send_probe(&mut self, now: Instant, contact: Contact) {
+        if self.prober.is_silent(now, contact) {
+            self.send_version_probe(now, contact);
+        }
+        let nonce = self.random.next_u64();
+        push_bounded(
+            &mut self.prober.probes,
+            SentProbe { contact, nonce, sent_at: now, cookie: None },
+        );
+        let mut datagram = packet::encode_probe_prefix(WIRE_VERSION, nonce);
+        datagram.extend(self.guard.compute_mac1(&contact.key, &datagram));
+        self.queue_transmit(contact.address, datagram);
+    }
+
+    /// Returns the next answer to a probe. Each probe has at most one.
+    pub fn poll_probe_answer(&mut self) -> Option<ProbeAnswer> {
+        self.prober.answers.pop_front()
+    }
+
+    pub(super) fn answer_probe(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        version: u8,
+        nonce: u64,
+    ) -> Result<(), DropReason> {
+        let retry_after = if self.get_session_count() >= self.get_inbound_capacity().into() {
+            MAX_RETRY_DELAY
+        } else if self.budget.has_capacity(now) {
+            Duration::ZERO
+        } else {
+            self.budget.assign_retry_delay(now)
+        };
+        self.counters.refused_count += u64::from(retry_after != Duration::ZERO);
+        let cookie = self.guard.compute_cookie(now, source);
+        let reply = ProbeReply { version: WIRE_VERSION, nonce, retry_after, cookie };
+        self.queue_reply(now, source, reply.encode());
+        self.version_detector.check_version(now, source, version)
+    }
+
+    pub(super) fn handle_probe_reply(
+        &mut self,
+        now: Instant,
+        reply: ProbeReply,
+    ) -> Result<(), DropReason> {
+        let probe = (self.prober.probes.iter_mut().rev())
+            .take_while(|probe| now - probe.sent_at <= PROBE_TIMEOUT)
+            .find(|probe| probe.nonce == reply.nonce && probe.cookie.is_none())
+            .ok_or(DropReason::UnknownSession)?;
+        probe.cookie = Some(reply.cookie);
+        self.version_detector.check_version(now, probe.contact.address, reply.version)?;
+        let answer = ProbeAnswer {
+            contact: probe.contact,
+            round_trip: now - probe.sent_at,
+            retry_after: Some(reply.retry_after.min(MAX_RETRY_DELAY))
+                .filter(|&delay| delay != Duration::ZERO),
+        };
+        push_bounded(&mut self.prober.answers, answer);
+        Ok(())
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
+    if queue.len() == MAX_PROBE_COUNT {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
