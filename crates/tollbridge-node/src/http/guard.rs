@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{Method, StatusCode};
+use axum::http::{Method, StatusCode, Version};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
@@ -24,6 +24,9 @@ const RESPONSE_HEADERS: [(&str, &str); 6] = [
     ("referrer-policy", "same-origin"),
     ("cache-control", "no-store"),
 ];
+/// The headers by which proxies name a client or themselves, besides `X-Forwarded-*`.
+const PROXY_HEADERS: [&str; 5] =
+    ["forwarded", "via", "x-real-ip", "cf-connecting-ip", "true-client-ip"];
 
 /// Refuses foreign requests, bounds the time to a response's head, and adds the security headers.
 pub(super) async fn guard_request(
@@ -68,7 +71,21 @@ fn check_request(
     if !request.method().is_safe() && !is_from_this_host {
         return Err("changes are accepted only from the node's own host\n");
     }
+    if !request.method().is_safe() && is_forwarded(request) {
+        return Err(
+            "changes are not accepted through a proxy: the request has a proxy's header, or is HTTP/1.0\n",
+        );
+    }
     Ok(())
+}
+
+/// A local proxy connects from this host on behalf of any client. The values of its headers are not
+/// read, because a client can supply them. By default, nginx adds no header and sends HTTP/1.0.
+fn is_forwarded(request: &Request) -> bool {
+    let is_proxy_header =
+        |name: &str| PROXY_HEADERS.contains(&name) || name.starts_with("x-forwarded-");
+    request.version() < Version::HTTP_11
+        || request.headers().keys().any(|name| is_proxy_header(name.as_str()))
 }
 
 fn is_trusted_host(host: &str, host_names: &[String]) -> bool {
@@ -124,6 +141,28 @@ mod tests {
     fn another_host_can_read_but_not_change() {
         assert!(is_allowed("GET /metrics", &[HOST], OTHER_HOST));
         assert!(!is_allowed("POST /end", &[HOST], OTHER_HOST));
+    }
+
+    #[test]
+    fn local_proxy_can_read_but_not_change() {
+        for header in [
+            ("Forwarded", "for=192.0.2.7"),
+            ("X-Forwarded-For", "127.0.0.1"),
+            ("X-Forwarded-Proto", "https"),
+            ("X-Real-IP", ""),
+            ("Via", "1.1 proxy"),
+        ] {
+            assert!(is_allowed("GET /metrics", &[HOST, header], THIS_HOST), "{header:?}");
+            for line in ["POST /end", "PATCH /limits", "DELETE /limits/count"] {
+                assert!(is_allowed(line, &[HOST], THIS_HOST), "{line}");
+                assert!(!is_allowed(line, &[HOST, header], THIS_HOST), "{line} {header:?}");
+            }
+        }
+        for (method, expected) in [(Method::GET, true), (Method::POST, false)] {
+            let builder = Request::builder().method(method).version(Version::HTTP_10);
+            let request = builder.header(HOST.0, HOST.1).body(axum::body::Body::empty()).unwrap();
+            assert_eq!(check_request(&request, THIS_HOST, &[]).is_ok(), expected);
+        }
     }
 
     fn is_allowed(request_line: &str, headers: &[(&str, &str)], is_from_this_host: bool) -> bool {

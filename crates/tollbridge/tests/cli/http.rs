@@ -42,6 +42,19 @@ fn other_sites_can_neither_read_nor_control_a_node() {
 }
 
 #[test]
+fn forwarded_request_can_read_but_not_control_a_node() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let (viewer, publisher) = (stream.start_viewer(""), stream.start_publisher(""));
+    for header in [("forwarded", "for=192.0.2.7"), ("x-forwarded-for", "192.0.2.7")] {
+        assert_eq!(publisher.send_request("GET", "/status", &[header], "").status(), 200);
+        assert_eq!(publisher.send_request("POST", "/end", &[header], "").status(), 403);
+        let patch = viewer.send_request("PATCH", "/limits", &[JSON, header], r#"{"relay":false}"#);
+        assert_eq!(patch.status(), 403, "{header:?}");
+    }
+    assert_eq!(get_limits(&viewer)["relay"], true);
+}
+
+#[test]
 fn each_role_serves_its_page_and_only_its_own_routes() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let (viewer, origin) = (stream.start_viewer(""), stream.start_origin(0, ""));
