@@ -9,7 +9,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tollbridge_proto::Phase;
 
-use crate::limits::LimitsStore;
+use crate::limits::{LimitsController, LimitsStore};
 use crate::{NodeHandle, http};
 
 const PHASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ pub struct ServiceConfig {
     pub http_address: Option<SocketAddr>,
     /// Host names that HTTP requests may use, besides `localhost` and IP addresses.
     pub http_host_names: Vec<String>,
-    /// Where a viewer saves the limits that `PATCH /limits` sets, if anywhere.
+    /// Where a viewer saves the limits that `PATCH /limits` sets and its quota's count, if anywhere.
     pub limits_store: Option<LimitsStore>,
     /// Whether SIGTERM and SIGINT drain the node. The handlers stay for the life of the process.
     pub drain_on_signal: bool,
@@ -53,9 +53,19 @@ impl Service {
         }
         let thread = std::thread::Builder::new().name("service".into()).spawn(move || {
             runtime.spawn(log_phase_changes(node.clone()));
+            let limits = LimitsController::new(node.clone(), config.limits_store);
+            let count_task = runtime.spawn(limits.clone().save_count_until_stopped());
             match listener {
-                Some(listener) => runtime.block_on(http::serve_connections(listener, node, config)),
+                Some(listener) => runtime.block_on(http::serve_connections(
+                    listener,
+                    node,
+                    config.http_host_names,
+                    limits,
+                )),
                 None => runtime.block_on(node.wait_until_stopped()),
+            }
+            if let Err(error) = runtime.block_on(count_task) {
+                std::panic::resume_unwind(error.into_panic());
             }
         })?;
         Ok(Self { http_address, thread })

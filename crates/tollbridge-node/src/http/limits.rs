@@ -1,7 +1,7 @@
-//! `GET /limits` and `PATCH /limits`.
+//! `GET /limits`, `PATCH /limits` and `DELETE /limits/count`.
 
+use std::error::Error;
 use std::fmt;
-use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -9,18 +9,17 @@ use axum::{Extension, Json};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use tokio::sync::Mutex;
-use tollbridge_proto::{Bitrate, ViewerLimits};
 
-use crate::limits::{LimitSet, LimitsPatch, LimitsStore};
-use crate::quantity::{InvalidQuantity, parse_rate, parse_size};
+use crate::limits::{
+    AppliedChange, LimitSet, LimitsController, LimitsPatch, validate_upload_limit,
+};
+use crate::quantity::{parse_rate, parse_size};
 use crate::{NodeHandle, NodeStopped};
 
-/// The lock also makes patches reach the node and the file in the same order.
-pub(super) type SharedStore = Arc<Mutex<Option<LimitsStore>>>;
+type ChangeResult = Result<Json<ChangeResponse>, (StatusCode, String)>;
 
 #[derive(Serialize)]
-pub(super) struct PatchResponse {
+pub(super) struct ChangeResponse {
     #[serde(flatten)]
     limits: LimitSet,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -53,37 +52,24 @@ pub(super) async fn get_limits(State(node): State<NodeHandle>) -> Json<LimitSet>
 }
 
 pub(super) async fn patch_limits(
-    State(node): State<NodeHandle>,
-    Extension(store): Extension<SharedStore>,
+    Extension(controller): Extension<LimitsController>,
     Json(PatchRequest(fields)): Json<PatchRequest>,
-) -> Result<Json<PatchResponse>, (StatusCode, String)> {
+) -> ChangeResult {
     let patch =
         fields.build_patch().map_err(|reason| (StatusCode::UNPROCESSABLE_ENTITY, reason + "\n"))?;
-    let mut store = store.lock_owned().await;
-    // The task completes even if the client disconnects, so the node and the file stay in step.
-    let task = tokio::task::spawn_blocking(move || apply_patch(&node, store.as_mut(), patch));
-    match task.await {
-        Ok(Ok(response)) => Ok(Json(response)),
-        Ok(Err(error)) => Err((StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n"))),
-        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n"))),
-    }
+    build_response(controller.apply_patch(patch).await)
 }
 
-/// A limit applies even if it cannot be saved: a full disk must not keep a viewer relaying.
-fn apply_patch(
-    node: &NodeHandle,
-    store: Option<&mut LimitsStore>,
-    patch: LimitsPatch,
-) -> Result<PatchResponse, NodeStopped> {
-    let update = move |limits: &mut ViewerLimits| {
-        *limits = LimitSet::from(*limits).apply_patch(patch).into();
-    };
-    let limits = pollster::block_on(node.update_limits(update))?.into();
-    let save_error = store.and_then(|store| store.save_patch(patch).err());
-    if let Some(error) = &save_error {
-        tracing::warn!(%error, "cannot save the limits, so a restart will lose this change");
-    }
-    Ok(PatchResponse { limits, save_error: save_error.map(|error| error.to_string()) })
+pub(super) async fn delete_count(
+    Extension(controller): Extension<LimitsController>,
+) -> ChangeResult {
+    build_response(controller.reset_count().await)
+}
+
+fn build_response(result: Result<AppliedChange, NodeStopped>) -> ChangeResult {
+    let AppliedChange { limits, save_error } =
+        result.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")))?;
+    Ok(Json(ChangeResponse { limits, save_error: save_error.map(|error| error.to_string()) }))
 }
 
 impl PatchFields {
@@ -93,13 +79,13 @@ impl PatchFields {
             max_upload_kbps: merge_forms(
                 ("max_upload", self.max_upload),
                 ("max_upload_kbps", self.max_upload_kbps),
-                |text| parse_rate(text).map(Bitrate::as_kbps),
+                |text| Ok(validate_upload_limit(parse_rate(text)?.as_kbps())?),
             )?,
             max_layer: self.max_layer,
             upload_quota_bytes: merge_forms(
                 ("upload_quota", self.upload_quota),
                 ("upload_quota_bytes", self.upload_quota_bytes),
-                parse_size,
+                |text| Ok(parse_size(text)?),
             )?,
         };
         LimitSet::default().apply_patch(patch).validate_fields().map(|()| patch)
@@ -110,7 +96,7 @@ impl PatchFields {
 fn merge_forms(
     (text_key, text): (&str, Option<Option<String>>),
     (number_key, number): (&str, Option<Option<u64>>),
-    parse_text: fn(&str) -> Result<u64, InvalidQuantity>,
+    parse_text: fn(&str) -> Result<u64, Box<dyn Error>>,
 ) -> Result<Option<Option<u64>>, String> {
     match (text, number) {
         (None, _) => Ok(number),

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Request};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Extension, Router, middleware};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -26,7 +26,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 use tollbridge_proto::{Phase, Role};
 
-use crate::{NodeHandle, ServiceConfig};
+use crate::NodeHandle;
+use crate::limits::LimitsController;
 use connections::{Activity, Connection, ConnectionTable};
 
 const LISTEN_QUEUE_LENGTH: u32 = 1024;
@@ -70,10 +71,11 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn serve_connections(
     listener: TcpListener,
     node: NodeHandle,
-    config: ServiceConfig,
+    host_names: Vec<String>,
+    limits_controller: LimitsController,
 ) {
     let table = Arc::new(ConnectionTable::default());
-    let router = build_router(node.clone(), config, table.clone());
+    let router = build_router(node.clone(), host_names, limits_controller, table.clone());
     let shutdown = GracefulShutdown::new();
     tokio::select! {
         () = accept_connections(listener, router, table, &shutdown) => {}
@@ -152,9 +154,13 @@ async fn accept_client(
     }
 }
 
-fn build_router(node: NodeHandle, config: ServiceConfig, table: Arc<ConnectionTable>) -> Router {
+fn build_router(
+    node: NodeHandle,
+    host_names: Vec<String>,
+    limits_controller: LimitsController,
+    table: Arc<ConnectionTable>,
+) -> Router {
     let track_reader = middleware::from_fn_with_state(table, readers::track_reader);
-    let host_names = config.http_host_names;
     let router = Router::new()
         .route("/status", get(control::get_status))
         .route("/health", get(control::get_health))
@@ -165,7 +171,8 @@ fn build_router(node: NodeHandle, config: ServiceConfig, table: Arc<ConnectionTa
             .route("/chunks", get(streams::get_chunks).route_layer(track_reader.clone()))
             .route("/live.webm", get(streams::get_video).route_layer(track_reader))
             .route("/limits", get(limits::get_limits).patch(limits::patch_limits))
-            .layer(Extension(limits::SharedStore::new(config.limits_store.into()))),
+            .route("/limits/count", delete(limits::delete_count))
+            .layer(Extension(limits_controller)),
         Role::Publisher { .. } => router.route("/end", post(control::post_end)),
         Role::Origin => router,
     };

@@ -29,10 +29,18 @@ impl LimitsLocation {
     }
 
     /// Selects the first of `STEM-0.toml`, `STEM-1.toml` and so on that no running viewer holds,
-    /// for viewers that nothing else tells apart.
-    pub fn select_unused_file(stem: PathBuf) -> Self {
-        let state = lock_first_unused(&stem, |path| File::open(path));
-        Self(state.unwrap_or(State::Unselected { stem }))
+    /// for viewers that nothing else tells apart. It fails if the series cannot be searched.
+    pub fn select_unused_file(stem: PathBuf) -> Result<Self, FileError> {
+        // The lock of an existing file is created again, in case a user has deleted it.
+        let open_lock = |lock_path: &Path| match is_absent(&lock_path.with_extension("toml")) {
+            false if is_absent(lock_path) => File::create(lock_path),
+            _ => File::open(lock_path),
+        };
+        match lock_first_unused(&stem, open_lock) {
+            Ok(state) => Ok(Self(state)),
+            Err(error) if means_absence(&error) => Ok(Self(State::Unselected { stem })),
+            Err(error) => Err(FileError::new(stem.parent().unwrap_or(&stem), error)),
+        }
     }
 
     /// Returns the selected file, which need not exist.
@@ -54,6 +62,16 @@ impl LimitsLocation {
         self.0 = lock_first_unused(path, |path| File::create_new(path)).map_err(convert_error)?;
         self.prepare_path()
     }
+}
+
+/// Returns whether `path` is known to name nothing. A dangling link names something, and so may a
+/// path in a directory that cannot be searched.
+pub(super) fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| means_absence(&error))
+}
+
+fn means_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 
 /// The lock is on a separate file, because saving replaces the file of limits.
@@ -85,7 +103,7 @@ mod tests {
     fn concurrent_viewers_get_different_files_and_a_restarted_one_gets_its_own() {
         let directory = tempfile::tempdir().unwrap();
         let stem = directory.path().join("state/viewer-127.0.0.1");
-        let select = || LimitsLocation::select_unused_file(stem.clone());
+        let select = || LimitsLocation::select_unused_file(stem.clone()).unwrap();
         let (mut first, mut second) = (select(), select());
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
         let paths = [first.prepare_path().unwrap(), second.prepare_path().unwrap()];
@@ -93,5 +111,16 @@ mod tests {
         assert_eq!(select().get_path(), None);
         drop(second);
         assert_eq!(select().get_path(), Some(&*paths[1]));
+    }
+
+    #[test]
+    fn file_is_found_without_its_lock_and_an_unsearchable_series_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let select = |stem| LimitsLocation::select_unused_file(directory.path().join(stem));
+        let path = directory.path().join("viewer-0.toml");
+        fs::write(&path, "").unwrap();
+        assert_eq!(select("viewer").unwrap().get_path(), Some(&*path));
+        std::os::unix::fs::symlink("loop", directory.path().join("loop")).unwrap();
+        assert_eq!(select("loop/viewer").unwrap_err().path, directory.path().join("loop"));
     }
 }

@@ -2,14 +2,33 @@
 //!
 //! See `journal/viewer-limits.md`.
 
+mod controller;
 mod location;
 mod store;
 
 use serde::{Deserialize, Serialize};
 use tollbridge_proto::{Bitrate, LAYER_COUNT, ViewerLimits};
 
+pub(crate) use controller::{AppliedChange, LimitsController};
 pub use location::LimitsLocation;
 pub use store::LimitsStore;
+
+/// The lowest upload limit of a viewer. Its handshakes, requests and acknowledgements count against
+/// the limit, and playback stops without them. It is the least uplink at which promise 3 is checked.
+pub const MIN_UPLOAD_LIMIT_KBPS: u64 = 50;
+
+/// An upload limit below [`MIN_UPLOAD_LIMIT_KBPS`], in kbit/s.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{0} kbit/s is too low to watch with; expected at least {MIN_UPLOAD_LIMIT_KBPS} kbit/s. \
+     For megabits, add the unit Mbit/s. To send no media, turn relaying off"
+)]
+pub struct UploadLimitTooLow(u64);
+
+/// Returns `kbps` if a viewer can play under that upload limit.
+pub fn validate_upload_limit(kbps: u64) -> Result<u64, UploadLimitTooLow> {
+    if kbps < MIN_UPLOAD_LIMIT_KBPS { Err(UploadLimitTooLow(kbps)) } else { Ok(kbps) }
+}
 
 /// The limits that one source sets. In every field, a lower value is stricter.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,10 +59,8 @@ impl LimitSet {
         if let Some(layer @ LAYER_COUNT..) = self.max_layer {
             return Err(format!("max_layer: expected 0 to {}, found {layer}", LAYER_COUNT - 1));
         }
-        if self.max_upload_kbps == Some(0) {
-            return Err("max_upload_kbps: expected at least 1; to stop relaying, set relay".into());
-        }
-        Ok(())
+        let upload_limit = self.max_upload_kbps.map(validate_upload_limit).transpose();
+        upload_limit.map(drop).map_err(|error| format!("max_upload_kbps: {error}"))
     }
 
     pub(crate) fn apply_patch(self, patch: LimitsPatch) -> Self {

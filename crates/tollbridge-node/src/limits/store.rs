@@ -1,8 +1,13 @@
-//! The file of the limits that the user changed while a viewer ran.
+//! The files of the limits that the user changed while a viewer ran, and of the quota's count.
 
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tollbridge_proto::ViewerLimits;
 
-use super::{LimitSet, LimitsLocation, LimitsPatch};
+use super::location::is_absent;
+use super::{LimitSet, LimitsLocation, LimitsPatch, MIN_UPLOAD_LIMIT_KBPS};
 use crate::files::{FileError, SECRET_FILE_MODE, parse_toml, read_text_file, replace_file};
 
 const FILE_HEADER: &str = "\
@@ -10,13 +15,15 @@ const FILE_HEADER: &str = "\
 # [configured] holds the flag that was in force when each limit was saved.
 
 ";
+const COUNT_FILE_HEADER: &str = "# The bytes that count against the upload quota.\n";
 
-/// Saves the changes to a viewer's limits, and restores them at its next start.
+/// Saves the changes to a viewer's limits and its quota's count, and restores them at its next start.
 #[derive(Debug)]
 pub struct LimitsStore {
     location: LimitsLocation,
     configured: LimitSet,
     record: Record,
+    count: CountRecord,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -27,29 +34,36 @@ struct Record {
     configured: LimitSet,
 }
 
+/// It has a file of its own, so that the viewer does not keep rewriting one that users edit.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CountRecord {
+    used_bytes: u64,
+}
+
 impl LimitsStore {
     /// Reads the saved limits, if there are any. `configured` holds the limits of this start's
     /// flags. A file that cannot be used is an error, so that no limit is dropped unnoticed.
     pub fn open(location: LimitsLocation, configured: LimitSet) -> Result<Self, FileError> {
-        let mut record = Record::default();
-        if let Some(path) = location.get_path().filter(|path| path.exists()) {
-            record = parse_toml(path, &read_text_file(path)?)?;
-            (record.saved.validate_fields())
-                .map_err(|reason| FileError::from_contents(path, format!("saved.{reason}")))?;
-            tracing::info!(path = %path.display(), "read the saved limits");
+        let (mut record, mut count) = Default::default();
+        if let Some(path) = location.get_path() {
+            record = read_limits(path)?;
+            count = read_record(&build_count_path(path))?.unwrap_or_default();
         }
-        Ok(Self { location, configured, record })
+        Ok(Self { location, configured, record, count })
     }
 
     /// Returns the limits to start with. For each limit, a flag that has changed since the limit
     /// was saved applies; otherwise the stricter of the flag and the saved value does.
-    pub fn get_initial_limits(&self) -> LimitSet {
-        LimitSet {
+    pub fn get_initial_limits(&self) -> ViewerLimits {
+        let limits = LimitSet {
             relay: self.select_limit(|limits| limits.relay),
             max_upload_kbps: self.select_limit(|limits| limits.max_upload_kbps),
             max_layer: self.select_limit(|limits| limits.max_layer),
             upload_quota_bytes: self.select_limit(|limits| limits.upload_quota_bytes),
-        }
+        };
+        let quota_offset_bytes = 0_i64.saturating_add_unsigned(self.count.used_bytes);
+        ViewerLimits { quota_offset_bytes, ..limits.into() }
     }
 
     /// Saves the fields of `patch`. After an error, the next call saves them too.
@@ -57,10 +71,19 @@ impl LimitsStore {
         let Record { saved, configured } = &mut self.record;
         *saved = saved.apply_patch(patch);
         *configured = configured.apply_patch(patch.replace_values(self.configured));
-        let path = self.location.prepare_path()?;
-        let text = toml::to_string(&self.record)
-            .map_err(|error| FileError::from_contents(&path, error))?;
-        replace_file(&path, &format!("{FILE_HEADER}{text}"), SECRET_FILE_MODE)
+        write_record(&self.location.prepare_path()?, FILE_HEADER, &self.record)
+    }
+
+    /// Returns the quota's count as it was last read or saved.
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.count.used_bytes
+    }
+
+    pub(crate) fn save_used_bytes(&mut self, used_bytes: u64) -> Result<(), FileError> {
+        let count = CountRecord { used_bytes };
+        write_record(&build_count_path(&self.location.prepare_path()?), COUNT_FILE_HEADER, &count)?;
+        self.count = count;
+        Ok(())
     }
 
     fn select_limit<T: Ord + Copy>(&self, get_field: fn(&LimitSet) -> Option<T>) -> Option<T> {
@@ -72,9 +95,42 @@ impl LimitsStore {
     }
 }
 
+/// An upload limit that is too low is raised, because the page that could correct it needs a
+/// running viewer.
+fn read_limits(path: &Path) -> Result<Record, FileError> {
+    let Some(mut record): Option<Record> = read_record(path)? else { return Ok(Record::default()) };
+    if let Some(saved_kbps @ ..MIN_UPLOAD_LIMIT_KBPS) = record.saved.max_upload_kbps {
+        record.saved.max_upload_kbps = Some(MIN_UPLOAD_LIMIT_KBPS);
+        tracing::warn!(
+            path = %path.display(),
+            "the saved upload limit of {saved_kbps} kbit/s is too low to watch with; \
+             using {MIN_UPLOAD_LIMIT_KBPS} kbit/s"
+        );
+    }
+    (record.saved.validate_fields())
+        .map_err(|reason| FileError::from_contents(path, format!("saved.{reason}")))?;
+    tracing::info!(path = %path.display(), "read the saved limits");
+    Ok(record)
+}
+
+fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
+    if is_absent(path) { Ok(None) } else { parse_toml(path, &read_text_file(path)?).map(Some) }
+}
+
+fn write_record(path: &Path, header: &str, record: &impl Serialize) -> Result<(), FileError> {
+    let text = toml::to_string(record).map_err(|error| FileError::from_contents(path, error))?;
+    replace_file(path, &format!("{header}{text}"), SECRET_FILE_MODE)
+}
+
+fn build_count_path(limits_path: &Path) -> PathBuf {
+    let mut path = limits_path.as_os_str().to_owned();
+    path.push(".count");
+    path.into()
+}
+
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
+    use std::os::unix::fs::symlink;
 
     use super::*;
 
@@ -94,7 +150,8 @@ mod tests {
             let path = directory.path().join("limits.toml");
             let patch = LimitsPatch { max_upload_kbps: Some(saved), ..LimitsPatch::default() };
             open_store(&path, first_flag).unwrap().save_patch(patch).unwrap();
-            let limits = open_store(&path, second_flag).unwrap().get_initial_limits();
+            let limits =
+                LimitSet::from(open_store(&path, second_flag).unwrap().get_initial_limits());
             assert_eq!(
                 limits.max_upload_kbps, expected,
                 "{first_flag:?} {saved:?} {second_flag:?}"
@@ -117,7 +174,7 @@ mod tests {
             upload_quota_bytes: Some(u64::MAX),
             ..LimitSet::default()
         };
-        assert_eq!(open_store(&path, None).unwrap().get_initial_limits(), expected);
+        assert_eq!(open_store(&path, None).unwrap().get_initial_limits(), expected.into());
     }
 
     #[test]
@@ -131,6 +188,33 @@ mod tests {
             std::fs::write(&file, text).unwrap();
             let message = open_store(file.path(), None).unwrap_err().to_string();
             assert!(message.contains(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn file_that_may_exist_and_cannot_be_reached_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let build_path = |name| directory.path().join(name);
+        // Unlike a permission, a loop of links stops the search of a directory for root too.
+        symlink("loop", build_path("loop")).unwrap();
+        symlink("unmounted/limits.toml", build_path("link.toml")).unwrap();
+        for name in ["loop/limits.toml", "link.toml"] {
+            assert_eq!(open_store(&build_path(name), None).unwrap_err().path, build_path(name));
+        }
+        assert!(open_store(&build_path("absent/limits.toml"), None).is_ok());
+    }
+
+    #[test]
+    fn count_is_restored_without_saved_limits_and_a_damaged_one_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("limits.toml");
+        open_store(&path, None).unwrap().save_used_bytes(700).unwrap();
+        assert_eq!(open_store(&path, None).unwrap().get_initial_limits().quota_offset_bytes, 700);
+        assert!(!path.exists());
+        for text in ["", "used_bytes = -1"] {
+            std::fs::write(build_count_path(&path), text).unwrap();
+            let message = open_store(&path, None).unwrap_err().to_string();
+            assert!(message.contains("limits.toml.count") && message.contains("used_bytes"));
         }
     }
 

@@ -92,7 +92,7 @@ fn parse_rate_in(text: &str, notation: Notation) -> Result<Bitrate, InvalidQuant
             (Some(BaseUnit::Byte | BaseUnit::UppercaseB), Some(_)) => bps * BITS_PER_BYTE,
         };
         if bps.round() < KILO {
-            return Err("is too low; expected at least 1 kbit/s".into());
+            return Err("is too low: it rounds down to 0 kbit/s".into());
         }
         Ok(bps.round() / KILO)
     })?;
@@ -210,7 +210,7 @@ mod tests {
             ("1,125 Mbit", "1125 or 1.1250"),
             ("1,5", "has no unit; write 1,5 Mbit/s"),
             ("2 megabytes", "is a size"),
-            ("0|0 Mbit|999 bps", "at least 1 kbit/s"),
+            ("0|0 Mbit|999 bps", "rounds down to 0 kbit/s"),
             ("2 Mbit/h|2 apples|1e3|2 Mbit 5", "unknown unit"),
             ("|abc|-5|inf|NaN|Mbit|1.2.3|50%", "is not a rate"),
         ] {

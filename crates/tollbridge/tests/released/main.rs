@@ -17,6 +17,7 @@ use tempfile::TempDir;
 use harness::{NodeProcess, TIMEOUT, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/e71ec7e");
+const LIMITS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/d4570e1");
 /// The port of the first origin in each descriptor.
 const OPEN_STREAM_PORT: u16 = 23917;
 const TOKEN_STREAM_PORT: u16 = 23919;
@@ -139,7 +140,7 @@ fn configuration_keys_and_used_state_carry_a_second_broadcast() {
 fn configured_limits_with_a_decimal_point_keep_their_values() {
     let fixtures = Fixtures::copy();
     for (rate, size, kbps, bytes) in [
-        ("'1.500 kbit'", "'1.500 MB'", 1, 1_500_000),
+        ("'51.500 kbit'", "'1.500 MB'", 51, 1_500_000),
         ("800.5", "1000.9", 800, 1000),
         ("'512.000'", "'2.010 KiB'", 512, 2058),
         ("2e3", "5e9", 2000, 5_000_000_000_u64),
@@ -151,6 +152,25 @@ fn configured_limits_with_a_decimal_point_keep_their_values() {
         let viewer = fixtures.start_node("view test-only-open/stream.toml --config limits.toml");
         let expected = json!({"max_upload_kbps": kbps, "upload_quota_bytes": bytes});
         assert_includes(&get_json(&viewer, "/limits"), &expected, &text);
+    }
+}
+
+#[test]
+fn saved_limits_keep_their_values_except_a_rate_too_low_to_watch_with() {
+    let fixtures = Fixtures::copy();
+    for (name, flags, relay, kbps, layer, quota_bytes) in [
+        ("every-limit", "", false, 1500, 1, Some(2_500_000_000_u64)),
+        ("with-flags", "--max-upload 2Mbit --upload-quota 5GB", true, 500, 4, Some(5_000_000_000)),
+        ("low-upload", "", true, 50, 2, None),
+    ] {
+        let path = fixtures.0.path().join("limits.toml");
+        fs::copy(format!("{LIMITS_DIRECTORY}/{name}.toml"), path).unwrap();
+        let arguments =
+            format!("view test-only-open/stream.toml --limits-file limits.toml {flags}");
+        let expected = json!({
+            "relay": relay, "max_upload_kbps": kbps, "max_layer": layer, "upload_quota_bytes": quota_bytes,
+        });
+        assert_eq!(get_json(&fixtures.start_node(&arguments), "/limits"), expected, "{name}");
     }
 }
 

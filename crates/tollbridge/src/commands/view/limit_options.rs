@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tollbridge_node::files::Descriptor;
-use tollbridge_node::limits::{LimitSet, LimitsLocation, LimitsStore};
+use tollbridge_node::files::{Descriptor, FileError};
+use tollbridge_node::limits::{LimitSet, LimitsLocation, LimitsStore, validate_upload_limit};
 use tollbridge_node::quantity::{parse_rate_setting, parse_size_setting};
 use tollbridge_proto::{Bitrate, LAYER_COUNT, Role};
 
@@ -14,7 +14,7 @@ use crate::node_options::get_http_port;
 /// The flags of a viewer's limits.
 #[derive(Debug, clap::Args)]
 pub struct LimitOptions {
-    /// The highest rate to send at, such as 800kbit or 2Mbit [default: the measured uplink]
+    /// The highest rate to send at, from 50kbit up, such as 2Mbit [default: the measured uplink]
     #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE")]
     #[arg(value_parser = parse_rate_setting)]
     max_upload: Option<Bitrate>,
@@ -25,7 +25,7 @@ pub struct LimitOptions {
     /// Send no media to other viewers
     #[arg(long, env = "TOLLBRIDGE_NO_RELAY", value_parser = clap::builder::BoolishValueParser::new())]
     no_relay: bool,
-    /// Stop relaying after this much has been sent, such as 500MB or 5GB
+    /// Stop relaying after this much has been sent over all runs, such as 500MB or 5GB
     #[arg(long, env = "TOLLBRIDGE_UPLOAD_QUOTA", value_name = "SIZE")]
     #[arg(value_parser = parse_size_setting)]
     upload_quota: Option<u64>,
@@ -41,24 +41,32 @@ impl LimitOptions {
         descriptor: &Descriptor,
         http_address: SocketAddr,
     ) -> anyhow::Result<LimitsStore> {
+        // The value parser would also check the `[view]` section for an origin that shares the file.
+        let max_upload_kbps = (self.max_upload.map(Bitrate::as_kbps).map(validate_upload_limit))
+            .transpose()
+            .context("--max-upload, TOLLBRIDGE_MAX_UPLOAD or view.max_upload")?;
         let configured = LimitSet {
             relay: self.no_relay.then_some(false),
-            max_upload_kbps: self.max_upload.map(Bitrate::as_kbps),
+            max_upload_kbps,
             max_layer: self.max_layer.map(usize::from),
             upload_quota_bytes: self.upload_quota,
         };
         let location = match &self.limits_file {
-            Some(path) => LimitsLocation::select_file(path.clone()),
+            Some(path) => Ok(LimitsLocation::select_file(path.clone())),
             None => select_default_location(descriptor, http_address),
         };
-        LimitsStore::open(location, configured)
-            .context("cannot read the saved limits; correct or delete the file")
+        location.and_then(|location| LimitsStore::open(location, configured)).context(
+            "cannot read the saved limits; correct or delete the file, or set --limits-file",
+        )
     }
 }
 
 /// The viewer on the default address keeps its limits for every stream. Any further viewer is
 /// identified by its stream and its HTTP address, which no two running viewers share.
-fn select_default_location(descriptor: &Descriptor, http_address: SocketAddr) -> LimitsLocation {
+fn select_default_location(
+    descriptor: &Descriptor,
+    http_address: SocketAddr,
+) -> Result<LimitsLocation, FileError> {
     let directory = get_state_directory();
     let (ip, port) = (http_address.ip(), http_address.port());
     let stream_id = u64::from_be_bytes(std::array::from_fn(|i| descriptor.verifying_key.0[i]));
@@ -68,9 +76,9 @@ fn select_default_location(descriptor: &Descriptor, http_address: SocketAddr) ->
         _ if port == get_http_port(Role::Viewer)
             && (ip == Ipv4Addr::LOCALHOST || ip.is_unspecified()) =>
         {
-            LimitsLocation::select_file(directory.join("limits.toml"))
+            Ok(LimitsLocation::select_file(directory.join("limits.toml")))
         }
-        _ => LimitsLocation::select_file(directory.join(stem + ".toml")),
+        _ => Ok(LimitsLocation::select_file(directory.join(stem + ".toml"))),
     }
 }
 

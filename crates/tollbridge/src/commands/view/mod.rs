@@ -46,7 +46,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     );
     let http_address = arguments.node.find_http_address(Role::Viewer)?;
     let store = arguments.limits.open_store(&descriptor, http_address)?;
-    let limits = store.get_initial_limits().into();
+    let limits = store.get_initial_limits();
     let resolver = OriginResolver::start(&descriptor);
     let defaults = tollbridge_node::create_viewer_config(resolver.get_stream_descriptor())?;
     arguments.node.run_node(PeerConfig { token, limits, ..defaults }, resolver, 0, Some(store))?;

@@ -3,10 +3,11 @@
 use std::fs;
 use std::net::TcpListener;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{JSON, get_limits};
-use crate::harness::{NodeProcess, Stream};
+use crate::harness::{NodeProcess, Stream, wait_until};
 
 #[test]
 fn patch_changes_only_the_named_limits_and_a_bad_one_changes_nothing() {
@@ -121,6 +122,64 @@ fn damaged_limits_file_stops_the_viewer() {
     let output = stream.run_command("view stream.toml --limits-file limits.toml");
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("limits.toml: line 2"), "{output:?}");
+}
+
+#[test]
+fn upload_limit_too_low_to_watch_with_is_refused_in_every_form() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let expected = "49 kbit/s is too low to watch with; expected at least 50 kbit/s";
+    fs::write(stream.get_path("node.toml"), "[view]\nmax_upload = 49\n").unwrap();
+    let mut commands = ["--max-upload 49", "--config node.toml", ""]
+        .map(|flags| stream.build_command(&format!("view stream.toml {flags}")));
+    commands[2].env("TOLLBRIDGE_MAX_UPLOAD", "49kbit");
+    for mut command in commands {
+        let output = command.output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+    let viewer = start_viewer(&stream, "--config node.toml --max-upload 50");
+    for (key, value) in [("max_upload", json!("49")), ("max_upload_kbps", json!(49))] {
+        let (status, message) = patch_limits(&viewer, &json!({ key: value }).to_string());
+        assert!(status == 422 && message.starts_with(&format!("{key}: {expected}")), "{message}");
+    }
+    assert_eq!(get_limits(&viewer)["max_upload_kbps"], 50);
+
+    let _nodes = [stream.start_origin(0, "--config node.toml"), stream.start_publisher("")];
+    viewer.wait_for_status("the lowest limit plays", |status| status.played_layer_count > 0);
+}
+
+#[test]
+fn quota_count_survives_a_crash_and_an_exit_until_it_is_reset() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let get_used_bytes = |viewer: &NodeProcess| viewer.get_status().quota_used_bytes;
+    let get_earlier_bytes = |viewer: &NodeProcess| {
+        let status = viewer.get_status();
+        status.quota_used_bytes - status.counters.sent.get_total()
+    };
+    let flags = "--limits-file limits.toml --upload-quota 100";
+    let viewer = start_viewer(&stream, flags);
+    wait_until("the count is saved", || stream.get_path("limits.toml.count").exists());
+    drop(viewer);
+
+    let mut viewer = start_viewer(&stream, flags);
+    let first_run_bytes = get_earlier_bytes(&viewer);
+    assert!(first_run_bytes > 0);
+    assert_eq!(patch_limits(&viewer, r#"{"upload_quota": "5 GB"}"#).0, 200);
+    assert_eq!(get_earlier_bytes(&viewer), first_run_bytes);
+    // Only the exit saves a growth of less than a thousandth of the quota.
+    let patched_bytes = get_used_bytes(&viewer);
+    wait_until("the count grows", || get_used_bytes(&viewer) > patched_bytes);
+    viewer.send_signal(Signal::TERM);
+    assert!(viewer.wait_for_exit().success());
+    assert!(get_earlier_bytes(&start_viewer(&stream, flags)) > patched_bytes);
+
+    fs::write(stream.get_path("limits.toml.count"), "used_bytes = 6_000_000_000").unwrap();
+    let viewer = start_viewer(&stream, flags);
+    assert_eq!(get_earlier_bytes(&viewer), 6_000_000_000);
+    assert_eq!(viewer.send_request("DELETE", "/limits/count", &[], "").status(), 200);
+    assert!(get_used_bytes(&viewer) < 1_000_000);
+    drop(viewer);
+    assert!(get_used_bytes(&start_viewer(&stream, flags)) < 1_000_000);
 }
 
 fn start_viewer(stream: &Stream, flags: &str) -> NodeProcess {
