@@ -1,4 +1,4 @@
-// Polls /status and shows the audience summary.
+// Polls /status and /health, and shows the audience summary.
 
 /**
  * @typedef {object} Audience
@@ -24,12 +24,14 @@
  * @property {number} uplink_queue_ms
  * @property {number} neighbour_count
  * @property {number} child_count
+ * @property {number} publisher_count At an origin, the publishers that report to it.
  * @property {Audience} audience
  * @property {{dropped_datagram_count: number}} counters
  */
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
+const UNHEALTHY_STATUS_CODE = 503;
 const HISTORY_LENGTH = 600;
 /** Chunks in the 10 s that `recent_skip_count` covers. */
 const SKIP_WINDOW_CHUNK_COUNT = 50;
@@ -47,6 +49,8 @@ const PHASES = {
   draining: ["Draining", "neutral"],
   ended: ["The broadcast has ended", "neutral"],
 };
+/** The phases in which a failing health check is expected. */
+const IDLE_PHASES = ["joining", "waiting", "draining"];
 
 /** @type {Map<string, number[]>} */
 const histories = new Map();
@@ -222,13 +226,13 @@ function renderNode(status) {
  * Says which viewers the figures lack, if any.
  * @param {Status} status
  */
-function renderCoverage({ role, audience }) {
+function renderCoverage({ role, audience, publisher_count }) {
   const { origin_count: coveredCount, missing_origin_count: missingCount } = audience;
   const origins = `${coveredCount} of ${coveredCount + missingCount} origins`;
-  let text = `These figures cover only ${origins} and their viewers. The rest do not answer the publisher.`;
+  let text = `These figures cover only ${origins} and their viewers. The publisher gets no answer from the rest: each is down or cut off, or its name does not resolve.`;
   if (coveredCount === 0) {
     text = "No origin reports, so the audience is unknown.";
-  } else if (role === "origin" && coveredCount === 1) {
+  } else if (role === "origin" && publisher_count === 0) {
     text = `These figures are only this origin's own share (${origins}): no publisher reports the others.`;
   }
   const coverage = getElement("coverage");
@@ -239,10 +243,15 @@ function renderCoverage({ role, audience }) {
 /**
  * Returns the label and the severity of the header's state.
  * @param {Status} status
+ * @param {string | null} healthError
  * @returns {[label: string, severity: string]}
  */
-function describeState({ phase, audience }) {
+function describeState({ phase, audience }, healthError) {
   const state = PHASES[phase] ?? [phase, "bad"];
+  if (healthError !== null) {
+    const label = healthError.charAt(0).toUpperCase() + healthError.slice(1);
+    return [label, IDLE_PHASES.includes(phase) ? "neutral" : "bad"];
+  }
   if (phase !== "live") return state;
   const noPictureRatio = computeRatio(audience.layer_counts[0], countViewers(audience));
   if (noPictureRatio >= WARNING_RATIO) {
@@ -263,25 +272,35 @@ function renderState(label, severity) {
   state.dataset.severity = severity;
 }
 
-/** @returns {Promise<Status | null>} The status, or null if the node does not answer. */
-async function fetchStatus() {
+/**
+ * Returns the status, and the reason for which `/health` fails, or null if the node does not answer.
+ * @returns {Promise<{ status: Status, healthError: string | null } | null>}
+ */
+async function fetchSnapshot() {
   try {
-    const response = await fetch("./status", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    return response.ok ? await response.json() : null;
+    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+    const [status, health] = await Promise.all([
+      fetch("./status", { signal }),
+      fetch("./health", { signal }),
+    ]);
+    if (!status.ok || !(health.ok || health.status === UNHEALTHY_STATUS_CODE)) return null;
+    const healthText = (await health.text()).trim();
+    return { status: await status.json(), healthError: health.ok ? null : healthText };
   } catch {
     return null;
   }
 }
 
 async function refreshPage() {
-  const status = await fetchStatus();
+  const snapshot = await fetchSnapshot();
   setTimeout(refreshPage, POLL_INTERVAL_MS);
-  document.querySelector("main")?.classList.toggle("stale", !status);
-  if (!status) {
+  document.querySelector("main")?.classList.toggle("stale", !snapshot);
+  if (!snapshot) {
     renderState("The node does not answer", "bad");
     return;
   }
-  renderState(...describeState(status));
+  const { status, healthError } = snapshot;
+  renderState(...describeState(status, healthError));
   renderCoverage(status);
   if (status.audience.origin_count > 0) {
     renderTiles(status);

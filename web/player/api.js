@@ -33,7 +33,8 @@
  * @property {number} child_count
  * @property {Stripe[]} stripes
  * @property {Limits} limits
- * @property {{ sent: Record<string, number>, received_bytes: number, skipped_chunk_count: number }} counters
+ * @property {number} quota_used_bytes
+ * @property {{ sent: Record<string, number>, received_bytes: number, played_chunk_count: number, skipped_chunk_count: number }} counters
  */
 
 const REQUEST_TIMEOUT_MS = 3000;
@@ -53,6 +54,11 @@ export function fetchStatus() {
 export function patchLimits(changes) {
   const headers = { "Content-Type": "application/json" };
   return fetchJson("./limits", { method: "PATCH", headers, body: JSON.stringify(changes) });
+}
+
+/** @returns {Promise<Limits & { save_error?: string }>} */
+export function resetQuotaCount() {
+  return fetchJson("./limits/count", { method: "DELETE" });
 }
 
 /**

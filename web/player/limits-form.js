@@ -1,6 +1,6 @@
 // The form that changes the viewer's limits while it plays. The viewer parses the typed text.
 
-import { patchLimits, RefusalError } from "./api.js";
+import { patchLimits, RefusalError, resetQuotaCount } from "./api.js";
 import { getElement } from "./dom.js";
 
 /** @typedef {import("./api.js").Limits} Limits */
@@ -88,6 +88,7 @@ export class LimitsForm {
       event.preventDefault();
       if (this.#patchedAtMs !== Infinity) this.#submitEdits();
     });
+    getElement("quota-reset", HTMLElement).addEventListener("click", () => this.#resetCount());
   }
 
   /**
@@ -121,13 +122,20 @@ export class LimitsForm {
       const limits = await patchLimits(Object.fromEntries(patch));
       this.#fields.forEach((field) => field.showValue(limits, texts.get(field)));
       if (this.#hasEdit()) return this.#showEditState();
-      const saveError = limits.save_error;
-      this.#showResult(saveError ? `Applied, but not saved: ${saveError}` : "Applied", !!saveError);
+      this.#showSuccess("Applied", limits.save_error);
       this.#appliedLimits = limits;
     } catch (error) {
       this.#showFailure(error);
     } finally {
       this.#patchedAtMs = performance.now();
+    }
+  }
+
+  async #resetCount() {
+    try {
+      this.#showSuccess("The count was reset", (await resetQuotaCount()).save_error);
+    } catch (error) {
+      this.#showFailure(error);
     }
   }
 
@@ -137,6 +145,14 @@ export class LimitsForm {
 
   #showEditState() {
     this.#showResult(this.#hasEdit() ? "Not applied yet" : "");
+  }
+
+  /**
+   * @param {string} text
+   * @param {string} [saveError]
+   */
+  #showSuccess(text, saveError) {
+    this.#showResult(saveError ? `${text}, but not saved: ${saveError}` : text, !!saveError);
   }
 
   /** @param {unknown} error */

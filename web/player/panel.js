@@ -28,10 +28,11 @@ export class DetailsPanel {
     setText("uplink", media + probe > 0 ? formatEstimate(status.uplink_estimate_kbps) : NO_VALUE);
     setText("child-count", String(status.child_count));
     this.#showTransfer(status);
+    showQuota(status);
   }
 
   /** @param {Status} status */
-  #showTransfer({ counters, limits }) {
+  #showTransfer({ counters }) {
     const sentBytes = Object.values(counters.sent).reduce((sum, bytes) => sum + bytes, 0);
     const newest = { timeMs: performance.now(), sentBytes, receivedBytes: counters.received_bytes };
     // Higher totals belong to an earlier run of the viewer.
@@ -44,10 +45,7 @@ export class DetailsPanel {
       "download-rate",
       formatRate((newest.receivedBytes - oldest.receivedBytes) * kbpsPerByte),
     );
-
-    const quota = limits.upload_quota_bytes;
-    const amounts = quota === null ? [sentBytes] : [sentBytes, quota];
-    setText("upload-total", amounts.map(formatBytes).join(" of "));
+    setText("upload-total", formatBytes(sentBytes));
   }
 }
 
@@ -56,6 +54,7 @@ function clearFigures() {
   for (const figure of document.querySelectorAll("#panel dd")) figure.textContent = NO_VALUE;
   getElement("layers", HTMLElement).replaceChildren();
   setText("layer-label", "");
+  getElement("quota", HTMLElement).hidden = true;
   showParents([]);
 }
 
@@ -80,6 +79,15 @@ function showQuality(status, playback) {
   const delaySeconds = playback && status.playout_delay_ms / 1000 + playback.bufferSeconds;
   setText("delay", delaySeconds ? `${delaySeconds.toFixed(1)} s` : NO_VALUE);
   setText("skipped", `${(status.counters.skipped_chunk_count * CHUNK_SECONDS).toFixed(1)} s`);
+}
+
+/** @param {Status} status */
+function showQuota({ limits: { upload_quota_bytes: quotaBytes }, quota_used_bytes: usedBytes }) {
+  getElement("quota", HTMLElement).hidden = quotaBytes === null;
+  if (quotaBytes === null) return;
+  const consequence = usedBytes >= quotaBytes ? " Relaying has stopped." : "";
+  const amounts = `${formatBytes(usedBytes)} of ${formatBytes(quotaBytes)}`;
+  setText("quota-used", `${amounts} used, over all runs.${consequence}`);
 }
 
 /** @param {import("./api.js").Stripe[]} stripes */

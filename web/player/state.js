@@ -28,6 +28,7 @@ const STATES = {
   still: ["still", "Still picture", "", ""],
   frozen: ["frozen", "Frozen", "The picture has stopped", "Playback resumes by itself."],
   waiting: ["waiting", "Not started", "The broadcast has not started yet", "Keep this page open. Playback starts by itself."],
+  interrupted: ["waiting", "Interrupted", "The broadcast is interrupted", "Keep this page open. Playback starts when the feed returns."],
   ended: ["ended", "Ended", "The broadcast has ended", "You can close this page."],
   offline: ["error", "Not playing", "The viewer is not running", "Start “tollbridge view” again. This page reconnects."],
   draining: ["error", "Not playing", "The viewer is stopping", "Start “tollbridge view” again. This page reconnects."],
@@ -58,6 +59,11 @@ export function getPlayerState({ status, isReachable, problem, picture }) {
   if (phase === "waiting" || phase === "unreachable" || phase === "draining") {
     return buildState(phase);
   }
+
+  // A viewer skips no chunks before it has played one, so then only its phase shows an outage.
+  const hasPlayed = status.counters.played_chunk_count > 0;
+  const isOutage = hasPlayed ? status.skip_reason === "no_feed" : phase === "stalled";
+  if (isOutage && (!hasPlayed || picture === "none")) return buildState("interrupted");
 
   const reason = phase === "no_capacity" ? phase : status.skip_reason;
   const detail = reason && (SKIP_DETAILS[reason] ?? reason);

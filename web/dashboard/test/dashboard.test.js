@@ -17,6 +17,7 @@ const STATUS = {
   uplink_queue_ms: 3,
   neighbour_count: 4100,
   child_count: 1500,
+  publisher_count: 1,
   counters: { dropped_datagram_count: 7 },
   audience: {
     layer_counts: [200, 1800, 0, 8000, 10_000, 20_000],
@@ -37,9 +38,11 @@ test("the dashboard derives its figures, and reports a stall and a lost node", a
   const { page, errors } = await openBrowserPage(context);
   /** @type {object | null} */
   let status = STATUS;
+  let health = { status: 200, body: "ok\n" };
   await page.route("**", (route) => {
     const name = new URL(route.request().url()).pathname.slice(1) || "index.html";
     if (name === "status") return status ? route.fulfill({ json: status }) : route.abort();
+    if (name === "health") return route.fulfill(health);
     return route.fulfill({ path: fileURLToPath(new URL(`../${name}`, import.meta.url)) });
   });
   await page.goto("http://localhost/");
@@ -69,6 +72,17 @@ test("the dashboard derives its figures, and reports a stall and a lost node", a
   await page.getByText("These figures cover only 9 of 10 origins").waitFor();
   status = { ...STATUS, phase: "stalled" };
   await page.getByText("The feed has stalled").waitFor();
+  health = { status: 503, body: "any reason\n" };
+  for (const [phase, severity] of [
+    ["live", "bad"],
+    ["waiting", "neutral"],
+    ["standby", "bad"],
+  ]) {
+    status = { ...STATUS, phase };
+    await page
+      .locator(`#state[data-severity="${severity}"]`, { hasText: /^Any reason$/ })
+      .waitFor();
+  }
   status = null;
   await page.getByText("The node does not answer").waitFor();
   assert.deepEqual(errors, []);
@@ -84,7 +98,7 @@ test("the dashboard shows viewers without a picture, and what its figures lack",
   assert.equal(await page.textContent("#audience-value"), "–");
 
   const origin = await broadcast.startOrigin(0, ["--max-upload", "1Mbit"]);
-  await broadcast.startOrigin(1, ["--max-upload", "1Mbit"]);
+  const otherOrigin = await broadcast.startOrigin(1, ["--max-upload", "1Mbit"]);
   for (let index = 0; index < 15; index++) await broadcast.startViewer(["--no-relay"]);
   await page.goto(origin.url);
   await page.locator("#audience-value", { hasText: /^15$/ }).waitFor();
@@ -92,6 +106,8 @@ test("the dashboard shows viewers without a picture, and what its figures lack",
   await page.getByText(/^Live, but \d+ % of viewers have no picture$/).waitFor();
   await page.locator("#coverage").waitFor({ state: "hidden" });
 
+  await killNode(otherOrigin);
+  await page.getByText(/cover only 1 of 2 origins.*gets no answer from the rest/).waitFor();
   await killNode(publisher);
   await page.getByText("only this origin's own share (1 of 2 origins)").waitFor();
   await page.locator("#traffic-value", { hasText: /^\d\d?(\.\d+)? kbit/ }).waitFor();

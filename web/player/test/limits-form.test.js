@@ -1,6 +1,8 @@
 // Types limits into the player's form in Chromium, and compares them with those of a real viewer.
 
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import { Broadcast, killNode } from "./broadcast.js";
@@ -78,6 +80,15 @@ test("the form sets exactly the limits that were typed", { timeout: 120_000 }, a
     assert.equal(await applyForm(page), "No field was edited");
   });
 
+  await context.test("a rate too low to watch with is refused, with the remedy", async () => {
+    await rate.fill("2");
+    const expected = /^Nothing changed. Upload rate: 2 kbit\/s is too low to watch with.*Mbit\/s/;
+    assert.match(await applyForm(page), expected);
+    assert.equal(await rate.getAttribute("aria-invalid"), "true");
+    assert.equal((await fetchLimits()).max_upload_kbps, 2000);
+    await rate.fill("2 Mbit/s");
+  });
+
   await context.test("one tab keeps and shows the changes of another", async () => {
     const { page: otherPage } = await openPage(browser);
     await otherPage.goto(viewer.url);
@@ -110,4 +121,18 @@ test("the form sets exactly the limits that were typed", { timeout: 120_000 }, a
     const expected = { relay: false, max_layer: 4, max_upload_kbps: 4000, upload_quota_bytes: 7e9 };
     assert.deepEqual(await fetchLimits(), expected);
   });
+});
+
+test("the page shows a used-up quota of an earlier run, and resets its count", async (context) => {
+  const broadcast = await Broadcast.create(context);
+  const path = join(broadcast.directory, "limits.toml");
+  writeFileSync(`${path}.count`, "used_bytes = 5_200_000_000");
+  const viewer = await broadcast.startViewer(["--limits-file", path, "--upload-quota", "5GB"]);
+  const { page, errors } = await openBrowserPage(context);
+  await page.goto(viewer.url);
+  await page.getByText("5.20 GB of 5.00 GB used, over all runs. Relaying has stopped.").waitFor();
+  await page.getByRole("button", { name: "Reset count" }).click();
+  await page.getByText("0.0 MB of 5.00 GB used, over all runs.", { exact: true }).waitFor();
+  await page.getByText("The count was reset", { exact: true }).waitFor();
+  assert.deepEqual(errors, []);
 });

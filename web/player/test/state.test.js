@@ -3,13 +3,24 @@ import { test } from "node:test";
 
 import { getPlayerState } from "../state.js";
 
+/** @param {number} played_chunk_count */
+function buildCounters(played_chunk_count) {
+  return { sent: {}, received_bytes: 0, played_chunk_count, skipped_chunk_count: 0 };
+}
+
 /**
  * Returns the state of a viewer with a moving picture, after the given changes.
  * @param {Partial<import("../api.js").Status>} statusChanges
  * @param {Partial<Parameters<typeof getPlayerState>[0]>} changes
  */
 function getChangedState(statusChanges, changes = {}) {
-  const fields = { phase: "live", skip_reason: null, stripes: [], ...statusChanges };
+  const fields = {
+    phase: "live",
+    skip_reason: null,
+    stripes: [],
+    counters: buildCounters(1),
+    ...statusChanges,
+  };
   const status = /** @type {import("../api.js").Status} */ (fields);
   return getPlayerState({
     status,
@@ -49,6 +60,18 @@ test("a broadcast that has not started differs from origins that do not answer",
     assert.match(getChangedState({ phase: "waiting" }, { picture }).title, /not started yet/);
     assert.match(getChangedState({ phase: "unreachable" }, { picture }).title, /No origin answers/);
   }
+});
+
+test("a viewer or a page that starts during an outage says that the broadcast is interrupted", () => {
+  const newViewer = { phase: "stalled", counters: buildCounters(0) };
+  for (const picture of /** @type {const} */ (["none", "frozen"])) {
+    assert.equal(getChangedState(newViewer, { picture }).badge, "Interrupted");
+  }
+  const oldViewer = { phase: "stalled", skip_reason: "no_feed" };
+  assert.equal(getChangedState(oldViewer, { picture: "none" }).badge, "Interrupted");
+  assert.equal(getChangedState(oldViewer, { picture: "frozen" }).badge, "Skipping");
+  const slowViewer = { phase: "stalled", skip_reason: "late" };
+  assert.equal(getChangedState(slowViewer, { picture: "none" }).badge, "Joining");
 });
 
 test("a viewer that cannot join is told why", () => {
