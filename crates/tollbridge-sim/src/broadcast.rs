@@ -15,6 +15,7 @@ use tollbridge_proto::{
     Duration, Instant, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits,
 };
 
+use crate::cpu::OriginCpu;
 use crate::{Options, SimulatedSuite, SimulationError};
 
 /// What a process gets at its start.
@@ -22,11 +23,14 @@ pub struct PeerSetup {
     pub config: PeerConfig,
     pub seed: [u8; 32],
     pub clock_seed: u64,
+    /// `None` if the process takes no processor time.
+    pub cpu: Option<OriginCpu>,
 }
 
 pub struct Broadcast {
     seed: u64,
     mechanisms: Mechanisms,
+    origin_cpu: Option<OriginCpu>,
     descriptor: StreamDescriptor,
     signing_key: SigningKey,
     source: SyntheticSource<SimulatedSuite>,
@@ -71,6 +75,8 @@ impl Broadcast {
         Ok(Self {
             seed,
             mechanisms: options.mechanisms,
+            origin_cpu: (options.origin_costs)
+                .map(|costs| OriginCpu { costs, factor: scenario.origins.cpu_factor }),
             descriptor,
             signing_key,
             source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor),
@@ -152,6 +158,7 @@ impl Broadcast {
             config,
             seed: derive_secret(self.seed, Secret::RandomSeed, peer_number),
             clock_seed: derive_seed(self.seed, SeedPurpose::Clock, peer_number.into()),
+            cpu: self.origin_cpu.filter(|_| role == Role::Origin),
         }
     }
 }

@@ -22,12 +22,14 @@
 //! ```
 
 mod broadcast;
+mod cpu;
 mod engine;
 mod peer;
 pub mod search;
 mod simulation;
 mod suite;
 
+pub use cpu::CpuCosts;
 pub use peer::SimulatedPeer;
 pub use simulation::{Options, Simulation, SimulationError};
 pub use suite::SimulatedSuite;

@@ -15,7 +15,7 @@ use tollbridge_proto::{
 
 use crate::broadcast::Broadcast;
 use crate::engine::{Command, Engine, TICK};
-use crate::{SimulatedPeer, SimulatedSuite};
+use crate::{CpuCosts, SimulatedPeer, SimulatedSuite};
 
 /// The `busiest` selector counts the bytes of this much time.
 const BUSIEST_WINDOW: Duration = Duration::from_secs(5);
@@ -30,6 +30,8 @@ pub struct Options {
     /// Lets the publisher fit the three middle layer rates to the audience. It is off by default
     /// because a run is scored against the scenario's rates; `journal/layer-rates.md` has the gain.
     pub adapt_layer_rates: bool,
+    /// What an origin's work costs. With `None`, it takes no time.
+    pub origin_costs: Option<CpuCosts>,
 }
 
 impl Default for Options {
@@ -38,6 +40,7 @@ impl Default for Options {
             thread_count: std::thread::available_parallelism().map_or(1, NonZero::get),
             mechanisms: Mechanisms::default(),
             adapt_layer_rates: false,
+            origin_costs: None,
         }
     }
 }

@@ -16,7 +16,7 @@ use random::{Random, round_decimals};
 pub use variants::Variants;
 
 const VIEWER_COUNT: u32 = 40_000;
-const ORIGINS: Origins = Origins { count: 10, uplink_kbps: 1_000_000.0 };
+const ORIGINS: Origins = Origins { count: 10, uplink_kbps: 1_000_000.0, cpu_factor: 1.0 };
 const PLAYOUT_DELAY_MS: u64 = 3000;
 const DEFAULT_LAYER_KBPS: [u32; LAYER_COUNT] = [300, 700, 1400, 2600, 4500];
 const DEFAULT_LAYER_PROBABILITY: f64 = 0.4;

@@ -24,8 +24,8 @@ pub use delivery::{DeliveryRow, DeliveryRun, LayerChecksum, LayerDigest, Outcome
 pub use histogram::Histogram;
 pub use recorder::{PlayerRecorder, PlayerRecords};
 pub use rows::{
-    BaseGapRow, CountersRow, HostRow, HostStallRow, LayoutRow, NatKind, PeerRole, PeerState,
-    PlaybackRow, TimelineRow, TraceRow, TrafficRow,
+    BaseGapRow, CountersRow, HostRow, HostStallRow, LayoutRow, NatKind, OriginLoadRow, PeerRole,
+    PeerState, PlaybackRow, TimelineRow, TraceRow, TrafficRow,
 };
 pub use run::{EventMarker, MAX_CHUNK_COUNT, RunInfo, Runner};
 pub use status::{ClassSample, LayerState, ProcessUsage, StatusSampler, StatusSeries, UplinkSums};
@@ -58,6 +58,8 @@ pub struct RunRecords {
     pub hosts: Vec<HostRow>,
     /// `host_stalls.csv`, which exists only if it has rows.
     pub host_stalls: Vec<HostStallRow>,
+    /// `origin_load.csv`.
+    pub origin_loads: Vec<OriginLoadRow>,
     /// `layouts.csv`, empty if the layers keep the rates in `run`.
     pub layouts: Vec<LayoutRow>,
 }
@@ -77,6 +79,7 @@ impl RunRecords {
             counters: Vec::new(),
             hosts: Vec::new(),
             host_stalls: Vec::new(),
+            origin_loads: Vec::new(),
             layouts: Vec::new(),
         }
     }
@@ -107,6 +110,7 @@ impl RunRecords {
         self.counters.extend(other.counters);
         self.hosts.extend(other.hosts);
         self.host_stalls.extend(other.host_stalls);
+        self.origin_loads.extend(other.origin_loads);
         self.layouts.extend(other.layouts);
     }
 
@@ -134,6 +138,7 @@ impl RunRecords {
         if !self.host_stalls.is_empty() {
             write_table(directory, &self.host_stalls)?;
         }
+        write_table(directory, &self.origin_loads)?;
         write_table(directory, &self.layouts)?;
         self.status.write(directory)?;
         self.run.write(directory)
@@ -181,6 +186,7 @@ impl RunRecords {
             counters: read_optional_table(directory)?,
             hosts: read_optional_table(directory)?,
             host_stalls: read_optional_table(directory)?,
+            origin_loads: read_optional_table(directory)?,
             layouts: read_optional_table(directory)?,
             run,
         })
@@ -198,6 +204,7 @@ impl RunRecords {
         self.counters.sort_by_key(|row| row.peer);
         self.hosts.sort_by_key(|row| row.host);
         self.host_stalls.sort_by_key(|row| row.peer);
+        self.origin_loads.sort_by_key(|row| row.peer);
         self.layouts.sort_by_key(|row| row.first_chunk);
         self.layouts.dedup();
     }

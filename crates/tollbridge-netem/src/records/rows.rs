@@ -229,6 +229,28 @@ pub struct HostRow {
     pub socket_drop_count: u64,
 }
 
+/// The load of one origin during one sampling interval.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct OriginLoadRow {
+    /// The end of the interval.
+    #[serde(serialize_with = "serialize_seconds")]
+    pub time_s: f64,
+    /// The origin.
+    pub peer: u32,
+    /// Busy time of the event loop's thread over the interval, from 0 to 1.
+    pub loop_cpu_share: f32,
+    /// The same for the mean of the handshake workers.
+    pub worker_cpu_share: f32,
+    /// Datagrams that reached the socket.
+    pub datagram_count: u64,
+    /// Of those, the ones that were dropped at its full buffer.
+    pub socket_drop_count: u64,
+    /// The longest time that a datagram waited in the socket.
+    pub max_wait_ms: u64,
+    /// Key exchanges.
+    pub handshake_count: u64,
+}
+
 /// The cumulative payload rates from one chunk on, in a run that adapts them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct LayoutRow {
@@ -273,6 +295,7 @@ implement_tables! {
     CountersRow => "counters.csv",
     TraceRow => "traces.csv",
     HostRow => "hosts.csv",
+    OriginLoadRow => "origin_load.csv",
     LayoutRow => "layouts.csv",
 }
 

@@ -18,7 +18,8 @@ pub use class::{LinkClass, NatShares, Range};
 pub use event::{Amount, Event, EventKind, MISBEHAVIOUR_MODES, Operation, Select, Selector};
 pub use validation::KeyError;
 use validation::{
-    MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition, check_unit_sum,
+    FACTOR_BOUNDS, MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition,
+    check_unit_sum,
 };
 
 /// The largest audience of a scenario.
@@ -72,6 +73,10 @@ pub struct Origins {
     pub count: u32,
     /// Uplink capacity of each.
     pub uplink_kbps: f64,
+    /// The audience that each one's processor can serve, relative to the measured processor. Only
+    /// the simulator applies it.
+    #[serde(default = "get_one", skip_serializing_if = "is_one")]
+    pub cpu_factor: f64,
 }
 
 /// Why a scenario's text was refused.
@@ -141,7 +146,8 @@ impl Scenario {
     }
 
     /// Changes the audience to `viewer_count`, with event counts and origin uplinks in proportion.
-    /// Origin uplinks never grow, and shrink to no less than 10,000 kbit/s.
+    /// Origin uplinks never grow, and shrink to no less than 10,000 kbit/s. Their processors
+    /// shrink with them.
     pub fn rescale_viewers(&mut self, viewer_count: u32) -> Result<(), KeyError> {
         self.rescale_with_floor(viewer_count, MIN_SCALED_ORIGIN_KBPS)
     }
@@ -158,6 +164,8 @@ impl Scenario {
         self.viewers = viewer_count;
         let uplink_kbps = self.origins.uplink_kbps;
         self.origins.uplink_kbps = (uplink_kbps * factor).max(floor_kbps).min(uplink_kbps);
+        let cpu_factor = self.origins.cpu_factor * (self.origins.uplink_kbps / uplink_kbps);
+        self.origins.cpu_factor = cpu_factor.max(FACTOR_BOUNDS.0);
         for event in &mut self.events {
             if let EventKind::Apply { selector, .. } = &mut event.kind
                 && selector.select != Select::Origins
@@ -187,6 +195,8 @@ impl Scenario {
         self.core_delay_ms.check_bounds("core_delay_ms", 0.0, 10_000.0)?;
         check_between("origins.count", self.origins.count.into(), 1.0, 255.0)?;
         check_between("origins.uplink_kbps", self.origins.uplink_kbps, 1.0, MAX_KBPS)?;
+        let (min_factor, max_factor) = FACTOR_BOUNDS;
+        check_between("origins.cpu_factor", self.origins.cpu_factor, min_factor, max_factor)?;
         for (index, class) in self.classes.iter().enumerate() {
             let is_unique = self.classes[..index].iter().all(|other| other.name != class.name);
             check_condition("name", is_unique, || format!("repeats {:?}", class.name))
@@ -245,6 +255,10 @@ fn deserialize_rates<'de, D: Deserializer<'de>>(
 
 fn get_one() -> f64 {
     1.0
+}
+
+fn is_one(value: &f64) -> bool {
+    *value == 1.0
 }
 
 fn get_default_playout_delay_ms() -> u64 {

@@ -20,6 +20,7 @@ use tollbridge_netem::records::{RunInfo, RunRecords};
 use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Scenario};
 use tollbridge_proto::{Duration, Instant};
 
+pub use clock::Clock;
 pub use node::{Command, Node, TICK};
 use packet::{Envelope, Router, ShardMap};
 use schedule::WindowSchedule;

@@ -160,17 +160,16 @@ impl<P: SimulatedPeer> Node<P> {
         };
         let _span =
             tracing::debug_span!("", link = self.link.0, ms = now.as_micros() / 1_000).entered();
-        let local_time = process.clock.convert_to_local(now);
         let mut has_input = false;
         while let Some((_, mut packet)) = self.downlink.poll_packet(now) {
             if self.nat.accepts_inbound(now, packet.header.source, packet.header.destination) {
-                process.receive_packet(local_time, &mut packet);
+                process.receive_packet(now, &mut packet);
                 has_input = true;
             }
             context.router.recycle_packet(packet);
         }
         if process.timeout <= now {
-            process.peer.handle_timeout(local_time);
+            process.handle_timeout(now);
             has_input = true;
         }
         if process.next_sample <= now {
@@ -185,10 +184,8 @@ impl<P: SimulatedPeer> Node<P> {
         let Some(process) = self.process.as_mut().filter(|p| p.socket_buffer.is_none()) else {
             return;
         };
-        let local_time = process.clock.convert_to_local(now);
         let router = &mut *context.router;
-        while let Some(transmit) = process.peer.poll_transmit(local_time, &mut router.datagram) {
-            process.sent_bytes += transmit.wire_bytes as u64;
+        while let Some(transmit) = process.poll_transmit(now, &mut router.datagram) {
             if let SocketAddr::V4(destination) = transmit.destination
                 && let Some(destination_link) = LinkId::from_ip(*destination.ip())
             {
@@ -239,7 +236,6 @@ impl<P: SimulatedPeer> Node<P> {
         self.side = state.side;
         self.address = state.address;
         let Some(process) = &mut self.process else { return };
-        let local_time = process.clock.convert_to_local(now);
         process.record_change(&action.row);
         match action.kind {
             ActionKind::SetCapacity | ActionKind::SetSide => {}
@@ -257,11 +253,10 @@ impl<P: SimulatedPeer> Node<P> {
             }
             ActionKind::Resume | ActionKind::Leave => {
                 for mut packet in process.socket_buffer.take().unwrap_or_default().packets {
-                    process.receive_packet(local_time, &mut packet);
+                    process.receive_packet(now, &mut packet);
                 }
                 if action.kind == ActionKind::Leave {
-                    process.is_draining = true;
-                    process.peer.start_drain(local_time);
+                    process.start_drain(now);
                 }
             }
         }

@@ -7,12 +7,13 @@ use tollbridge_netem::records::{
     LayerDigest, PeerRole, PlayerRecorder, RunRecords, StatusSampler, TimelineRow, TrafficRow,
 };
 use tollbridge_proto::stream::join_layer;
-use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, Status};
+use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, Status, Transmit};
 
 use super::clock::Clock;
 use super::packet::Packet;
 use crate::SimulatedPeer;
 use crate::broadcast::{PeerSetup, compute_digest};
+use crate::cpu::EventLoop;
 
 /// The socket buffer of a paused process holds this many bytes of IP packets.
 const SOCKET_BUFFER_BYTES: usize = 256 * 1024;
@@ -31,6 +32,8 @@ pub struct Process<P> {
     expired_deadline_count: u32,
     /// `Some` while the process is paused.
     pub socket_buffer: Option<SocketBuffer>,
+    /// `Some` for an origin whose work takes time. It has a socket buffer of its own.
+    event_loop: Option<Box<EventLoop>>,
     /// `None` for the publisher, which is in no record.
     observer: Option<Box<Observer>>,
     pub peer: P,
@@ -71,6 +74,8 @@ impl<P: SimulatedPeer> Process<P> {
             is_draining: false,
             expired_deadline_count: 0,
             socket_buffer: None,
+            event_loop: (setup.cpu.filter(|_| P::HAS_CPU_COSTS))
+                .map(|cpu| Box::new(EventLoop::new(now, cpu, clock))),
             observer: observer.map(Box::new),
             peer: P::new(setup.config, setup.seed, clock.convert_to_local(now)),
         }
@@ -78,10 +83,14 @@ impl<P: SimulatedPeer> Process<P> {
 
     /// Passes `packet` to the peer, or to the socket buffer while the process is paused.
     #[inline]
-    pub fn receive_packet(&mut self, local_time: Instant, packet: &mut Packet) {
+    pub fn receive_packet(&mut self, now: Instant, packet: &mut Packet) {
+        let source = SocketAddr::V4(packet.header.source);
+        if let Some(event_loop) = &mut self.event_loop {
+            return event_loop.push_datagram(now, source, packet.get_bytes());
+        }
         match &mut self.socket_buffer {
             None => {
-                let source = SocketAddr::V4(packet.header.source);
+                let local_time = self.clock.convert_to_local(now);
                 self.peer.handle_datagram(local_time, source, packet.get_bytes());
             }
             Some(buffer) if buffer.byte_count + packet.header.wire_bytes <= SOCKET_BUFFER_BYTES => {
@@ -92,6 +101,32 @@ impl<P: SimulatedPeer> Process<P> {
         }
     }
 
+    /// Runs the peer's timers, unless its event loop decides when to.
+    #[inline]
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.event_loop.is_none() {
+            self.peer.handle_timeout(self.clock.convert_to_local(now));
+        }
+    }
+
+    /// Appends the next datagram to `buffer`.
+    #[inline]
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let transmit = match &mut self.event_loop {
+            Some(event_loop) => event_loop.poll_transmit(now, &mut self.peer, buffer),
+            None => self.peer.poll_transmit(self.clock.convert_to_local(now), buffer),
+        };
+        transmit.inspect(|transmit| self.sent_bytes += transmit.wire_bytes as u64)
+    }
+
+    pub fn start_drain(&mut self, now: Instant) {
+        self.is_draining = true;
+        if let Some(event_loop) = &mut self.event_loop {
+            event_loop.advance_peer_time(now);
+        }
+        self.peer.start_drain(self.clock.convert_to_local(now));
+    }
+
     /// Records the player's events and arms the timer, after the peer has handled input.
     #[inline]
     pub fn finish_input(&mut self, now: Instant) {
@@ -99,6 +134,9 @@ impl<P: SimulatedPeer> Process<P> {
             self.record_event(now, event);
         }
         self.timeout = self.clock.convert_to_true(self.peer.poll_timeout()).max(now);
+        if let Some(event_loop) = &mut self.event_loop {
+            self.timeout = event_loop.arm_timer(now, self.timeout);
+        }
         self.expired_deadline_count =
             if self.timeout == now { self.expired_deadline_count + 1 } else { 0 };
         assert!(
@@ -120,6 +158,9 @@ impl<P: SimulatedPeer> Process<P> {
 
     pub fn record_status(&mut self, now: Instant, records: &mut RunRecords) {
         self.next_sample = get_next_sample_time(now);
+        if let Some((event_loop, observer)) = self.event_loop.as_mut().zip(self.observer.as_ref()) {
+            records.origin_loads.extend(event_loop.take_load(now, observer.peer_number));
+        }
         if self.socket_buffer.is_none()
             && let Some(observer) = &mut self.observer
         {

@@ -3,6 +3,8 @@
 mod session;
 mod stream;
 
+pub use session::count_key_exchanges;
+
 /// Detects accidental and injected corruption, but offers no security.
 #[derive(Debug, Clone, Copy)]
 pub struct SimulatedSuite;

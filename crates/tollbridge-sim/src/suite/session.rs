@@ -3,6 +3,8 @@
 //! Nothing is encrypted. A transport tag covers the header and the length but not the body,
 //! because the simulated network loses and reorders packets but does not alter them.
 
+use std::cell::Cell;
+
 use tollbridge_proto::session::{
     HEADER_BYTES, Mac, PublicKey, SecretKey, SessionCrypto, TAG_BYTES,
 };
@@ -11,6 +13,18 @@ use super::SimulatedSuite;
 use super::stream::compute_checksum;
 
 const KEY_BYTES: usize = 32;
+
+thread_local! {
+    /// The suite's functions take no context, so the work that they stand for is counted here.
+    static KEY_EXCHANGE_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Calls `run`, and returns the number of initiations for which it has paid a key exchange.
+pub fn count_key_exchanges(run: impl FnOnce()) -> u64 {
+    KEY_EXCHANGE_COUNT.set(0);
+    run();
+    KEY_EXCHANGE_COUNT.get()
+}
 
 /// The local key and a checksum of the prologue.
 pub struct Identity {
@@ -60,6 +74,7 @@ impl SessionCrypto for SimulatedSuite {
         message: &[u8],
         payload: &mut [u8],
     ) -> Option<(Self::Responder, PublicKey)> {
+        KEY_EXCHANGE_COUNT.set(KEY_EXCHANGE_COUNT.get() + 1);
         let state = mix_state(identity.prologue_checksum, &identity.public_key.0);
         let state = read_message(state, message, 2 * KEY_BYTES, payload)?;
         Some(((state, seed), PublicKey(*message[KEY_BYTES..].first_chunk()?)))

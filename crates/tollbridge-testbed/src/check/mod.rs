@@ -10,6 +10,7 @@ mod hosts;
 mod integrity;
 mod loss;
 mod metrics;
+mod origins;
 mod peer_metrics;
 mod replay;
 mod roster;
@@ -28,6 +29,7 @@ pub use all_viewers::AllViewerMetrics;
 pub use hosts::{HostHealth, assess_hosts};
 pub use loss::{LossBreakdown, QualityLoss, UplinkUse};
 pub use metrics::Metrics;
+pub use origins::OriginLoad;
 pub use peer_metrics::{ClassMetrics, PeerMetrics};
 pub use series::{QualitySeries, QualitySums};
 pub use verdict::{Offender, Verdict, Violation};
@@ -89,6 +91,8 @@ pub struct CheckResult {
     pub peer_metrics: PeerMetrics,
     /// The health of a swarm's hosts.
     pub hosts: Option<HostHealth>,
+    /// The load of the origins' processors.
+    pub origins: Option<OriginLoad>,
     /// Where quality was lost during the whole run.
     pub loss: LossBreakdown,
     /// Where quality was lost in the scored part of the steady periods.
@@ -132,6 +136,7 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         verdicts,
         peer_metrics: PeerMetrics::compute(records, &roster, &series),
         hosts: assess_hosts(&records.hosts),
+        origins: OriginLoad::compute(&records.origin_loads),
         loss: LossBreakdown::compute(records, &series, |_| true),
         steady_loss: (!series.steady_seconds.is_empty())
             .then(|| LossBreakdown::compute(records, &series, is_steady)),

@@ -6,7 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use serde::Serialize;
 use serde_json::Value;
 
-use super::{CheckResult, LossBreakdown, Offender, Verdict};
+use super::{CheckResult, LossBreakdown, Offender, OriginLoad, Verdict};
 
 const MISSING: &str = "-";
 const NAME_WIDTH: usize = 34;
@@ -42,6 +42,9 @@ impl Display for CheckResult {
         {
             writeln!(output, "Steady violators without the allowance for frozen hosts: {count}.")?;
         }
+        if let Some(warning) = self.origins.as_ref().and_then(OriginLoad::format_warning) {
+            writeln!(output, "{warning}")?;
+        }
         if self.hosts.as_ref().is_some_and(|hosts| hosts.is_host_limited) {
             writeln!(output, "The hosts, not the links, were a limit in this run.")?;
         }
@@ -50,13 +53,14 @@ impl Display for CheckResult {
 }
 
 impl CheckResult {
-    pub(crate) fn list_metric_tables(&self) -> [Table; 5] {
+    pub(crate) fn list_metric_tables(&self) -> [Table; 6] {
         let classes = &self.peer_metrics.classes;
         [
             Table::from_record("All viewers, eligible or not", &self.all_viewers),
             Table::from_record("Metrics", &self.metrics),
             Table::from_record("From the peers' counters", &self.peer_metrics),
             Table::from_columns("By link class".into(), classes, |number| number.to_string()),
+            Table::from_record("Origins' CPU", &self.origins),
             Table::from_record("Hosts", &self.hosts),
         ]
     }

@@ -1,6 +1,7 @@
 //! One self-contained HTML page about a run. It has no script and loads nothing.
 
 mod chart;
+mod origins;
 mod overlay;
 mod quality;
 mod summary;
@@ -23,6 +24,7 @@ pub fn render_report(records: &RunRecords, result: &CheckResult) -> String {
         ("Estimates", overlay::render_estimates(&timeline)),
         ("Allocation", overlay::render_allocation(&timeline)),
         ("Traffic", overlay::render_traffic(&timeline)),
+        ("Origins", origins::render_load(&timeline)),
         ("Hosts", overlay::render_hosts(&timeline)),
         ("All metrics", summary::render_metrics(result)),
     ];

@@ -181,12 +181,8 @@ pub(super) fn render_hosts(timeline: &Timeline) -> Markup {
     if rows.is_empty() {
         return html! {};
     }
-    let plot_worst = |get_value: fn(&HostRow) -> f32| {
-        timeline.plot(|interval| {
-            let rows = rows.iter().filter(|row| interval.seconds.contains(&(row.time_s as usize)));
-            rows.map(|row| get_value(row).into()).reduce(f64::max)
-        })
-    };
+    let plot_worst =
+        |get_value: fn(&HostRow) -> f32| timeline.plot_max(rows, |row| row.time_s, get_value);
     let cpu = timeline.create_chart("CPU", "% of all cores").add_line(
         "busiest host",
         "color-0",

@@ -3,7 +3,7 @@
 use maud::{Markup, html};
 use tollbridge_netem::records::{RunInfo, Runner};
 
-use crate::check::{CheckResult, PROMISE_TITLES, Table};
+use crate::check::{CheckResult, OriginLoad, PROMISE_TITLES, Table};
 
 pub(super) fn render_header(run: &RunInfo, result: &CheckResult) -> Markup {
     let runner = run.runner.map_or("Run", |runner| match runner {
@@ -19,6 +19,9 @@ pub(super) fn render_header(run: &RunInfo, result: &CheckResult) -> Markup {
         }
         @if result.hosts.as_ref().is_some_and(|hosts| hosts.is_host_limited) {
             p.warning { "The hosts, not the links, were a limit in this run. See Hosts." }
+        }
+        @if let Some(warning) = result.origins.as_ref().and_then(OriginLoad::format_warning) {
+            p.warning { (warning) " See Origins." }
         }
         (render_headline_metrics(result))
         .verdicts { @for ((number, verdict), title) in result.verdicts.iter().zip(PROMISE_TITLES) {

@@ -81,6 +81,19 @@ impl<'a> Timeline<'a> {
         points.collect()
     }
 
+    /// Returns for each interval the largest `get_value` of the `rows` whose time lies in it.
+    pub fn plot_max<T>(
+        &self,
+        rows: &[T],
+        get_time_s: fn(&T) -> f64,
+        get_value: fn(&T) -> f32,
+    ) -> Points {
+        self.plot(|interval| {
+            let is_included = |row: &&T| interval.seconds.contains(&(get_time_s(row) as usize));
+            rows.iter().filter(is_included).map(|row| get_value(row).into()).reduce(f64::max)
+        })
+    }
+
     /// Adds one line per class to `chart`. A class has the same colour in every chart.
     pub fn add_class_lines(
         &self,

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use tollbridge_proto::Mechanisms;
-use tollbridge_sim::Options;
+use tollbridge_sim::{CpuCosts, Options};
 
 /// Switches that measure what each part of the protocol gains.
 #[derive(Debug, clap::Args)]
@@ -14,6 +14,9 @@ pub struct ProtocolArguments {
     /// Let the publisher fit the three middle layer rates to the audience
     #[arg(long)]
     adapt_layer_rates: bool,
+    /// Charge the origins processor time
+    #[arg(long)]
+    charge_origin_cpu: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -37,6 +40,7 @@ impl ProtocolArguments {
                 window: is_enabled(Mechanism::Window),
             },
             adapt_layer_rates: self.adapt_layer_rates,
+            origin_costs: self.charge_origin_cpu.then(CpuCosts::default),
         }
     }
 }

@@ -9,14 +9,14 @@ use tollbridge_testbed::check::{CheckResult, Verdict};
 
 /// A metric that is summarized over the runs.
 pub struct Column {
-    /// The key in the output of `tollbridge check --json`.
+    /// The key in the output of `tollbridge check --json`, with a slash after each enclosing key.
     pub key: &'static str,
     pub title: &'static str,
     pub decimal_count: usize,
     select_worse: fn(f64, f64) -> f64,
 }
 
-pub const COLUMNS: [Column; 15] = [
+pub const COLUMNS: [Column; 16] = [
     Column::new("quality_efficiency", "quality", 4, f64::min),
     Column::new("steady_efficiency", "steady", 4, f64::min),
     Column::new("mean_fair_kbps", "fair", 0, f64::min),
@@ -32,6 +32,7 @@ pub const COLUMNS: [Column; 15] = [
     Column::new("wire_overhead", "overhead", 4, f64::max),
     Column::new("control_share", "control", 4, f64::max),
     Column::new("probe_share", "probe", 4, f64::max),
+    Column::new("origins/cpu_headroom", "headroom", 2, f64::min),
 ];
 
 impl Column {
@@ -70,7 +71,7 @@ impl RunReport {
     }
 
     pub fn get_metric(&self, key: &str) -> Option<f64> {
-        self.check[key].as_f64()
+        self.check.pointer(&format!("/{key}"))?.as_f64()
     }
 }
 
