@@ -14,8 +14,8 @@ use super::{EmulatorConfig, EmulatorHealth, Packet, SharedMemory};
 
 /// Further packets stay in the real socket's buffer.
 const MAX_HELD_PACKET_COUNT: usize = 32_768;
-/// Bounds the work of one call.
-const MAX_READ_COUNT: usize = 4_096;
+/// Bounds the work of one call to about one input slice of the node.
+const MAX_READ_COUNT: usize = 1_024;
 /// Bounds the number of distinct values in the lateness histogram.
 const MAX_LATENESS_MS: u64 = 2_000;
 
@@ -29,6 +29,8 @@ pub struct Inbound {
     /// Packets that have not reached the downlink's queue, by that time and their order of receipt.
     held: BTreeMap<(Instant, u64), HeldPacket>,
     received_count: u64,
+    /// Whether the last read stopped at its limit.
+    has_unread_bundles: bool,
     /// The packet's arrival at the queue is later than it should be by this duration.
     downlink: Link<(Packet, Duration)>,
     /// The latest time passed to `downlink`.
@@ -53,6 +55,7 @@ impl Inbound {
             buffer: vec![0; MAX_BUNDLE_BYTES],
             held: BTreeMap::new(),
             received_count: 0,
+            has_unread_bundles: false,
             downlink: Link::new(settings, rate, seed),
             now: Instant::ZERO,
             sequences: BTreeMap::new(),
@@ -74,6 +77,10 @@ impl Inbound {
         next_arrival.min(self.downlink.get_next_exit())
     }
 
+    pub fn has_unread_bundles(&self) -> bool {
+        self.has_unread_bundles
+    }
+
     /// Moves the bundles in `socket` to the held packets.
     pub fn read_socket(
         &mut self,
@@ -81,16 +88,18 @@ impl Inbound {
         config: &EmulatorConfig,
         shared: &SharedMemory,
     ) -> io::Result<()> {
+        self.has_unread_bundles = false;
         for _ in 0..MAX_READ_COUNT {
             if self.held.len() >= MAX_HELD_PACKET_COUNT {
-                break;
+                return Ok(());
             }
             match socket.recv(&mut self.buffer) {
                 Ok(length) => self.hold_bundle(length, config, shared),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             }
         }
+        self.has_unread_bundles = true;
         Ok(())
     }
 

@@ -200,6 +200,9 @@ impl DatagramSocket for EmulatedSocket {
 
     /// Skips the ticks at which no packet, known or still in the real socket, can be due.
     fn poll_timeout(&self) -> Instant {
+        if self.inbound.has_unread_bundles() {
+            return Instant::ZERO;
+        }
         let EmulatorConfig { profile, core, tick, .. } = &self.config;
         let next_read =
             self.woke_at + (profile.downlink.delay + core.get_min_delay()).min(MAX_READ_INTERVAL);

@@ -1,6 +1,6 @@
 //! From the peer to the real socket: the uplink, then bundling.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::UdpSocket;
 
 use bytes::BytesMut;
@@ -25,6 +25,8 @@ pub struct Outbound {
     now: Instant,
     /// At most one bundle per destination link.
     pending: BTreeMap<LinkId, Bundle>,
+    /// The deadline of each pending bundle.
+    deadlines: BTreeSet<(Instant, LinkId)>,
     transmitter: Transmitter,
 }
 
@@ -33,7 +35,6 @@ struct Bundle {
     route: Route,
     /// Each payload, with the time at which it is to leave the core.
     packets: Vec<(Instant, BytesMut)>,
-    deadline: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +51,7 @@ impl Outbound {
             uplink: Link::new(config.profile.uplink, rate, seed),
             now: Instant::ZERO,
             pending: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
             transmitter: Transmitter::default(),
         }
     }
@@ -68,8 +70,8 @@ impl Outbound {
     pub fn poll_timeout(&self, config: &EmulatorConfig) -> Instant {
         let min_delay = config.profile.uplink.delay + config.core.get_min_delay();
         let slack = (min_delay - TRANSIT_MARGIN - config.tick).min(MAX_BUNDLING_TIME);
-        let deadlines = self.pending.values().map(|bundle| bundle.deadline);
-        deadlines.fold(self.uplink.get_next_departure() + slack, Instant::min)
+        let deadline = self.deadlines.first().map_or(Instant::NEVER, |(deadline, _)| *deadline);
+        deadline.min(self.uplink.get_next_departure() + slack)
     }
 
     /// Bundles the packets that have left the uplink's queue, and sends the bundles that are due.
@@ -86,16 +88,21 @@ impl Outbound {
             let route = Route { source: packet.source, destination: packet.destination, side };
             let arrival = exit_time + config.core.get_delay(config.link, link);
             let deadline = (arrival - TRANSIT_MARGIN - config.tick).min(now + MAX_BUNDLING_TIME);
-            let create_bundle = || Bundle { route, packets: Vec::new(), deadline };
-            let bundle = self.pending.entry(link).or_insert_with(create_bundle);
+            let bundle = self.pending.entry(link).or_insert_with(|| {
+                self.deadlines.insert((deadline, link));
+                Bundle { route, packets: Vec::new() }
+            });
             if bundle.route != route || bundle.packets.len() == MAX_PACKET_COUNT {
-                let bundle = std::mem::replace(bundle, create_bundle());
+                let bundle = std::mem::replace(bundle, Bundle { route, packets: Vec::new() });
                 self.transmitter.send_bundle(link, &bundle, socket, config);
             }
             bundle.packets.push((arrival, packet.payload));
         }
-        for (link, bundle) in self.pending.extract_if(.., |_, bundle| bundle.deadline <= now) {
-            self.transmitter.send_bundle(link, &bundle, socket, config);
+        while let Some(&(_, link)) = self.deadlines.first().filter(|entry| entry.0 <= now) {
+            self.deadlines.pop_first();
+            if let Some(bundle) = self.pending.remove(&link) {
+                self.transmitter.send_bundle(link, &bundle, socket, config);
+            }
         }
     }
 }
