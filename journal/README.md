@@ -18,9 +18,10 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Video layers](video-layers.md) | Which layer structure, rate control and ingest? |
 | [Ingest timing](ingest-timing.md) | How does a feed change its streams, timing and colour without a reconnect? |
 | [RTMP ingest](rtmp-ingest.md) | Why is the RTMP server written from the specification, and how does Enhanced RTMP reach ffmpeg 5.1? |
-| [Viewer limits](viewer-limits.md) | How is typed text read, and which limit applies after a restart? |
+| [Viewer limits](viewer-limits.md) | How is typed text read, which limit and count apply after a restart, and how low may a limit be? |
 | [Reachability](reachability.md) | How does a node outlast moved origins, several addresses, stalled clients and failed writes? |
 | [Monitoring](monitoring.md) | How do the dashboard, the player and the report count what does not work? |
+| [Forwarded requests](forwarded-requests.md) | How is a control request through a local proxy recognized? |
 | [Cost per peer](cost-per-peer.md) | Where do a node's CPU time and memory go? |
 | [Simulator](simulator.md) | How does a parallel simulation stay deterministic? |
 | [Evaluation](evaluation.md) | On which audiences is the protocol measured, and against which optimum? |

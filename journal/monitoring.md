@@ -39,6 +39,35 @@ A sum carries the number of origins that it covers and lacks. That one pair desc
 a publisher, a publisher without an origin, and every case between them. The playout reports no skips
 before its first chunk, so a viewer that has played nothing for 10 s counts 50 of them.
 
+### An origin's cost
+An origin summed all reports for each publisher's total, and scanned them once a second for expiry. One thread, the `dev`
+profile, 100 rounds in which every viewer reports; the range of three runs on a loaded machine:
+
+| Table | Viewers | Per report | Per total | Per second |
+|---|---|---|---|---|
+| Scanned | 4,000 | 59 to 68 ns | 43 µs | 52 to 53 µs |
+| | 20,000 | 109 to 122 ns | 245 to 275 µs | 320 to 349 µs |
+| A running sum, and a tree ordered by expiry | 4,000 | 484 to 628 ns | below 1 µs | 1 to 2 µs |
+| | 20,000 | 679 to 948 ns | 1 µs | 2 µs |
+| **A running sum for each second's reports, which expires as a whole** | 4,000 | 19 to 22 ns | 3 to 4 µs | 3 to 4 µs |
+| | 20,000 | 23 to 24 ns | 4 µs | 3 to 4 µs |
+
+The tree was the first guess, and it cost more CPU than the scans: at 5,000 reports a second, about 4 ms against 1.2 ms.
+The batches take 0.13 ms, and a mass expiry costs nothing extra.
+
+### Missing origins
+The core counted the origins whose addresses it had, so one whose name never resolved was not missing. The resolver now
+lists such an origin with the unspecified address, and the core counts the entry and then drops it. A separate count in
+`StreamDescriptor` would have been a second value to keep consistent in `set_origins`, and a break for every embedder.
+
+The pair of covered and missing origins does not describe every case after all. With one of two origins dead, the other
+shows "1 of 2", exactly as without a publisher, and its page blamed the publisher. The status now also has the number of
+publishers that report.
+
+## The dashboard's state
+The header came from the phase, and `/health` had a second rule for a frozen picture, so the two disagreed. Copying the rule
+into the page would have lasted until the next one. The page now reads `/health`, and shows its reason whenever it fails.
+
 ## The player
 A list of the causes of a frozen picture cannot be complete: the viewer does not know that the browser's
 decoder has stopped. "Live" now needs evidence from the video element: its position and its frame count

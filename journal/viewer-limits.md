@@ -45,8 +45,55 @@ limits, so a flag given once is never made permanent.
 A limit that cannot be saved still applies, and the response says so: refusing it would keep a viewer with
 a full disk relaying. A damaged file stops the start, since ignoring it would drop the limits unnoticed.
 
-The bytes counted against the quota are not saved. The quota has no period, so a saved count would end
-relaying for all later matches.
+So does a file that cannot be reached. The first version asked `Path::exists`, which answers false for a directory that
+cannot be searched and for a dangling link, and the search for a free file on port 0 took any error for "none". Only
+"no such file" and "not a directory" now mean that nothing was saved.
+
+## The quota's count
+
+At first the count was not saved, because the quota has no period and a saved count ends relaying for all later
+matches. That protected the overlay at the fan's cost: a viewer that a service manager restarts spent the quota again
+each time.
+
+| Option | Assessment |
+|---|---|
+| A count per broadcast | A viewer cannot name the broadcast before an origin answers, and data plans span matches. |
+| A calendar month | Plans renew on any day, so the default would be wrong for most. |
+| Reset when the quota changes | Raising 5 GB to 6 GB would allow 11 GB. |
+| **One count until the user resets it** | Chosen. It errs toward sending less, and the page says when relaying has stopped. |
+
+The count has its own file. The previous release refuses an unknown key in the file of limits, and a periodic write
+would undo a user's edit or deletion of it.
+
+| When to write | Cost for 5 GB at 8 Mbit/s | After a crash |
+|---|---|---|
+| On exit only | 1 write | The whole run is lost. |
+| Every second | 5,000 writes, and more for as long as the viewer runs | 1 s is lost. |
+| Ahead of use, by 1 % | 100 writes | Each crash charges up to 50 MB that were not sent. |
+| **At each 0.1 %, at the quota and on exit** | 1,000 writes | At most 5 MB and 1 s are lost. |
+
+These rows are computed, and only the last was built.
+
+## The lowest upload limit
+
+Since the limit covers control traffic too, `2` typed for 2 Mbit/s starved the viewer's handshakes, and the page blamed
+the firewall. Real processes on loopback, one origin, 60 s, three runs with 0, 8 and 9 further relays:
+
+| Limit, kbit/s | Chunks played, of 295 | Layers at the end | Sent, kbit/s |
+|---|---|---|---|
+| 2 | 0 | 0 | 1 |
+| 5 | 0 to 46 | 0 | 3 |
+| 10 | 271 to 295 | 2 to 4 | 7 to 8 |
+| 20 | 286 to 295 | 5 | 9 to 15 |
+| 30 | 295 | 5 | 9 to 21 |
+| 50 | 295 | 5 | 11 to 19 |
+
+Loopback has no loss and no churn, so 30 is a lower bound. The minimum is 50 kbit/s, the uplink from which the checker
+holds a viewer to promise 3. Exempting control traffic from the limit would have made the cap false again.
+
+A flag or a configuration with less is refused, because raising it would exceed what the user has just asked for. The
+check runs when a viewer starts, not in the flag's parser, so an origin that shares the file still starts. A saved limit
+is raised with a warning: the page wrote it, and without a running viewer there is no page to correct it in.
 
 ## Which file
 
