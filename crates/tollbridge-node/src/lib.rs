@@ -36,7 +36,7 @@ pub use node::Node;
 pub use playout::{ChunkReader, ChunkReport};
 pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};
-pub use socket::{DatagramBatch, DatagramSocket, UdpSocket};
+pub use socket::{DatagramBatch, DatagramSocket, SendThreads, UdpSocket};
 pub use tollbridge_proto as proto;
 
 /// Returns the configuration of a viewer of `descriptor`: a new key, no token and no limits.

@@ -41,6 +41,8 @@ const MAX_ROUND_TIME: Duration = Duration::from_micros(500);
 const WORKER_TICK: Duration = Duration::from_millis(2);
 /// A standby whose source yields no chunk for this long cannot take over, and reports a stall.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The event loop cannot keep more send threads busy.
+const MAX_SEND_THREAD_COUNT: usize = 2;
 const COMMAND_QUEUE_LENGTH: usize = 64;
 
 /// One peer on one socket.
@@ -73,7 +75,7 @@ pub struct Node<S = UdpSocket> {
 
 impl<S: DatagramSocket> Node<S> {
     /// Creates a node that will run the peer described by `config` on `socket`.
-    pub fn new(config: PeerConfig, socket: S) -> io::Result<Self> {
+    pub fn new(config: PeerConfig, mut socket: S) -> io::Result<Self> {
         let (wake_sender, wake_receiver) = UnixDatagram::pair()?;
         wake_sender.set_nonblocking(true)?;
         wake_receiver.set_nonblocking(true)?;
@@ -83,7 +85,8 @@ impl<S: DatagramSocket> Node<S> {
         let limits = config.limits;
         let seed = crate::generate_random_bytes()?;
         let now = read_clock();
-        let workers = (config.role == Role::Origin).then(Workers::start).transpose()?;
+        let workers =
+            (config.role == Role::Origin).then(|| start_threads(&mut socket)).transpose()?;
         let mut peer = Peer::new(config, seed, now);
         peer.set_worker_count(workers.as_ref().map_or(0, Workers::get_thread_count));
         Ok(Self {
@@ -306,6 +309,15 @@ impl<S: DatagramSocket> Node<S> {
             Command::Drain => self.start_drain(),
         }
     }
+}
+
+/// Spreads an origin's send calls and key exchanges over the cores that the process may use.
+fn start_threads(socket: &mut impl DatagramSocket) -> io::Result<Workers> {
+    let core_count = std::thread::available_parallelism()?.get();
+    if core_count > 1 {
+        socket.start_send_threads((core_count / 2).min(MAX_SEND_THREAD_COUNT))?;
+    }
+    Workers::start(core_count as u32)
 }
 
 impl<S> Drop for Node<S> {

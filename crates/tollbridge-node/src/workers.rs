@@ -40,9 +40,8 @@ struct Queue {
 }
 
 impl Workers {
-    /// Starts one thread for every two cores that the process may use, and at least one.
-    pub(crate) fn start() -> io::Result<Self> {
-        let core_count = std::thread::available_parallelism()?.get() as u32;
+    /// Starts one thread for every two of `core_count` cores, and at least one.
+    pub(crate) fn start(core_count: u32) -> io::Result<Self> {
         let (sender, results) = mpsc::channel();
         let workers = Self {
             shared: Arc::default(),

@@ -1,7 +1,9 @@
 //! The datagram socket beneath the event loop.
 
 mod reply_addresses;
+mod send_threads;
 mod udp;
+mod udp_sender;
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,12 +11,13 @@ use std::os::fd::BorrowedFd;
 
 use tollbridge_proto::{Duration, Instant};
 
+pub use send_threads::SendThreads;
 pub use udp::UdpSocket;
 
 /// What a [`Node`](crate::Node) sends and receives through: a [`UdpSocket`], or a link emulator.
 ///
 /// Each iteration of the loop calls [`receive`](Self::receive), then [`send`](Self::send) any
-/// number of times, then [`flush`](Self::flush). No method may block.
+/// number of times, then [`flush`](Self::flush). No method may wait for the network.
 pub trait DatagramSocket {
     /// Passes the datagrams that have arrived to `handle_datagram`, oldest first, each with its
     /// arrival time and source. It may stop early to bound the work of one call.
@@ -29,6 +32,11 @@ pub trait DatagramSocket {
 
     /// Ends one iteration's calls to [`send`](Self::send).
     fn flush(&mut self, _now: Instant) {}
+
+    /// Moves the send calls to `thread_count` threads, which is not 0, if the socket can.
+    fn start_send_threads(&mut self, _thread_count: usize) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Returns a descriptor that is readable when a datagram has arrived. A socket without one
     /// must ask for each [`receive`](Self::receive) through [`poll_timeout`](Self::poll_timeout).

@@ -1,15 +1,17 @@
 //! A kernel UDP socket with segmentation offload and receive timestamps.
 
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use quinn_udp::RecvMeta;
 use socket2::{Domain, Socket, Type};
 use tollbridge_proto::{Duration, Instant};
 
 use super::reply_addresses::ReplyAddresses;
-use super::{DatagramBatch, DatagramSocket};
+use super::udp_sender::UdpSender;
+use super::{DatagramBatch, DatagramSocket, SendThreads};
 use crate::clock::{read_clock, read_unix_time};
 
 /// Requested size of each kernel buffer: 30 ms at 1 Gbit/s. The kernel caps it at
@@ -32,8 +34,9 @@ const EPHEMERAL_PORT_REPLY_DURATION: Duration = Duration::from_secs(1);
 /// from the address at which that peer's datagrams arrive.
 #[derive(Debug)]
 pub struct UdpSocket {
-    socket: std::net::UdpSocket,
-    state: UdpSocketState,
+    socket: Arc<std::net::UdpSocket>,
+    sender: UdpSender,
+    send_threads: Option<SendThreads>,
     local_address: SocketAddr,
     reply_addresses: ReplyAddresses,
     receive_buffer: Vec<u8>,
@@ -55,9 +58,10 @@ impl UdpSocket {
         socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
         socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
         socket.bind(&address.into())?;
-        let socket = std::net::UdpSocket::from(socket);
+        let socket = Arc::new(std::net::UdpSocket::from(socket));
         Ok(Self {
-            state: UdpSocketState::new((&socket).into())?,
+            sender: UdpSender::new(&socket)?,
+            send_threads: None,
             local_address: socket.local_addr()?,
             socket,
             reply_addresses: ReplyAddresses::new(match address.port() {
@@ -96,11 +100,11 @@ impl UdpSocket {
         let mut slots: [IoSliceMut<'_>; SLOT_COUNT] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut messages = [RecvMeta::default(); SLOT_COUNT];
-        let message_count = match self.state.recv((&self.socket).into(), &mut slots, &mut messages)
-        {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(0),
-            result => result?,
-        };
+        let message_count =
+            match self.sender.get_state().recv((&self.socket).into(), &mut slots, &mut messages) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(0),
+                result => result?,
+            };
 
         // Kernel timestamps are on the wall clock, so only their age is used.
         let (now, unix_time) = (read_clock(), read_unix_time());
@@ -118,32 +122,6 @@ impl UdpSocket {
             }
         }
         Ok(message_count)
-    }
-
-    fn send_batch(&self, batch: DatagramBatch<'_>, src_ip: Option<IpAddr>) -> io::Result<()> {
-        let mut destination = batch.destination;
-        match (destination.ip(), self.local_address) {
-            (IpAddr::V4(ip), SocketAddr::V6(_)) => destination.set_ip(ip.to_ipv6_mapped().into()),
-            (IpAddr::V6(_), SocketAddr::V4(_)) => return Ok(()),
-            _ => {}
-        }
-        let max_bytes = batch.datagram_bytes * self.state.max_gso_segments();
-        batch.contents.chunks(max_bytes).try_for_each(|contents| {
-            let segment_size = Some(batch.datagram_bytes);
-            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip };
-            self.state.try_send((&self.socket).into(), &transmit)
-        })
-    }
-
-    /// Sends `batch` from the address that the kernel picks, after its reply address has failed.
-    fn resend_batch(&mut self, batch: DatagramBatch<'_>, error: &io::Error) -> io::Result<()> {
-        self.reply_addresses.remove_entry(batch.destination);
-        if error.kind() == io::ErrorKind::InvalidInput {
-            // A source that has left the host gives `EINVAL`, on which `quinn_udp` turns
-            // segmentation offload off for good.
-            self.state = UdpSocketState::new((&self.socket).into())?;
-        }
-        self.send_batch(batch, None)
     }
 }
 
@@ -163,17 +141,29 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>) {
-        use io::ErrorKind::{AddrNotAvailable, InvalidInput, NetworkUnreachable};
         let source_ip = self.reply_addresses.get_local_ip(now, batch.destination);
-        let result = self.send_batch(batch, source_ip).or_else(|error| match error.kind() {
-            AddrNotAvailable | InvalidInput | NetworkUnreachable if source_ip.is_some() => {
-                self.resend_batch(batch, &error)
-            }
-            _ => Err(error),
-        });
-        if let Err(error) = result {
-            tracing::debug!(%error, destination = %batch.destination, "send failed");
+        if let Some(threads) = &mut self.send_threads {
+            threads.queue_batch(batch, source_ip);
+        } else if !self.sender.send_batch(batch, source_ip) {
+            self.reply_addresses.remove_entry(batch.destination);
         }
+    }
+
+    fn flush(&mut self, _now: Instant) {
+        if let Some(threads) = &mut self.send_threads {
+            threads.flush();
+        }
+    }
+
+    fn start_send_threads(&mut self, thread_count: usize) -> io::Result<()> {
+        let create_sender = |_| {
+            let mut sender = UdpSender::new(&self.socket)?;
+            // An unusable reply address lasts until its peer's next datagram, or its session's end.
+            Ok(move |batch: DatagramBatch<'_>, source_ip| _ = sender.send_batch(batch, source_ip))
+        };
+        let senders = (0..thread_count).map(create_sender).collect::<io::Result<_>>()?;
+        self.send_threads = Some(SendThreads::start(senders)?);
+        Ok(())
     }
 
     fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>> {
@@ -187,6 +177,8 @@ impl DatagramSocket for UdpSocket {
 
 #[cfg(test)]
 mod tests {
+    use std::net::IpAddr;
+
     use super::*;
 
     #[test]
@@ -214,8 +206,14 @@ mod tests {
 
     #[test]
     fn reply_leaves_from_the_address_that_the_request_arrived_at() {
-        for server_ip in [IpAddr::V4(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
+        let server_ips = [IpAddr::V4(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()];
+        for (server_ip, has_threads) in
+            server_ips.into_iter().flat_map(|ip| [(ip, false), (ip, true)])
+        {
             let mut server = UdpSocket::bind((server_ip, 0).into()).unwrap();
+            if has_threads {
+                server.start_send_threads(2).unwrap();
+            }
             let mut client = bind_loopback();
             for last_octet in [2, 3] {
                 let address = ([127, 0, 0, last_octet], server.get_local_address().port()).into();
@@ -235,7 +233,7 @@ mod tests {
             let mut server = UdpSocket::bind_any().unwrap();
             let mut client = UdpSocket::bind(client_address.parse().unwrap()).unwrap();
             let (address, segment_count) =
-                (client.get_local_address(), server.state.max_gso_segments());
+                (client.get_local_address(), server.sender.get_state().max_gso_segments());
             server.reply_addresses.record_arrival(
                 read_clock(),
                 address,
@@ -243,7 +241,7 @@ mod tests {
             );
             send_batch(&mut server, address, &[7; 2000], 1000);
             assert_eq!(receive_datagrams(&mut client, 2)[0].1.ip(), address.ip());
-            assert_eq!(server.state.max_gso_segments(), segment_count);
+            assert_eq!(server.sender.get_state().max_gso_segments(), segment_count);
         }
     }
 
@@ -253,6 +251,7 @@ mod tests {
 
     fn send_batch(socket: &mut UdpSocket, destination: SocketAddr, contents: &[u8], size: usize) {
         socket.send(read_clock(), DatagramBatch { destination, contents, datagram_bytes: size });
+        socket.flush(read_clock());
     }
 
     fn receive_datagrams(

@@ -194,6 +194,10 @@ impl DatagramSocket for EmulatedSocket {
         self.outbound.send_departed(now, self.state.side, &self.socket, &self.config);
     }
 
+    fn start_send_threads(&mut self, thread_count: usize) -> io::Result<()> {
+        self.outbound.start_send_threads(&self.socket, thread_count)
+    }
+
     fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>> {
         None
     }

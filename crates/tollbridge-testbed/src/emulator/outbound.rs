@@ -1,11 +1,12 @@
 //! From the peer to the real socket: the uplink, then bundling.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::UdpSocket;
 
 use bytes::BytesMut;
 use tollbridge_netem::{Link, LinkId, SeedPurpose, derive_seed};
-use tollbridge_node::read_clock;
+use tollbridge_node::{DatagramBatch, SendThreads, read_clock};
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
 use super::bundle::{Header, MAX_PACKET_COUNT, Route, encode_packet};
@@ -42,6 +43,7 @@ struct Transmitter {
     /// Packets sent so far, by destination link.
     sequences: BTreeMap<LinkId, u32>,
     buffer: Vec<u8>,
+    threads: Option<SendThreads>,
 }
 
 impl Outbound {
@@ -54,6 +56,20 @@ impl Outbound {
             deadlines: BTreeSet::new(),
             transmitter: Transmitter::default(),
         }
+    }
+
+    pub fn start_send_threads(
+        &mut self,
+        socket: &UdpSocket,
+        thread_count: usize,
+    ) -> io::Result<()> {
+        let create_sender = |_| {
+            let socket = socket.try_clone()?;
+            Ok(move |batch: DatagramBatch<'_>, _| send_datagram(&socket, batch))
+        };
+        let senders = (0..thread_count).map(create_sender).collect::<io::Result<_>>()?;
+        self.transmitter.threads = Some(SendThreads::start(senders)?);
+        Ok(())
     }
 
     pub fn set_rate(&mut self, now: Instant, rate: Bitrate) {
@@ -104,6 +120,9 @@ impl Outbound {
                 self.transmitter.send_bundle(link, &bundle, socket, config);
             }
         }
+        if let Some(threads) = &mut self.transmitter.threads {
+            threads.flush();
+        }
     }
 }
 
@@ -124,7 +143,16 @@ impl Transmitter {
         for (arrival, payload) in &bundle.packets {
             encode_packet(&mut self.buffer, *arrival, payload);
         }
-        // The receiver counts a failed send as a gap in the sequence.
-        let _ = socket.send_to(&self.buffer, address);
+        let (contents, datagram_bytes) = (&self.buffer, self.buffer.len());
+        let batch = DatagramBatch { destination: address, contents, datagram_bytes };
+        match &mut self.threads {
+            Some(threads) => threads.queue_batch(batch, None),
+            None => send_datagram(socket, batch),
+        }
     }
+}
+
+fn send_datagram(socket: &UdpSocket, batch: DatagramBatch<'_>) {
+    // The receiver counts a failed send as a gap in the sequence.
+    let _ = socket.send_to(batch.contents, batch.destination);
 }
