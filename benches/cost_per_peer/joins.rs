@@ -16,7 +16,7 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_IP: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 
 /// A socket for which the node never waits, so that one thread can drive many nodes.
-struct PolledSocket(UdpSocket);
+pub struct PolledSocket(UdpSocket);
 
 struct Joiner {
     node: Node<PolledSocket>,
@@ -53,13 +53,17 @@ pub fn run_joins(descriptor: &StreamDescriptor, rate: u32, duration: Duration) -
     })
 }
 
+/// Returns a viewer of the base layer that does not relay.
+pub fn create_polled_viewer(descriptor: &StreamDescriptor, ip: Ipv4Addr) -> Node<PolledSocket> {
+    let mut config = create_viewer_config(descriptor.clone()).unwrap();
+    (config.limits.relay, config.limits.max_layer_count) = (false, 1);
+    Node::new(config, PolledSocket(UdpSocket::bind((ip, 0).into()).unwrap())).unwrap()
+}
+
 impl Joiner {
     fn new(descriptor: &StreamDescriptor, index: u32, due_at: std::time::Instant) -> Self {
-        let mut config = create_viewer_config(descriptor.clone()).unwrap();
-        config.limits.relay = false;
         let ip = Ipv4Addr::from_bits(FIRST_IP.to_bits() + index);
-        let socket = PolledSocket(UdpSocket::bind((ip, 0).into()).unwrap());
-        Self { node: Node::new(config, socket).unwrap(), due_at, is_leaving: false }
+        Self { node: create_polled_viewer(descriptor, ip), due_at, is_leaving: false }
     }
 
     /// Runs one iteration, and returns whether the node still runs.

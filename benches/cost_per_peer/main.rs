@@ -1,23 +1,28 @@
 //! CPU and memory of real node processes on loopback:
-//! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload]`.
+//! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]`.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
 #![allow(clippy::unwrap_used)]
 
+mod crowd;
 #[allow(dead_code)]
 #[path = "../../crates/tollbridge/tests/cli/harness.rs"]
 mod harness;
 mod joins;
 
 use std::fs;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use harness::{NodeProcess, Stream};
 use tollbridge_node::files::Descriptor;
+use tollbridge_proto::StreamDescriptor;
 
 const WARM_UP_TIME: Duration = Duration::from_secs(30);
 const MEASUREMENT_TIME: Duration = Duration::from_secs(20);
 const JOINS_PER_SECOND: u32 = 1_000;
+const RUSH_VIEWER_COUNT: u32 = 4_000;
+const RUSH_JOINS_PER_SECOND: u32 = 2_000;
 
 /// The totals of one process at one moment.
 struct Sample {
@@ -53,7 +58,7 @@ fn main() {
     println!(
         "case                    nodes  in Mbit/s out Mbit/s  CPU %  wait %  wakes/s  peak MiB  anon MiB  skips"
     );
-    let cases: [(&str, fn()); 5] = [
+    let cases: [(&str, fn()); 6] = [
         ("viewer", measure_viewers),
         ("relay", measure_relay),
         ("origin", || measure_origin(205, false)),
@@ -61,6 +66,7 @@ fn main() {
         // viewers.
         ("joins", || measure_origin(50, true)),
         ("overload", || measure_origin(205, true)),
+        ("rush", measure_rush),
     ];
     for (name, measure_case) in cases {
         if names.is_empty() || names.iter().any(|selected| selected == name) {
@@ -110,22 +116,60 @@ fn measure_origin(viewer_count: u8, has_joins: bool) {
         return print_mean("its children", &usages[1..]);
     }
 
-    let descriptor = Descriptor::load(stream.get_path("stream.toml").to_str().unwrap()).unwrap();
-    let descriptor = descriptor.resolve_origins().unwrap();
+    let descriptor = load_descriptor(&stream);
     let mut join_times = Vec::new();
     let usages = measure_nodes(&nodes, || {
         join_times = joins::run_joins(&descriptor, JOINS_PER_SECOND, MEASUREMENT_TIME)
     });
     print_mean("origin during joins", &usages[..1]);
     print_mean("its children", &usages[1..]);
+    print_joins(join_times, JOINS_PER_SECOND);
+}
+
+/// One origin sends 1 Gbit/s to 4,000 viewers, first alone and then while more come and go. It
+/// needs about 8 cores and 16,000 file descriptors.
+fn measure_rush() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = stream.start_origin(0, "");
+    let _publisher = stream.start_publisher("--layer-kbps 225,700,1400,2600,4500");
+    let descriptor = load_descriptor(&stream);
+    crowd::run_crowd(&descriptor, RUSH_VIEWER_COUNT, |counts| {
+        let measure_origin = |name: &str, run_load: &dyn Fn()| {
+            let first_threads = read_threads(&origin);
+            counts.played_count.store(0, Ordering::Relaxed);
+            counts.skipped_count.store(0, Ordering::Relaxed);
+            let started_at = Instant::now();
+            print_mean(name, &measure_nodes(std::slice::from_ref(&origin), run_load));
+            for ((name, first), (_, last)) in first_threads.iter().zip(read_threads(&origin)) {
+                let percent =
+                    (last[0] - first[0]) as f64 / 1e7 / started_at.elapsed().as_secs_f64();
+                print!("{name} {percent:.1} %, ");
+            }
+            println!("{:?} chunks played, {:?} skipped", counts.played_count, counts.skipped_count);
+        };
+        std::thread::sleep(WARM_UP_TIME);
+        measure_origin("origin of 4,000", &wait_for_measurement);
+        measure_origin("the same during joins", &|| {
+            let join_times = joins::run_joins(&descriptor, RUSH_JOINS_PER_SECOND, MEASUREMENT_TIME);
+            print_joins(join_times, RUSH_JOINS_PER_SECOND);
+        });
+    });
+}
+
+fn load_descriptor(stream: &Stream) -> StreamDescriptor {
+    let descriptor = Descriptor::load(stream.get_path("stream.toml").to_str().unwrap()).unwrap();
+    descriptor.resolve_origins().unwrap()
+}
+
+fn print_joins(mut join_times: Vec<Duration>, rate: u32) {
     join_times.sort();
-    let offered_count = JOINS_PER_SECOND * MEASUREMENT_TIME.as_secs() as u32;
+    let offered_count = rate * MEASUREMENT_TIME.as_secs() as u32;
     let get_percentile = |percent| join_times.get(join_times.len() * percent / 100);
     println!(
-        "{} of {offered_count} joins admitted, at {JOINS_PER_SECOND} a second: p50 {:.0?}, p99 {:.0?}",
+        "{} of {offered_count} joins admitted, at {rate} a second: p50 {:.0?}, p99 {:.0?}",
         join_times.len(),
-        get_percentile(50).unwrap(),
-        get_percentile(99).unwrap(),
+        get_percentile(50).unwrap_or(&Duration::MAX),
+        get_percentile(99).unwrap_or(&Duration::MAX),
     );
 }
 
@@ -172,11 +216,7 @@ fn measure_nodes(nodes: &[NodeProcess], run_load: impl FnOnce()) -> Vec<Usage> {
 fn take_sample(node: &NodeProcess) -> Sample {
     let counters = node.get_status().counters;
     let (mut cpu_ns, mut run_queue_ns, mut wake_count) = (0, 0, 0);
-    for task in fs::read_dir(format!("/proc/{}/task", node.get_process_id())).unwrap() {
-        // Time on a CPU, in user and kernel mode; time in the run queue; number of time slices.
-        let text = fs::read_to_string(task.unwrap().path().join("schedstat")).unwrap();
-        let fields: Vec<u64> =
-            text.split_whitespace().map(|field| field.parse().unwrap()).collect();
+    for (_, fields) in read_threads(node) {
         cpu_ns += fields[0];
         run_queue_ns += fields[1];
         wake_count += fields[2];
@@ -191,6 +231,21 @@ fn take_sample(node: &NodeProcess) -> Sample {
         received_bytes: counters.received_bytes,
         skip_count: counters.skipped_chunk_count,
     }
+}
+
+/// Returns each thread's name, and its time on a CPU, in user and kernel mode, its time in the run
+/// queue, and its number of time slices.
+fn read_threads(node: &NodeProcess) -> Vec<(String, Vec<u64>)> {
+    let read_thread = |task: std::io::Result<fs::DirEntry>| {
+        let directory = task.unwrap().path();
+        let [name, times] =
+            ["comm", "schedstat"].map(|file| fs::read_to_string(directory.join(file)).unwrap());
+        (name.trim().into(), times.split_whitespace().map(|field| field.parse().unwrap()).collect())
+    };
+    fs::read_dir(format!("/proc/{}/task", node.get_process_id()))
+        .unwrap()
+        .map(read_thread)
+        .collect()
 }
 
 fn read_memory_mib(node: &NodeProcess, key: &str) -> f64 {

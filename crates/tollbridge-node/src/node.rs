@@ -11,8 +11,8 @@ use tollbridge_proto::inbox::{
 };
 use tollbridge_proto::session::MAX_INITIATION_AGE;
 use tollbridge_proto::{
-    Duration, Event, Instant, Peer, PeerConfig, Phase, PlaintextHook, Role, StandardSuite, Status,
-    ViewerLimits,
+    Duration, Event, Instant, Load, Peer, PeerConfig, Phase, PlaintextHook, Role, StandardSuite,
+    Status, ViewerLimits,
 };
 
 use crate::batcher::Batcher;
@@ -69,6 +69,8 @@ pub struct Node<S = UdpSocket> {
     busy_until: Instant,
     /// At a publisher, until when the source counts as delivering.
     source_expires_at: Instant,
+    /// The total time outside the wait.
+    busy_time: Duration,
     has_unsent_datagrams: bool,
     is_draining: bool,
 }
@@ -104,6 +106,7 @@ impl<S: DatagramSocket> Node<S> {
             woke_at: Instant::ZERO,
             busy_until: Instant::ZERO,
             source_expires_at: now + SOURCE_TIMEOUT,
+            busy_time: Duration::ZERO,
             has_unsent_datagrams: true,
             is_draining: false,
         })
@@ -142,12 +145,13 @@ impl<S: DatagramSocket> Node<S> {
         self.send_datagrams();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
         let is_drained = self.is_draining && self.peer.is_drained();
+        self.busy_time += read_clock() - self.woke_at;
         Ok(!has_ended && !is_drained)
     }
 
     /// Returns a snapshot of the peer.
     pub fn get_status(&self) -> Status {
-        let status = self.peer.get_status(self.now);
+        let status = Status { load: self.get_load(), ..self.peer.get_status(self.now) };
         let is_unable = status.phase == Phase::Standby && self.now >= self.source_expires_at;
         Status { phase: if is_unable { Phase::Stalled } else { status.phase }, ..status }
     }
@@ -320,9 +324,23 @@ fn start_threads(socket: &mut impl DatagramSocket) -> io::Result<Workers> {
     Workers::start(core_count as u32)
 }
 
+impl<S> Node<S> {
+    fn get_load(&self) -> Load {
+        let workers = self.workers.as_ref();
+        Load {
+            loop_busy_us: self.busy_time.as_micros(),
+            worker_count: workers.map_or(0, Workers::get_thread_count),
+            worker_busy_us: workers.map_or(0, |workers| workers.get_busy_time().as_micros()),
+            shed_datagram_count: self.inbox.get_dropped_count(),
+            handshakes: self.peer.get_handshake_counters(),
+        }
+    }
+}
+
 impl<S> Drop for Node<S> {
     fn drop(&mut self) {
-        let last_status = (self.peer.get_status(self.now), self.limits);
+        let last_status =
+            (Status { load: self.get_load(), ..self.peer.get_status(self.now) }, self.limits);
         self.handle.set_final_status(last_status);
     }
 }

@@ -63,6 +63,11 @@ impl Workers {
         self.thread_count
     }
 
+    /// Returns the time that the jobs of all taken results took.
+    pub(crate) fn get_busy_time(&self) -> Duration {
+        self.busy_time
+    }
+
     /// Returns whether the result of a job has not been taken yet.
     pub(crate) fn has_pending_jobs(&self) -> bool {
         self.pending_count > 0

@@ -34,7 +34,7 @@ pub use connection::PlaintextHook;
 pub use event::{Event, PlayedChunk, SkipReason, Transmit};
 pub use feed::{SigningPermission, SigningState};
 pub use role::Peer;
-pub use status::{Counters, Phase, Status, StripeStatus, TrafficBytes};
+pub use status::{Counters, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};
 pub use units::{Bitrate, Duration, Instant};
 

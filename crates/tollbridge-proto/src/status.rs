@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::LAYER_COUNT;
 use crate::audience::AudienceSummary;
+use crate::session::HandshakeCounters;
 
 /// The state of one peer. Rates count whole IP packets unless they are named as payload.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -52,6 +53,24 @@ pub struct Status {
     pub quota_used_bytes: u64,
     /// Totals since the start.
     pub counters: Counters,
+    /// The processor's load. The driver fills it in, because the peer reads no clock.
+    #[serde(default)]
+    pub load: Load,
+}
+
+/// Totals since the start of a node, whose rates show how near it is to its processor's limit.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Microseconds in which the event loop was not waiting for work.
+    pub loop_busy_us: u64,
+    /// Threads that run key exchanges. Only an origin has any.
+    pub worker_count: u32,
+    /// The sum of their busy microseconds.
+    pub worker_busy_us: u64,
+    /// Datagrams that were dropped because the event loop was behind.
+    pub shed_datagram_count: u64,
+    /// The handshakes that others have initiated.
+    pub handshakes: HandshakeCounters,
 }
 
 /// Where a peer is in its life cycle.

@@ -31,7 +31,7 @@ pub struct OriginLoad {
 
 impl OriginLoad {
     /// Summarizes `rows`, or returns `None` if there are none.
-    pub(super) fn compute(rows: &[OriginLoadRow]) -> Option<Self> {
+    pub fn compute(rows: &[OriginLoadRow]) -> Option<Self> {
         let get_share = |get_value: fn(&OriginLoadRow) -> f32, percent| {
             let values = rows.iter().map(|row| get_value(row).into());
             get_percentile(values, percent).map(|share| round_to(share, 3))

@@ -7,6 +7,7 @@
 mod config;
 mod error;
 mod keys;
+mod origin_load;
 mod peer;
 mod process;
 mod reader;

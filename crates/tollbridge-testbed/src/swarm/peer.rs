@@ -7,9 +7,10 @@ use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 
 use rustix::process::{Pid, Signal};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use tollbridge_netem::LinkId;
+use tollbridge_netem::records::OriginLoadRow;
 use tollbridge_node::publisher::{
     ChunkSource, PacedSyntheticSource, Publisher, Schedule, SourceError, SourceOutput,
 };
@@ -23,6 +24,7 @@ use tollbridge_proto::{
 };
 
 use super::config::StreamSettings;
+use super::origin_load::{LoadSample, read_cpu_seconds};
 use super::{Feed, SwarmError, keys};
 use crate::emulator::{EmulatedSocket, EmulatorConfig, EmulatorHealth, SharedMemory};
 
@@ -67,8 +69,11 @@ pub struct LayoutChange {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PeerSample {
     pub status: Status,
-    /// Since the previous sample.
+    /// Since the previous sample. An origin's is in `origin_load` instead, because its own thread
+    /// can be the limit on an idle host.
     pub health: EmulatorHealth,
+    /// Since the previous sample, without the time and the peer.
+    pub origin_load: Option<OriginLoadRow>,
     /// User and system time since the start.
     pub cpu_s: f64,
     /// Resident memory.
@@ -105,6 +110,7 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
         rustix::process::nice(VIEWER_NICE_INCREMENT)?;
     }
     let mut next_sample = read_clock() + SAMPLE_INTERVAL;
+    let mut load_sample = is_origin.then(|| LoadSample::take(node.get_status().load));
     let mut fault = None;
     while node.run_once()? {
         if fault != node.get_socket_mut().get_state().fault {
@@ -116,11 +122,11 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
         while next_sample <= now {
             next_sample += SAMPLE_INTERVAL;
             if next_sample > now {
-                send_sample(&mut node)?;
+                send_sample(&mut node, load_sample.as_mut())?;
             }
         }
     }
-    send_sample(&mut node)?;
+    send_sample(&mut node, load_sample.as_mut())?;
     node.get_socket_mut().drain_uplink();
     drop(node);
     service.wait_until_finished();
@@ -223,13 +229,22 @@ fn start_service(node: &Node<EmulatedSocket>) -> Result<Service, SwarmError> {
     Ok(service)
 }
 
-fn send_sample(node: &mut Node<EmulatedSocket>) -> Result<(), SwarmError> {
-    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+/// `load_sample` is an origin's previous one, which this call replaces.
+fn send_sample(
+    node: &mut Node<EmulatedSocket>,
+    load_sample: Option<&mut LoadSample>,
+) -> Result<(), SwarmError> {
+    let (status, mut health) = (node.get_status(), node.get_socket_mut().take_health());
+    let origin_load = load_sample.map(|sample| {
+        let previous = std::mem::replace(sample, LoadSample::take(status.load));
+        sample.build_row(&previous, &std::mem::take(&mut health))
+    });
     let resident_pages = procfs::process::Process::myself()?.statm()?.resident;
     send_message(&PeerMessage::Sample(Box::new(PeerSample {
-        status: node.get_status(),
-        health: node.get_socket_mut().take_health(),
-        cpu_s: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
+        status,
+        health,
+        origin_load,
+        cpu_s: read_cpu_seconds(ClockId::ProcessCPUTime),
         memory_kib: resident_pages * procfs::page_size() / 1024,
     })))
 }

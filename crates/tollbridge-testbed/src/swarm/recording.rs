@@ -7,8 +7,8 @@ use procfs::{CpuTime, CurrentSI, KernelStats};
 use sha2::{Digest, Sha256};
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::{
-    HostRow, LayerDigest, LayoutRow, PeerRole, PeerState, PlayerRecorder, ProcessUsage,
-    PublishedRow, RunRecords, Runner, StatusSampler, TimelineRow, TrafficRow,
+    HostRow, LayerDigest, LayoutRow, OriginLoadRow, PeerRole, PeerState, PlayerRecorder,
+    ProcessUsage, PublishedRow, RunRecords, Runner, StatusSampler, TimelineRow, TrafficRow,
 };
 use tollbridge_proto::stream::{Layout, get_chunk_at};
 use tollbridge_proto::{Duration, Instant, LAYER_COUNT};
@@ -29,6 +29,8 @@ pub struct Progress {
     pub viewer_count: usize,
     /// Lines of the player interfaces by their number of layers; index 0 counts the skips.
     pub layer_counts: [u64; LAYER_COUNT + 1],
+    /// The highest CPU share of the event loop of an origin on this host.
+    pub origin_cpu_share: Option<f32>,
 }
 
 impl fmt::Display for Progress {
@@ -42,7 +44,9 @@ impl fmt::Display for Progress {
              CPU {:3.0} %  lateness p99 {lateness_p99_ms:2} ms  drops {socket_drop_count}",
             self.viewer_count,
             cpu_share * 100.0,
-        )
+        )?;
+        self.origin_cpu_share
+            .map_or(Ok(()), |share| write!(formatter, "  origin {:3.0} %", share * 100.0))
     }
 }
 
@@ -69,6 +73,7 @@ pub struct Recording {
     cpu_time: CpuTime,
     /// The sums since the previous host sample.
     health: EmulatorHealth,
+    origin_cpu_share: Option<f32>,
     layer_counts: [u64; LAYER_COUNT + 1],
 }
 
@@ -88,6 +93,7 @@ impl Recording {
             next_host_sample: Instant::ZERO + HOST_SAMPLE_INTERVAL,
             cpu_time: KernelStats::current()?.total,
             health: EmulatorHealth::default(),
+            origin_cpu_share: None,
             layer_counts: Default::default(),
         })
     }
@@ -131,7 +137,8 @@ impl Recording {
         let is_present = |peer: &&PeerRecording| peer.player.is_some() && peer.stop_s.is_none();
         let viewer_count = self.peers.values().filter(is_present).count();
         let layer_counts = std::mem::take(&mut self.layer_counts);
-        Ok(Some(Progress { host, viewer_count, layer_counts }))
+        let origin_cpu_share = self.origin_cpu_share.take();
+        Ok(Some(Progress { host, viewer_count, layer_counts, origin_cpu_share }))
     }
 
     /// Returns the records of a run that ended at `now`.
@@ -164,8 +171,8 @@ impl Recording {
         self.records.timeline.push(row);
     }
 
-    fn record_output(&mut self, peer: u32, now_s: f64, output: Output) {
-        let Some(peer) = self.peers.get_mut(&peer) else { return };
+    fn record_output(&mut self, number: u32, now_s: f64, output: Output) {
+        let Some(peer) = self.peers.get_mut(&number) else { return };
         match (output, &mut peer.player) {
             (Output::Sample(sample), _) => {
                 let usage = ProcessUsage { cpu_s: sample.cpu_s, memory_kib: sample.memory_kib };
@@ -173,6 +180,15 @@ impl Recording {
                 peer.sampler.record_status(series, now_s, &sample.status, Some(usage));
                 self.health.lateness_ms += &sample.health.lateness_ms;
                 self.health.dropped_packet_count += sample.health.dropped_packet_count;
+                if let Some(row) = sample.origin_load {
+                    let share = self.origin_cpu_share.get_or_insert_default();
+                    *share = share.max(row.loop_cpu_share);
+                    self.records.origin_loads.push(OriginLoadRow {
+                        time_s: now_s,
+                        peer: number,
+                        ..row
+                    });
+                }
             }
             (
                 Output::Chunk(ChunkLine::Played { chunk, layers, base_received_ms }),

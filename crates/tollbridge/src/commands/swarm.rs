@@ -10,7 +10,7 @@ use anyhow::Context;
 use tollbridge_netem::Scenario;
 use tollbridge_netem::records::CountersRow;
 use tollbridge_proto::Duration;
-use tollbridge_testbed::check::assess_hosts;
+use tollbridge_testbed::check::{OriginLoad, assess_hosts};
 use tollbridge_testbed::swarm::{
     DEFAULT_BASE_PORT, DEFAULT_TICK, Feed, HostSet, SwarmConfig, SwarmOutcome, run_swarm,
 };
@@ -163,5 +163,18 @@ fn print_costs(SwarmOutcome { records, max_action_lateness, .. }: &SwarmOutcome)
     );
     if health.is_host_limited {
         eprintln!("warning: this host, not the links, was the limit; run fewer viewers on it");
+    }
+    let Some(load) = OriginLoad::compute(&records.origin_loads) else { return };
+    eprintln!(
+        "Origins: event loop {:.0} % at p50 and {:.0} % at most, handshake workers {:.0} % at most, \
+         input up to {} ms late, {} packets dropped",
+        load.loop_cpu_share_p50 * 100.0,
+        load.loop_cpu_share_max * 100.0,
+        load.worker_cpu_share_max * 100.0,
+        load.socket_wait_max_ms,
+        load.socket_drop_count,
+    );
+    if let Some(warning) = load.format_warning() {
+        eprintln!("warning: {warning}");
     }
 }
