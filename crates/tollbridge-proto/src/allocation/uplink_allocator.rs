@@ -2,67 +2,57 @@
 
 use smallvec::SmallVec;
 
+use super::child_table::{Child, ChildTable};
 use super::value::{self, SEED_VALUE};
+use crate::connection::{SessionMap, SessionTimers};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
-use crate::stream::{Layout, MAX_STRIPE_COUNT};
+use crate::stream::Layout;
 use crate::wire::{Bid, StripeSet};
-use crate::{Bitrate, Duration, Instant};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT};
 
 /// A subscription that is not renewed for this long ends, so that pushes stop without a message.
 /// The base layer's lasts twice as long, which outlasts a queue in the child's uplink.
 const CREDIT_DURATION: Duration = Duration::from_millis(2_400);
 
-/// One granted subscription.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Child {
-    pub id: SessionId,
-    pub stripe: u8,
-    pub value: u16,
-    /// Pushes start at this chunk. Without one, the child requests each segment.
-    pub first_chunk: Option<u32>,
-    /// Whether the child has stopped acknowledging, so that its credit has expired.
-    is_silent: bool,
-    is_relay: bool,
-    subtree_size: u16,
-    renewed_at: Instant,
-}
-
-impl Child {
-    /// Returns whether the child's credit covers `chunk`.
-    pub fn has_credit(&self, chunk: u32) -> bool {
-        (!self.is_silent || self.stripe == 0)
-            && self.first_chunk.is_some_and(|first_chunk| first_chunk <= chunk)
-    }
-}
-
 /// Children that have lost their subscriptions.
 pub type Revoked = SmallVec<[Child; 2]>;
 
-/// The children of one relay.
+/// The least valuable children whose removal would make room.
+#[derive(Debug, Default)]
+struct Selection {
+    subscriptions: SmallVec<[(SessionId, usize); 4]>,
+    /// The rate that the other children hold.
+    remaining: Bitrate,
+    highest_value: Option<u16>,
+}
+
+/// Grants, renews and ends the subscriptions of one relay.
 #[derive(Debug)]
 pub struct UplinkAllocator {
-    /// Indexed by stripe.
-    children: Vec<Vec<Child>>,
-    /// The stripes that each session holds, by session index.
-    stripes_by_session: Vec<StripeSet>,
+    children: ChildTable,
+    /// When the first subscription of each session expires, or earlier.
+    expiries: SessionTimers,
+    /// The held stripes for which each session is silent.
+    silent_stripes: SessionMap<StripeSet>,
     layout: Layout,
     granted: Bitrate,
     /// The value of the least valuable child, as of the last grant or update.
     lowest_value: Option<u16>,
-    /// Whether each stripe keeps a child that relays it, as at an origin.
-    is_seeding: bool,
+    grant_count: u32,
 }
 
 impl UplinkAllocator {
+    /// With `is_seeding`, each stripe keeps a child that relays it, as at an origin.
     pub fn new(is_seeding: bool) -> Self {
         Self {
-            children: vec![Vec::new(); MAX_STRIPE_COUNT],
-            stripes_by_session: Vec::new(),
+            children: ChildTable::new(is_seeding),
+            expiries: SessionTimers::default(),
+            silent_stripes: SessionMap::default(),
             layout: Layout::default(),
             granted: Bitrate::ZERO,
             lowest_value: None,
-            is_seeding,
+            grant_count: 0,
         }
     }
 
@@ -74,51 +64,70 @@ impl UplinkAllocator {
         self.lowest_value
     }
 
-    pub fn get_children(&self, stripe: usize) -> &[Child] {
-        &self.children[stripe]
+    /// Returns the number of subscriptions.
+    pub fn get_child_count(&self) -> usize {
+        self.children.get_child_count()
     }
 
-    pub fn iter_children(&self) -> impl Iterator<Item = &Child> {
-        self.children.iter().flatten()
+    /// Returns the number of sessions that hold a subscription.
+    pub fn get_session_count(&self) -> usize {
+        self.children.get_session_count()
+    }
+
+    pub fn iter_children(&self, stripe: usize) -> impl Iterator<Item = &Child> {
+        self.children.iter_children(stripe)
     }
 
     /// Returns the stripes that `id` holds.
     pub fn get_stripes(&self, id: SessionId) -> StripeSet {
-        self.stripes_by_session.get(id.get_index()).copied().unwrap_or_default()
+        self.children.get_stripes(id)
     }
 
     /// Returns the number of peers that receive `stripe` through this one, itself included.
     pub fn get_subtree_size(&self, stripe: usize) -> u16 {
-        self.children[stripe].iter().fold(1, |size, child| size.saturating_add(child.subtree_size))
+        u16::try_from(self.children.get_descendant_count(stripe) + 1).unwrap_or(u16::MAX)
     }
 
     /// Returns the rate of the subscriptions whose credit covers `chunk`.
     pub fn get_pushed_rate(&self, chunk: u32) -> Bitrate {
-        let is_pushed = |child: &&Child| child.has_credit(chunk);
-        (0..self.layout.get_stripe_count())
-            .map(|stripe| {
-                let count = self.children[stripe].iter().filter(is_pushed).count();
-                get_stripe_wire_rate(&self.layout, stripe) * count as u64
-            })
-            .sum()
+        self.sum_rates(self.children.iter_credit_counts(chunk))
+    }
+
+    /// Returns the rates that `id` holds with credit and without it.
+    pub fn get_held_rates(&self, id: SessionId) -> (Bitrate, Bitrate) {
+        let (mut pushed, mut paused) = (Bitrate::ZERO, Bitrate::ZERO);
+        for child in self.iter_subscriptions(id) {
+            let rate = if child.first_chunk.is_some() { &mut pushed } else { &mut paused };
+            *rate += self.get_rate(child.stripe.into());
+        }
+        (pushed, paused)
     }
 
     /// Returns the stripes that need a relay.
     pub fn get_unseeded_stripes(&self) -> StripeSet {
-        let stripes = 0..if self.is_seeding { self.layout.get_stripe_count() } else { 0 };
-        stripes.filter(|&stripe| self.find_seed(stripe).is_none()).collect()
+        self.children.get_unseeded_stripes(StripeSet::from_count(self.layout.get_stripe_count()))
     }
 
-    /// Updates the subscription that `bid` renews, and returns it as it was before.
+    /// Returns the session and the stripe of each child that exceeds `limit`.
+    pub fn list_excess_children(&self, limit: Bitrate) -> SmallVec<[(SessionId, usize); 4]> {
+        self.select_children(limit, u16::MAX).subscriptions
+    }
+
+    /// Updates the subscription that `bid` renews, and returns it as it was before. The bid may
+    /// have been delayed, so a silent child stays silent.
     pub fn renew_child(&mut self, now: Instant, id: SessionId, bid: &Bid) -> Option<Child> {
-        let renewed = self.create_child(now, id, bid);
-        let children = &mut self.children[usize::from(bid.demand.stripe)];
-        let child = children.iter_mut().find(|child| child.id == id)?;
-        Some(std::mem::replace(child, renewed))
+        let previous = *self.children.get_child(id, bid.demand.stripe.into())?;
+        let Child { is_silent, grant_number, .. } = previous;
+        self.children.set_child(Child {
+            is_silent,
+            grant_number,
+            ..self.create_child(now, id, bid)
+        });
+        Some(previous)
     }
 
-    /// Grants `bid` if it pays `price` and fits `budget`, if necessary in place of children that
-    /// it outbids. Returns those children, or `None` for a refusal.
+    /// Grants `bid` for a stripe that `id` does not hold, if it pays `price` and fits `budget`, if
+    /// necessary in place of children that it outbids. Returns those, or `None` for a refusal.
     pub fn grant_bid(
         &mut self,
         now: Instant,
@@ -134,32 +143,40 @@ impl UplinkAllocator {
         if max_price < price || stripe >= self.layout.get_stripe_count() {
             return None;
         }
-        let rate = get_stripe_wire_rate(&self.layout, stripe);
+        let rate = self.get_rate(stripe);
         // Grants may exceed the budget until they are shed; an exchange need not undo that.
         let limit = budget.max(self.granted) - rate;
-        let revoked =
-            self.revoke_children(limit, max_price.saturating_sub(value::PREEMPTION_MARGIN));
-        let is_granted = budget >= rate && self.granted <= limit;
-        match is_granted {
-            true => self.insert_child(child),
-            false => revoked.iter().rev().for_each(|child| self.insert_child(*child)),
-        }
+        let outbid =
+            self.select_children(limit, max_price.saturating_sub(value::PREEMPTION_MARGIN));
+        let revoked = (budget >= rate && outbid.remaining <= limit).then(|| {
+            let revoked = self.release_children(outbid.subscriptions);
+            self.children.set_child(child);
+            self.expiries.schedule_session(id, child.expires_at);
+            self.granted += rate;
+            self.grant_count = self.grant_count.wrapping_add(1);
+            revoked
+        });
         self.update_lowest_value(budget);
-        is_granted.then_some(revoked)
+        revoked
     }
 
     /// Ends the subscription of `id` to `stripe`, if there is one.
     pub fn release_child(&mut self, id: SessionId, stripe: usize) -> Option<Child> {
-        let index = self.children[stripe].iter().position(|child| child.id == id)?;
-        self.stripes_by_session[id.get_index()].remove(stripe);
-        self.granted -= get_stripe_wire_rate(&self.layout, stripe);
-        Some(self.children[stripe].remove(index))
+        let child = self.children.remove_child(id, stripe)?;
+        self.silent_stripes.get_mut(id).remove(stripe);
+        self.granted -= self.get_rate(stripe);
+        Some(child)
     }
 
-    /// Suspends the enhancement stripes of the children that are silent. Any bid outbids those.
-    pub fn mark_silent_children(&mut self, is_silent: impl Fn(&Child) -> bool) {
-        for child in self.children.iter_mut().flatten() {
-            child.is_silent = is_silent(child);
+    /// Records the `stripes` for which `id` is silent. Its enhancement stripes among them are
+    /// suspended, and any bid outbids those.
+    pub fn set_silent_stripes(&mut self, id: SessionId, stripes: StripeSet) {
+        let silent = stripes & self.get_stripes(id);
+        let previous = std::mem::replace(self.silent_stripes.get_mut(id), silent);
+        for stripe in ((silent - previous) | (previous - silent)).iter() {
+            if let Some(&child) = self.children.get_child(id, stripe) {
+                self.children.set_child(Child { is_silent: silent.contains(stripe), ..child });
+            }
         }
     }
 
@@ -173,106 +190,90 @@ impl UplinkAllocator {
         (budget, limit): (Bitrate, Bitrate),
     ) -> Revoked {
         if std::mem::replace(&mut self.layout, layout) != layout {
-            let get_rate = |child: &Child| get_stripe_wire_rate(&layout, child.stripe.into());
-            self.granted = self.iter_children().map(get_rate).sum();
+            self.granted = self.sum_rates(self.children.iter_child_counts());
         }
-        let has_ended = |child: &&Child| {
-            // A base subscription outlasts an outage of the child's uplink.
-            let factor = if layout.get_layer(child.stripe.into()) == 0 { 2 } else { 1 };
-            now - child.renewed_at > CREDIT_DURATION * factor
-                || !stripes.contains(child.stripe.into())
-                || usize::from(child.stripe) >= layout.get_stripe_count()
-        };
-        let mut revoked: Revoked = self.iter_children().filter(has_ended).copied().collect();
-        for child in &revoked {
-            self.release_child(child.id, child.stripe.into());
+        let mut ended = SmallVec::<[_; 4]>::new();
+        for id in self.expiries.take_due_sessions(now) {
+            let mut next_expiry = Instant::NEVER;
+            for child in self.iter_subscriptions(id) {
+                match now > child.expires_at {
+                    true => ended.push((id, usize::from(child.stripe))),
+                    false => next_expiry = next_expiry.min(child.expires_at),
+                }
+            }
+            if next_expiry != Instant::NEVER {
+                self.expiries.schedule_session(id, next_expiry);
+            }
         }
-        revoked.extend(self.revoke_children(limit, u16::MAX));
+        let stripes = stripes & StripeSet::from_count(layout.get_stripe_count());
+        for (stripe, _) in self.children.iter_child_counts().filter(|(s, _)| !stripes.contains(*s))
+        {
+            ended.extend(self.iter_children(stripe).map(|child| (child.id, stripe)));
+        }
+        let mut revoked = self.release_children(ended);
+        revoked.extend(self.release_children(self.list_excess_children(limit)));
         self.update_lowest_value(budget);
         revoked
     }
 
-    /// Finds the value that a bid must outbid to make room for a stripe of the top layer.
+    fn get_rate(&self, stripe: usize) -> Bitrate {
+        get_stripe_wire_rate(&self.layout, stripe)
+    }
+
+    fn sum_rates(&self, counts: impl Iterator<Item = (usize, u32)>) -> Bitrate {
+        counts.map(|(stripe, count)| self.get_rate(stripe) * count.into()).sum()
+    }
+
+    fn iter_subscriptions(&self, id: SessionId) -> impl Iterator<Item = &Child> {
+        self.get_stripes(id).iter().filter_map(move |stripe| self.children.get_child(id, stripe))
+    }
+
+    /// Finds the value that a bid must outbid to make room for the stripe with the highest rate.
     fn update_lowest_value(&mut self, budget: Bitrate) {
-        let rate = (0..crate::LAYER_COUNT)
-            .map(|layer| get_stripe_wire_rate(&self.layout, self.layout.get_stripes(layer).start))
-            .max()
-            .unwrap_or_default();
-        let limit = budget.max(self.granted) - rate;
-        let (mut removed, mut lowest_value) = (Revoked::new(), None);
-        while let Some((value, child)) =
-            self.find_lowest_child().filter(|_| removed.is_empty() || self.granted > limit)
-        {
-            lowest_value = Some(value);
-            removed.extend(self.release_child(child.id, child.stripe.into()));
-        }
-        removed.into_iter().rev().for_each(|child| self.insert_child(child));
-        self.lowest_value = lowest_value.filter(|_| budget >= rate);
+        let rates =
+            (0..LAYER_COUNT).map(|layer| self.get_rate(self.layout.get_stripes(layer).start));
+        let rate = rates.max().unwrap_or_default();
+        let outbid = self.select_children(budget.max(self.granted) - rate, u16::MAX);
+        let get_lowest = || self.children.iter_by_value().next().map(|(value, ..)| value);
+        self.lowest_value = outbid.highest_value.or_else(get_lowest).filter(|_| budget >= rate);
     }
 
     fn create_child(&self, now: Instant, id: SessionId, bid: &Bid) -> Child {
+        let stripe = bid.demand.stripe;
         Child {
             id,
-            stripe: bid.demand.stripe,
+            stripe,
             value: value::limit_value(bid.demand, &self.layout),
             first_chunk: bid.first_chunk,
             is_silent: false,
             is_relay: bid.is_relay,
             subtree_size: bid.subtree_size,
-            renewed_at: now,
+            grant_number: self.grant_count,
+            expires_at: now + CREDIT_DURATION * if stripe == 0 { 2 } else { 1 },
         }
     }
 
-    fn insert_child(&mut self, child: Child) {
-        let (index, stripe) = (child.id.get_index(), usize::from(child.stripe));
-        if self.stripes_by_session.len() <= index {
-            self.stripes_by_session.resize(index + 1, StripeSet::EMPTY);
+    /// Selects children of at most `max_value`, the least valuable first, until `limit` holds.
+    fn select_children(&self, limit: Bitrate, max_value: u16) -> Selection {
+        let mut selection = Selection { remaining: self.granted, ..Selection::default() };
+        for (value, id, stripe) in self.children.iter_by_value() {
+            if selection.remaining <= limit || value > max_value {
+                break;
+            }
+            selection.subscriptions.push((id, stripe));
+            selection.remaining -= self.get_rate(stripe);
+            selection.highest_value = Some(value);
         }
-        self.stripes_by_session[index].insert(stripe);
-        self.granted += get_stripe_wire_rate(&self.layout, stripe);
-        self.children[stripe].push(child);
+        selection
     }
 
-    /// Removes children of at most `max_value`, the least valuable first, until `limit` holds.
-    fn revoke_children(&mut self, limit: Bitrate, max_value: u16) -> Revoked {
-        let mut revoked = Revoked::new();
-        while self.granted > limit
-            && let Some((value, child)) = self.find_lowest_child()
-            && value <= max_value
-        {
-            revoked.extend(self.release_child(child.id, child.stripe.into()));
-        }
-        revoked
-    }
-
-    /// Returns the child that seeds `stripe`: the most valuable of those that relay it.
-    fn find_seed(&self, stripe: usize) -> Option<SessionId> {
-        let relays = self.children[stripe]
-            .iter()
-            .filter(|child| self.is_seeding && child.is_relay && !child.is_silent);
-        relays.max_by_key(|child| (child.first_chunk.is_some(), child.value)).map(|child| child.id)
-    }
-
-    /// Returns the least valuable child with its value here. The newest loses a tie.
-    fn find_lowest_child(&self) -> Option<(u16, Child)> {
-        let stripes = self.children.iter().enumerate().filter(|(_, children)| !children.is_empty());
-        let valued = stripes.flat_map(|(stripe, children)| {
-            let seed = self.find_seed(stripe);
-            children.iter().rev().map(move |child| {
-                // The margin pays for an interruption, which a child without credit does not have.
-                let discount = match (child.is_silent, stripe) {
-                    (true, 0) => child.value / 4,
-                    (true, _) => child.value,
-                    (false, 1..) if child.first_chunk.is_none() => value::PREEMPTION_MARGIN * 5 / 6,
-                    (false, _) => 0,
-                };
-                (
-                    child.value.saturating_sub(discount)
-                        + if seed == Some(child.id) { SEED_VALUE } else { 0 },
-                    child,
-                )
-            })
-        });
-        valued.min_by_key(|(value, _)| *value).map(|(value, child)| (value, *child))
+    fn release_children(
+        &mut self,
+        subscriptions: impl IntoIterator<Item = (SessionId, usize)>,
+    ) -> Revoked {
+        subscriptions
+            .into_iter()
+            .filter_map(|(id, stripe)| self.release_child(id, stripe))
+            .collect()
     }
 }

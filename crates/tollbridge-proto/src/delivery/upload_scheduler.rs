@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use crate::connection::{SessionMap, SessionTimers};
 use crate::parameters::get_wire_bytes;
 use crate::session::SessionId;
 use crate::stream::{BlockMask, Segment, get_chunk_time};
@@ -37,7 +38,12 @@ impl Transfer {
         Self { id, segment: Arc::clone(segment), is_requested: true, blocks }
     }
 
-    fn get_wire_bytes(&self) -> u64 {
+    /// Returns whether the transfer omits some blocks of its segment.
+    pub fn is_partial(&self) -> bool {
+        (self.blocks.count_ones() as usize) < self.segment.get_block_count()
+    }
+
+    pub fn get_wire_bytes(&self) -> u64 {
         get_wire_bytes(self.segment.get_wire_bytes()) * u64::from(self.blocks.count_ones())
             / self.segment.get_block_count() as u64
     }
@@ -53,16 +59,31 @@ pub struct OutgoingBlock<'a> {
     pub is_last: bool,
 }
 
+/// The advanced deadline in milliseconds, and then the order of arrival.
+type QueueKey = (i64, u64);
+
+/// A waiting transfer, in the index of its receiver.
+#[derive(Debug, Clone, Copy)]
+struct QueueEntry {
+    key: QueueKey,
+    chunk: u32,
+    stripe: u8,
+    is_requested: bool,
+}
+
 /// Orders transfers by deadline, which a higher value advances, and accounts for the uplink that
-/// requests take beyond the subscriptions.
+/// requests take beyond the subscriptions. A segment waits at most once for each receiver.
 #[derive(Debug, Default)]
 pub struct UploadScheduler {
-    /// Keyed by the advanced deadline in milliseconds, and then by arrival.
-    waiting: BTreeMap<(i64, u64), Transfer>,
+    waiting: BTreeMap<QueueKey, Transfer>,
+    entries_by_receiver: SessionMap<Vec<QueueEntry>>,
+    /// For each receiver, a chunk at or before the oldest that waits.
+    oldest_chunks: SessionTimers<u32>,
     /// The transfer that has started, which nothing interrupts.
     current: Option<Transfer>,
     transfer_count: u64,
     waiting_bytes: u64,
+    max_waiting_bytes: Option<u64>,
     /// Bytes outside the subscriptions that the uplink has not yet made up for.
     debt_bytes: u64,
     /// The candidates for the least recent backlog, by increasing time and size.
@@ -80,33 +101,97 @@ impl UploadScheduler {
         self.capacity.get_transfer_time(self.debt_bytes)
     }
 
-    /// Queues `transfer`, which is worth `value` to its receiver.
+    /// Returns the capacity of the last update.
+    pub fn get_capacity(&self) -> Bitrate {
+        self.capacity
+    }
+
+    pub fn has_waiting_transfers(&self, id: SessionId) -> bool {
+        self.entries_by_receiver.get(id).is_some_and(|entries| !entries.is_empty())
+    }
+
+    /// Limits the backlog from the next transfer on. Beyond `bytes`, the last in the order are dropped.
+    pub fn set_max_backlog(&mut self, bytes: u64) {
+        self.max_waiting_bytes = Some(bytes);
+    }
+
+    /// Queues `transfer`, which is worth `value` to its receiver. If its segment waits for that
+    /// receiver already, its blocks join that transfer.
     pub fn push_transfer(&mut self, transfer: Transfer, value: u16) {
-        let publication_ms = get_chunk_time(transfer.segment.get_chunk()).as_millis() as i64;
-        let deadline_ms = publication_ms - (f64::from(value) * ADVANCE_MS_PER_VALUE) as i64;
-        self.transfer_count += 1;
-        self.waiting_bytes += transfer.get_wire_bytes();
-        self.waiting.insert((deadline_ms, self.transfer_count), transfer);
+        let (id, chunk) = (transfer.id, transfer.segment.get_chunk());
+        let stripe = transfer.segment.get_stripe() as u8;
+        let entries = self.entries_by_receiver.get_mut(id);
+        if let Some(entry) = entries.iter_mut().find(|e| (e.chunk, e.stripe) == (chunk, stripe))
+            && let Some(queued) = self.waiting.get_mut(&entry.key)
+        {
+            self.waiting_bytes -= queued.get_wire_bytes();
+            if Arc::ptr_eq(&queued.segment, &transfer.segment) {
+                queued.blocks |= transfer.blocks;
+                queued.is_requested |= transfer.is_requested;
+            } else {
+                // The store has replaced the segment with that of another epoch.
+                *queued = transfer;
+            }
+            entry.is_requested = queued.is_requested;
+            self.waiting_bytes += queued.get_wire_bytes();
+        } else {
+            let advance_ms = (f64::from(value) * ADVANCE_MS_PER_VALUE) as i64;
+            self.transfer_count += 1;
+            let key = (get_chunk_time(chunk).as_millis() as i64 - advance_ms, self.transfer_count);
+            entries.push(QueueEntry { key, chunk, stripe, is_requested: transfer.is_requested });
+            self.oldest_chunks.schedule_session(id, chunk);
+            self.waiting_bytes += transfer.get_wire_bytes();
+            self.waiting.insert(key, transfer);
+        }
+        while self.max_waiting_bytes.is_some_and(|max_bytes| self.waiting_bytes > max_bytes)
+            && let Some((key, transfer)) = self.waiting.pop_last()
+        {
+            self.remove_entry(key, &transfer);
+        }
     }
 
     /// Queues `transfer`, which no subscription's rate covers.
     pub fn push_extra_transfer(&mut self, transfer: Transfer, value: u16) {
-        self.debt_bytes += transfer.get_wire_bytes();
+        let previous_bytes = self.waiting_bytes;
         self.push_transfer(transfer, value);
+        self.debt_bytes += self.waiting_bytes.saturating_sub(previous_bytes);
     }
 
-    /// Drops the waiting transfers for which `predicate` holds.
-    pub fn cancel_transfers(&mut self, mut predicate: impl FnMut(&Transfer) -> bool) {
-        self.waiting.retain(|_, transfer| {
-            let is_cancelled = predicate(transfer);
-            self.waiting_bytes -= if is_cancelled { transfer.get_wire_bytes() } else { 0 };
-            !is_cancelled
+    /// Drops the waiting pushes of `stripe` to `id` that the credit `first_chunk` does not cover.
+    pub fn cancel_pushes(&mut self, id: SessionId, stripe: u8, first_chunk: Option<u32>) {
+        self.cancel_transfers(id, |entry| {
+            (entry.stripe, entry.is_requested) == (stripe, false)
+                && first_chunk.is_none_or(|first_chunk| entry.chunk < first_chunk)
         });
+    }
+
+    /// Drops the waiting transfers to `id` above the base layer.
+    pub fn cancel_enhancements(&mut self, id: SessionId) {
+        self.cancel_transfers(id, |entry| entry.stripe > 0);
+    }
+
+    /// Drops the waiting transfers of the chunks before `first_chunk`.
+    pub fn cancel_expired_transfers(&mut self, first_chunk: u32) {
+        let Some(last_expired_chunk) = first_chunk.checked_sub(1) else { return };
+        for id in self.oldest_chunks.take_due_sessions(last_expired_chunk) {
+            self.cancel_transfers(id, |entry| entry.chunk < first_chunk);
+            if let Some(chunk) = self.entries_by_receiver.get_mut(id).iter().map(|e| e.chunk).min()
+            {
+                self.oldest_chunks.schedule_session(id, chunk);
+            }
+        }
+    }
+
+    /// Drops every waiting transfer.
+    pub fn cancel_all_transfers(&mut self) {
+        (self.waiting, self.entries_by_receiver, self.oldest_chunks) = Default::default();
+        self.waiting_bytes = 0;
     }
 
     pub fn remove_receiver(&mut self, id: SessionId) {
         self.current.take_if(|transfer| transfer.id == id);
-        self.cancel_transfers(|transfer| transfer.id == id);
+        self.cancel_transfers(id, |_| true);
+        self.entries_by_receiver.remove(id);
     }
 
     /// Pays the debt with the part of `capacity` that the `pushed` rate has left for `elapsed`.
@@ -142,12 +227,33 @@ impl UploadScheduler {
     pub fn pop_block(&mut self) -> Option<OutgoingBlock<'_>> {
         let is_first = self.current.as_ref().is_none_or(|transfer| transfer.blocks == 0);
         if is_first {
-            self.current = self.waiting.pop_first().map(|(_, transfer)| transfer);
-            self.waiting_bytes -= self.current.as_ref()?.get_wire_bytes();
+            self.current = None;
+            let (key, transfer) = self.waiting.pop_first()?;
+            self.remove_entry(key, &transfer);
+            self.current = Some(transfer);
         }
         let transfer = self.current.as_mut()?;
         let index = transfer.blocks.trailing_zeros() as usize;
         transfer.blocks &= transfer.blocks - 1;
         Some(OutgoingBlock { index, is_first, is_last: transfer.blocks == 0, transfer })
+    }
+
+    /// Drops the waiting transfers to `id` for which `predicate` holds.
+    fn cancel_transfers(&mut self, id: SessionId, predicate: impl Fn(&QueueEntry) -> bool) {
+        if !self.has_waiting_transfers(id) {
+            return;
+        }
+        for entry in self.entries_by_receiver.get_mut(id).extract_if(.., |entry| predicate(entry)) {
+            self.waiting_bytes -= self.waiting.remove(&entry.key).map_or(0, |t| t.get_wire_bytes());
+        }
+    }
+
+    /// Accounts for `transfer`, which has left the queue.
+    fn remove_entry(&mut self, key: QueueKey, transfer: &Transfer) {
+        self.waiting_bytes -= transfer.get_wire_bytes();
+        let entries = self.entries_by_receiver.get_mut(transfer.id);
+        if let Some(index) = entries.iter().position(|entry| entry.key == key) {
+            entries.swap_remove(index);
+        }
     }
 }

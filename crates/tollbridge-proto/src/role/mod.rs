@@ -15,6 +15,7 @@ use self::core::PeerCore;
 use self::origin::Origin;
 use self::publisher::Publisher;
 use self::viewer::Viewer;
+use crate::allocation::HANDOVER_DURATION;
 use crate::connection::{ConnectionEvent, PlaintextHook};
 use crate::link::Link;
 use crate::session::Contact;
@@ -23,9 +24,6 @@ use crate::{
     Duration, Event, Instant, PeerConfig, Phase, Role, SigningState, Status, Suite, Transmit,
     ViewerLimits,
 };
-
-/// A draining peer serves its children for at most this long.
-const HANDOVER_DURATION: Duration = Duration::from_secs(2);
 
 /// The publisher, an origin or a viewer.
 ///

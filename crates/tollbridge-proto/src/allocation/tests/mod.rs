@@ -1,10 +1,12 @@
 //! Tests of each component, and the builders that the tests of other modules share.
 
+mod child_table;
 mod layer_controller;
 mod parent_selector;
 mod price;
 mod supplier;
 mod uplink_allocator;
+mod uplink_budget;
 mod value;
 
 use proptest::prelude::*;

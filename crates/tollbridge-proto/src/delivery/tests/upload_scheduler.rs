@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -56,7 +58,7 @@ fn only_the_removal_of_its_receiver_interrupts_a_transfer() {
         queue_push(&mut scheduler, 1, 0, 0);
         match is_removed {
             true => scheduler.remove_receiver(SessionId::from_index(0)),
-            false => scheduler.cancel_transfers(|transfer| transfer.id.get_index() == 0),
+            false => scheduler.cancel_enhancements(SessionId::from_index(0)),
         }
         assert_eq!(drain_receivers(&mut scheduler), expected);
         assert_eq!(scheduler.get_backlog_bytes(), 0);
@@ -82,7 +84,80 @@ fn backlog_of_pushes_is_debt_only_once_it_stands() {
     assert_eq!(run_updates(&mut scheduler, 1_500..8_000, CAPACITY), expected);
 }
 
+#[test]
+fn repeated_request_joins_the_waiting_transfer_and_adds_no_debt() {
+    let (mut scheduler, id) = (UploadScheduler::default(), SessionId::from_index(0));
+    run_updates(&mut scheduler, 0..100, CAPACITY);
+    for blocks in [0b01, 0b11, 0b10] {
+        scheduler.push_extra_transfer(Transfer::for_request(id, get_segment(0, 0), blocks), 0);
+    }
+    let expected_bytes = Transfer::for_request(id, get_segment(0, 0), 0b11).get_wire_bytes();
+    assert_eq!(scheduler.get_debt(), CAPACITY.get_transfer_time(expected_bytes));
+    let indices: Vec<_> = std::iter::from_fn(|| Some(scheduler.pop_block()?.index)).collect();
+    assert_eq!(indices, [0, 1]);
+}
+
+#[test]
+fn full_backlog_drops_the_last_transfers_in_the_order() {
+    let mut scheduler = UploadScheduler::default();
+    let max_bytes = create_push(0, 0, 0).get_wire_bytes() + create_push(0, 0, 1).get_wire_bytes();
+    scheduler.set_max_backlog(max_bytes);
+    for (index, stripe) in [(0, 15), (1, 1), (2, 0), (3, 15)] {
+        queue_push(&mut scheduler, index, 0, stripe);
+        assert!(scheduler.get_backlog_bytes() <= max_bytes);
+    }
+    assert_eq!(drain_receivers(&mut scheduler), [2, 1]);
+}
+
 proptest! {
+    #[test]
+    fn cancellations_agree_with_a_scan(steps in vec((0..16_u8, 0..3_u16, 0..5_u32, 0..3_u8), 0..100)) {
+        // Maps the receiver, the chunk and the stripe to whether the transfer is requested.
+        let (mut scheduler, mut expected) = (UploadScheduler::default(), BTreeMap::new());
+        for (operation, index, chunk, stripe) in steps {
+            let (id, segment) = (SessionId::from_index(index), get_segment(chunk, stripe.into()));
+            match operation {
+                0 => {
+                    scheduler.cancel_pushes(id, stripe, Some(chunk));
+                    expected.retain(|&(i, c, s), is_requested| (i, s) != (id, stripe) || c >= chunk || *is_requested);
+                }
+                1 => {
+                    scheduler.cancel_enhancements(id);
+                    expected.retain(|&(i, _, s), _| i != id || s == 0);
+                }
+                2 => {
+                    scheduler.cancel_expired_transfers(chunk);
+                    expected.retain(|&(_, c, _), _| c >= chunk);
+                }
+                3 => {
+                    scheduler.remove_receiver(id);
+                    expected.retain(|&(i, ..), _| i != id);
+                }
+                4 => while let Some(block) = scheduler.pop_block() {
+                    let Transfer { id, segment, is_requested, .. } = block.transfer;
+                    if block.is_last {
+                        let key = (*id, segment.get_chunk(), segment.get_stripe() as u8);
+                        prop_assert_eq!(expected.remove(&key), Some(*is_requested));
+                        break;
+                    }
+                },
+                5..8 => {
+                    scheduler.push_extra_transfer(Transfer::for_request(id, segment, 0), 0);
+                    expected.insert((id, chunk, stripe), true);
+                }
+                _ => {
+                    queue_push(&mut scheduler, index, chunk, stripe.into());
+                    expected.entry((id, chunk, stripe)).or_insert(false);
+                }
+            }
+            let sizes = expected.keys().map(|&(_, c, s)| create_push(0, c, s.into()).get_wire_bytes());
+            prop_assert_eq!(scheduler.get_backlog_bytes(), sizes.sum::<u64>());
+            prop_assert_eq!(scheduler.has_waiting_transfers(id), expected.keys().any(|key| key.0 == id));
+        }
+        scheduler.cancel_all_transfers();
+        prop_assert!(scheduler.get_backlog_bytes() == 0 && scheduler.pop_block().is_none());
+    }
+
     #[test]
     fn each_requested_block_leaves_once_for_any_mask_and_value(
         requests in vec((0..CHUNK_COUNT, 0..16_usize, prop_oneof![Just(0), 0..64_u64, any::<u64>()], any::<u16>()), 0..20),

@@ -1,76 +1,45 @@
-use proptest::collection::vec;
-use proptest::prelude::*;
-
-use crate::allocation::{Need, Supplier};
 use crate::connection::{ConnectionTable, PeerKind};
 use crate::membership::Neighbours;
 use crate::session::{PublicKey, SessionId};
-use crate::wire::{Advertisement, Reachability};
+use crate::wire::{Advertisement, Demand};
 use crate::{Duration, Instant};
 
 const START: Instant = Instant::from_test_millis(0);
-const PLAYOUT_DELAY: Duration = Duration::from_secs(2);
-const ASKER: SessionId = SessionId::from_index(0);
+const ID: SessionId = SessionId::from_index(0);
 
-/// One viewer for each advertisement, of which the first is [`ASKER`].
-#[derive(Default)]
-struct Introducer {
-    neighbours: Neighbours,
-    connections: ConnectionTable,
-}
-
-impl Introducer {
-    fn new(advertisements: &[Advertisement]) -> Self {
-        let mut introducer = Self::default();
-        for (id, advertisement) in (0..).map(SessionId::from_index).zip(advertisements) {
-            introducer.connections.insert_established(START, id, PeerKind::Viewer);
-            introducer.neighbours.set_advertisement(id, advertisement.clone());
-        }
-        introducer
+/// Creates one viewer for each advertisement. Its session index is its index in the slice.
+pub(super) fn create_viewers(advertisements: &[Advertisement]) -> (Neighbours, ConnectionTable) {
+    let (mut neighbours, mut connections) = (Neighbours::default(), ConnectionTable::default());
+    for (id, advertisement) in (0..).map(SessionId::from_index).zip(advertisements) {
+        connections.insert_established(START, id, PeerKind::Viewer);
+        neighbours.set_advertisement(id, advertisement.clone());
     }
-
-    /// Returns the session indices of the offers for the base layer.
-    fn select_offers(&mut self, reachability: Reachability, count: usize) -> Vec<usize> {
-        let offers = self.neighbours.select_offers(
-            START,
-            &self.connections,
-            (ASKER, reachability),
-            (&Need::for_leaf(0), PLAYOUT_DELAY),
-            (count, &mut fastrand::Rng::with_seed(1)),
-        );
-        offers.iter().map(|(id, _)| id.get_index()).collect()
-    }
-
-    fn list_suppliers(&self, now: Instant) -> Vec<usize> {
-        let suppliers = self.neighbours.list_suppliers(now, &self.connections);
-        suppliers.iter().map(|supplier| supplier.id.get_index()).collect()
-    }
+    (neighbours, connections)
 }
 
 #[test]
 fn removed_unresponsive_and_silent_neighbours_are_no_suppliers() {
-    let mut introducer = Introducer::new(&[0; 3].map(Advertisement::for_idle_uplink));
-    introducer.neighbours.remove_neighbour(SessionId::from_index(1));
-    introducer.connections[SessionId::from_index(2)].record_timeout(START);
-    assert_eq!(introducer.list_suppliers(START), [0]);
-    assert_eq!(introducer.list_suppliers(START + Duration::from_secs(10)), [0; 0]);
+    let (mut neighbours, mut connections) =
+        create_viewers(&[0; 3].map(Advertisement::for_idle_uplink));
+    neighbours.remove_neighbour(SessionId::from_index(1));
+    connections[SessionId::from_index(2)].record_timeout(START);
+    let list_suppliers = |now| -> Vec<_> {
+        neighbours.list_suppliers(now, &connections).iter().map(|supplier| supplier.id).collect()
+    };
+    assert_eq!(list_suppliers(START), [ID]);
+    assert_eq!(list_suppliers(START + Duration::from_secs(10)), []);
 }
 
 #[test]
-fn offers_are_the_cheapest_viewers_other_than_the_asker() {
-    let mut introducer =
-        Introducer::new(&[0, 6_000, 0, 2_000, 4_000].map(Advertisement::for_idle_uplink));
-    introducer.connections.insert_established(START, SessionId::from_index(2), PeerKind::Origin);
-    assert_eq!(introducer.select_offers(Reachability::Cone, 2), [3, 4]);
-}
-
-#[test]
-fn last_slot_of_the_best_offer_is_not_offered_again() {
-    let mut advertisements = [0, 0, 3_000].map(Advertisement::for_idle_uplink);
-    advertisements[1].spare_kbps = Need::for_leaf(0).rate.as_kbps() as u32 + 1;
-    let mut introducer = Introducer::new(&advertisements);
-    assert_eq!(introducer.select_offers(Reachability::Cone, 2), [1, 2]);
-    assert_eq!(introducer.select_offers(Reachability::Cone, 2), [2]);
+fn silent_neighbour_has_no_unmet_demand() {
+    let mut advertisement = Advertisement::default();
+    advertisement.unmet = Some(Demand { stripe: 1, value: 0 });
+    let (neighbours, connections) = create_viewers(&[advertisement.clone()]);
+    assert_eq!(neighbours.get_unmet_demand(START, &connections[ID]), advertisement.unmet);
+    assert_eq!(
+        neighbours.get_unmet_demand(START + Duration::from_secs(10), &connections[ID]),
+        None
+    );
 }
 
 #[test]
@@ -79,7 +48,7 @@ fn shorter_interval_advances_the_next_advertisement() {
     let mut take_turn = |millis, interval_ms| {
         neighbours.take_advertisement_turn(
             Instant::from_test_millis(millis),
-            ASKER,
+            ID,
             Duration::from_millis(interval_ms),
         )
     };
@@ -96,20 +65,4 @@ fn ban_list_is_bounded_and_keeps_the_newest_keys() {
     (0..10_000).for_each(|index| neighbours.ban_key(create_key(index)));
     assert!((9_900..10_000).all(|index| neighbours.is_banned(&create_key(index))));
     assert!(!neighbours.is_banned(&create_key(0)) && !neighbours.is_banned(&create_key(10_000)));
-}
-
-proptest! {
-    #[test]
-    fn offers_are_reachable_and_affordable_whatever_is_advertised(advertisements in vec(any::<Advertisement>(), 1..20), count in 0..5_usize) {
-        let reachability = advertisements[0].reachability;
-        let is_eligible = |&index: &usize| {
-            let advertisement = &advertisements[index];
-            index != ASKER.get_index()
-                && advertisement.reachability.can_reach(reachability)
-                && Supplier::new(ASKER, advertisement).get_ask(&Need::for_leaf(0)).is_some()
-        };
-        let offers = Introducer::new(&advertisements).select_offers(reachability, count);
-        prop_assert!(offers.iter().all(is_eligible));
-        prop_assert_eq!(offers.len(), (0..advertisements.len()).filter(is_eligible).count().min(count));
-    }
 }

@@ -1,0 +1,100 @@
+//! How much uplink a relay grants, given its measured link, its debt and the user's limits.
+
+use super::value;
+use crate::link::UplinkBudget;
+use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
+
+/// A relay that exits, or whose user lowers a limit, serves the affected children this much longer.
+pub const HANDOVER_DURATION: Duration = Duration::from_secs(2);
+/// The interval at which a handover repeats its request to move, which may be lost.
+const NOTICE_INTERVAL: Duration = CHUNK_DURATION;
+
+/// The state of the uplink at one tick.
+#[derive(Debug, Clone, Copy)]
+pub struct BudgetInput {
+    /// The link's limits, which include `max_upload`.
+    pub measured: UplinkBudget,
+    pub debt: Duration,
+    pub horizon: Duration,
+    /// Whether the link has room for any child. Without it, there is no handover either.
+    pub is_enabled: bool,
+    /// Whether the user lets the peer take children.
+    pub is_allowed: bool,
+    pub max_upload: Option<Bitrate>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Handover {
+    ends_at: Instant,
+    notice_at: Instant,
+    /// The shedding limit under the previous `max_upload`, or zero if that has not fallen.
+    previous_limit: Bitrate,
+}
+
+/// Derives the limits of admission and shedding, and times the handover after a lower limit.
+#[derive(Debug, Default)]
+pub struct BudgetController {
+    budget: Bitrate,
+    /// The rate that children may keep after any handover.
+    retention_limit: Bitrate,
+    shedding_limit: Bitrate,
+    was_allowed: bool,
+    max_upload: Bitrate,
+    handover: Option<Handover>,
+}
+
+impl BudgetController {
+    /// Returns the rate up to which bids are granted.
+    pub fn get_budget(&self) -> Bitrate {
+        self.budget
+    }
+
+    /// Returns the rate beyond which children are revoked at once.
+    pub fn get_shedding_limit(&self) -> Bitrate {
+        self.shedding_limit
+    }
+
+    pub fn update_limits(&mut self, now: Instant, input: &BudgetInput) {
+        let max_upload = input.max_upload.unwrap_or(Bitrate::MAX);
+        let has_lower_rate = max_upload < std::mem::replace(&mut self.max_upload, max_upload);
+        let was_allowed = std::mem::replace(&mut self.was_allowed, input.is_allowed);
+        if was_allowed && (has_lower_rate || !input.is_allowed) {
+            self.handover = Some(Handover {
+                ends_at: now + HANDOVER_DURATION,
+                notice_at: now,
+                previous_limit: if has_lower_rate { self.shedding_limit } else { Bitrate::ZERO },
+            });
+        }
+        self.handover.take_if(|handover| now >= handover.ends_at || !input.is_enabled);
+
+        let link_limit = input.measured.shedding_limit - compute_repayment_rate(input, Some(0));
+        (self.budget, self.retention_limit) = match input.is_enabled && input.is_allowed {
+            true => {
+                (input.measured.admission_limit - compute_repayment_rate(input, None), link_limit)
+            }
+            false => (Bitrate::ZERO, Bitrate::ZERO),
+        };
+        self.shedding_limit = (self.handover)
+            .map_or(self.retention_limit, |handover| link_limit.max(handover.previous_limit));
+    }
+
+    /// During a handover, periodically returns the rate beyond which children are asked to move.
+    pub fn poll_handover(&mut self, now: Instant) -> Option<Bitrate> {
+        let handover = self.handover.as_mut().filter(|handover| now >= handover.notice_at)?;
+        handover.notice_at = now + NOTICE_INTERVAL;
+        Some(self.retention_limit)
+    }
+}
+
+/// Returns the rate at which a queue is expected to drain.
+pub fn estimate_capacity(measured: UplinkBudget) -> Bitrate {
+    (measured.admission_limit + measured.shedding_limit) / 2
+}
+
+/// Returns the rate that pays, within the horizon, the debt beyond what requests may cause at a
+/// relay whose least valuable child has `lowest_value`.
+fn compute_repayment_rate(input: &BudgetInput, lowest_value: Option<u16>) -> Bitrate {
+    let limit = value::get_debt_limit(2 * value::LAYER_VALUE, lowest_value, input.horizon) * 3 / 2;
+    let excess_bytes = estimate_capacity(input.measured).get_transfer_bytes(input.debt - limit);
+    Bitrate::from_transfer(excess_bytes, input.horizon)
+}

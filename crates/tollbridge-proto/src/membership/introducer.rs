@@ -1,0 +1,117 @@
+//! Chooses the neighbours that a peer offers in answer to a query.
+
+use smallvec::SmallVec;
+
+use super::Neighbours;
+use crate::allocation::{Need, Supplier, value};
+use crate::connection::{ConnectionTable, PeerKind};
+use crate::parameters::get_stripe_wire_rate;
+use crate::session::SessionId;
+use crate::stream::Layout;
+use crate::wire::{Advertisement, Query};
+use crate::{Duration, Instant};
+
+/// Offers in the answer to one query, at most.
+const MAX_OFFER_COUNT: usize = 4;
+/// The neighbours that are considered for an offer, which bounds an origin's work per query.
+const SAMPLE_COUNT: usize = 96;
+/// The weight of an advertisement's uncertainty. An offer reaches many askers, and is used a round
+/// trip later.
+const UNCERTAINTY_WEIGHT: f32 = 2.5;
+
+/// Neighbours to offer, each with its advertisement.
+pub type Offers = SmallVec<[(SessionId, Advertisement); MAX_OFFER_COUNT]>;
+
+/// What the offers are chosen from.
+pub struct OfferContext<'a> {
+    pub now: Instant,
+    pub connections: &'a ConnectionTable,
+    pub layout: Layout,
+    pub horizon: Duration,
+    /// Returns whether the asker may be offered a session's address.
+    pub is_eligible: &'a dyn Fn(SessionId) -> bool,
+}
+
+/// Ranks a random sample of a peer's neighbours for each query.
+#[derive(Debug)]
+pub struct Introducer {
+    random: fastrand::Rng,
+}
+
+impl Introducer {
+    pub fn new(random: fastrand::Rng) -> Self {
+        Self { random }
+    }
+
+    /// Returns the viewers at which a bid of `asker` would cost least. If too few would accept a
+    /// base bid, it adds those whose spare uplink serves base requests soonest.
+    pub fn select_offers(
+        &mut self,
+        context: &OfferContext<'_>,
+        neighbours: &mut Neighbours,
+        asker: SessionId,
+        query: &Query,
+    ) -> Offers {
+        let (stripe, horizon) = (usize::from(query.demand.stripe), context.horizon);
+        let need = Need {
+            stripe,
+            value: value::limit_value(query.demand, &context.layout),
+            rate: get_stripe_wire_rate(&context.layout, stripe),
+            subtree_size: 1,
+            expected_subtree_size: query.subtree_size.max(1).into(),
+            lag: Duration::ZERO,
+        };
+        let get_bid_cost = |supplier: &Supplier<'_>| supplier.get_cost(&need, horizon);
+        let get_request_cost = |supplier: &Supplier<'_>| {
+            supplier.get_request_cost(&need, horizon).filter(|_| supplier.get_ask(&need).is_none())
+        };
+        let cost_functions: [&dyn Fn(&Supplier<'_>) -> Option<f32>; 2] =
+            [&get_bid_cost, &get_request_cost];
+        let (count, mut offers) = (MAX_OFFER_COUNT.min(query.offer_count.into()), Offers::new());
+        for get_cost in &cost_functions[..if stripe == 0 { 2 } else { 1 }] {
+            if offers.len() == count {
+                break;
+            }
+            let ranked = self.rank_sample(context, neighbours, asker, query, get_cost);
+            let first_index = offers.len();
+            let added: Offers = (ranked.iter().map(|&(_, id)| id))
+                .filter(|&id| {
+                    offers.iter().all(|(other, _)| *other != id) && (context.is_eligible)(id)
+                })
+                .filter_map(|id| Some((id, neighbours.get_advertisement(id)?.clone())))
+                .take(count - first_index)
+                .collect();
+            // The best is likely to be taken, so that part of its uplink is not offered again.
+            if let Some(&(id, _)) = added.first() {
+                neighbours.reserve_uplink(id, need.rate);
+            }
+            offers.extend(added);
+        }
+        offers
+    }
+
+    /// Returns the viewers of a sample that `asker` can reach, by rising cost.
+    fn rank_sample(
+        &mut self,
+        context: &OfferContext<'_>,
+        neighbours: &Neighbours,
+        asker: SessionId,
+        query: &Query,
+        get_cost: impl Fn(&Supplier<'_>) -> Option<f32>,
+    ) -> SmallVec<[(f32, SessionId); SAMPLE_COUNT]> {
+        let sample = context.connections.sample(&mut self.random, SAMPLE_COUNT);
+        let mut ranked: SmallVec<[_; SAMPLE_COUNT]> = sample
+            .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != asker)
+            .filter_map(|connection| neighbours.get_supplier(context.now, connection))
+            .filter(|supplier| supplier.advertisement.reachability.can_reach(query.reachability))
+            .filter_map(|supplier| {
+                let cost = get_cost(&supplier)?;
+                let uncertainty =
+                    UNCERTAINTY_WEIGHT * supplier.sample_uncertainty(&mut self.random);
+                Some((cost + uncertainty, supplier.id))
+            })
+            .collect();
+        ranked.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
+        ranked
+    }
+}

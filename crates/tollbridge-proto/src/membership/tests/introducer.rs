@@ -1,0 +1,107 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::neighbours::create_viewers;
+use crate::allocation::{Need, Supplier};
+use crate::connection::{ConnectionTable, PeerKind};
+use crate::membership::{Introducer, Neighbours, OfferContext};
+use crate::session::SessionId;
+use crate::stream::Layout;
+use crate::wire::{Advertisement, Query, Reachability};
+use crate::{Duration, Instant};
+
+const START: Instant = Instant::from_test_millis(0);
+const HORIZON: Duration = Duration::from_secs(2);
+const ASKER: SessionId = SessionId::from_index(0);
+
+/// An introducer with one viewer for each advertisement, of which the first is [`ASKER`].
+struct Fixture {
+    introducer: Introducer,
+    neighbours: Neighbours,
+    connections: ConnectionTable,
+    now: Instant,
+    ineligible_index: Option<usize>,
+}
+
+impl Fixture {
+    fn new(advertisements: &[Advertisement]) -> Self {
+        let (neighbours, connections) = create_viewers(advertisements);
+        let introducer = Introducer::new(fastrand::Rng::with_seed(1));
+        Self { introducer, neighbours, connections, now: START, ineligible_index: None }
+    }
+
+    /// Returns the session indices of the offers for `stripe`.
+    fn select_offers(
+        &mut self,
+        stripe: usize,
+        reachability: Reachability,
+        count: u8,
+    ) -> Vec<usize> {
+        let context = OfferContext {
+            now: self.now,
+            connections: &self.connections,
+            layout: Layout::default(),
+            horizon: HORIZON,
+            is_eligible: &|id| Some(id.get_index()) != self.ineligible_index,
+        };
+        let demand = Need::for_leaf(stripe).get_demand();
+        let query = Query { demand, subtree_size: 1, reachability, offer_count: count };
+        let offers = self.introducer.select_offers(&context, &mut self.neighbours, ASKER, &query);
+        offers.iter().map(|(id, _)| id.get_index()).collect()
+    }
+}
+
+#[test]
+fn offers_are_the_cheapest_viewers_other_than_the_asker() {
+    let mut fixture =
+        Fixture::new(&[0, 6_000, 0, 2_000, 4_000].map(Advertisement::for_idle_uplink));
+    fixture.connections.insert_established(START, SessionId::from_index(2), PeerKind::Origin);
+    assert_eq!(fixture.select_offers(0, Reachability::Cone, 2), [3, 4]);
+}
+
+#[test]
+fn ineligible_viewer_does_not_use_up_an_offer() {
+    let mut fixture = Fixture::new(&[0, 0, 2_000, 4_000].map(Advertisement::for_idle_uplink));
+    fixture.ineligible_index = Some(1);
+    assert_eq!(fixture.select_offers(0, Reachability::Cone, 2), [2, 3]);
+}
+
+#[test]
+fn last_slot_of_the_best_offer_is_not_offered_again() {
+    let mut advertisements = [0, 0, 3_000].map(Advertisement::for_idle_uplink);
+    advertisements[1].spare_kbps = Need::for_leaf(0).rate.as_kbps() as u32 + 1;
+    let mut fixture = Fixture::new(&advertisements);
+    assert_eq!(fixture.select_offers(0, Reachability::Cone, 2), [1, 2]);
+    assert_eq!(fixture.select_offers(0, Reachability::Cone, 2), [2]);
+}
+
+#[test]
+fn holder_without_room_for_a_grant_is_offered_last_and_for_the_base_layer_only() {
+    let mut advertisements = [0, 0, 2_000].map(Advertisement::for_idle_uplink);
+    advertisements[1].spare_kbps = 100;
+    let mut fixture = Fixture::new(&advertisements);
+    assert_eq!(fixture.select_offers(1, Reachability::Cone, 4), [2]);
+    assert_eq!(fixture.select_offers(0, Reachability::Cone, 4), [2, 1]);
+}
+
+proptest! {
+    #[test]
+    fn offers_are_reachable_and_affordable_whatever_is_advertised(
+        advertisements in vec(any::<Advertisement>(), 1..20),
+        stripe in 0..2_usize,
+        count in 0..8_u8,
+    ) {
+        let (reachability, need) = (advertisements[0].reachability, Need::for_leaf(stripe));
+        let is_eligible = |&index: &usize| {
+            let supplier = Supplier::new(ASKER, &advertisements[index]);
+            let is_holder = stripe == 0 && supplier.get_request_cost(&need, HORIZON).is_some();
+            index != ASKER.get_index()
+                && supplier.advertisement.reachability.can_reach(reachability)
+                && (supplier.get_ask(&need).is_some() || is_holder)
+        };
+        let offers = Fixture::new(&advertisements).select_offers(stripe, reachability, count);
+        prop_assert!(offers.iter().all(is_eligible));
+        let eligible_count = (0..advertisements.len()).filter(is_eligible).count();
+        prop_assert_eq!(offers.len(), eligible_count.min(count.min(4).into()));
+    }
+}
