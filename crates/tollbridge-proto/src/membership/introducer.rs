@@ -21,6 +21,8 @@ const UNCERTAINTY_WEIGHT: f32 = 2.5;
 
 /// Neighbours to offer, each with its advertisement.
 pub type Offers = SmallVec<[(SessionId, Advertisement); MAX_OFFER_COUNT]>;
+/// Returns what a supplier would cost the asker, or `None` if it would not serve it.
+type CostFunction<'a> = &'a dyn Fn(&Supplier<'_>) -> Option<f32>;
 
 /// What the offers are chosen from.
 pub struct OfferContext<'a> {
@@ -65,8 +67,7 @@ impl Introducer {
         let get_request_cost = |supplier: &Supplier<'_>| {
             supplier.get_request_cost(&need, horizon).filter(|_| supplier.get_ask(&need).is_none())
         };
-        let cost_functions: [&dyn Fn(&Supplier<'_>) -> Option<f32>; 2] =
-            [&get_bid_cost, &get_request_cost];
+        let cost_functions: [CostFunction<'_>; 2] = [&get_bid_cost, &get_request_cost];
         let (count, mut offers) = (MAX_OFFER_COUNT.min(query.offer_count.into()), Offers::new());
         for get_cost in &cost_functions[..if stripe == 0 { 2 } else { 1 }] {
             if offers.len() == count {
@@ -97,7 +98,7 @@ impl Introducer {
         neighbours: &Neighbours,
         asker: SessionId,
         query: &Query,
-        get_cost: impl Fn(&Supplier<'_>) -> Option<f32>,
+        get_cost: CostFunction<'_>,
     ) -> SmallVec<[(f32, SessionId); SAMPLE_COUNT]> {
         let sample = context.connections.sample(&mut self.random, SAMPLE_COUNT);
         let mut ranked: SmallVec<[_; SAMPLE_COUNT]> = sample

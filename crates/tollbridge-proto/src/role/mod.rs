@@ -191,7 +191,9 @@ impl<S: Suite> Peer<S> {
             core.endpoint.close_connections(now, |_| true);
         } else {
             dispatch!(&mut self.role, role => role.run_tick(core, now, elapsed));
-            core.endpoint.close_connections(now, |connection| connection.is_expired(now));
+            for id in core.endpoint.connections.list_expired(now) {
+                core.endpoint.close_connection(now, id);
+            }
         }
         self.process_connection_events(now);
     }

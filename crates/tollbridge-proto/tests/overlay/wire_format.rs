@@ -76,7 +76,7 @@ fn field_order_is_pinned() {
     let demand = Demand { stripe: 5, value: 6 };
     let bid =
         Bid { demand, subtree_size: 7, is_relay: false, max_price: Some(8), first_chunk: Some(9) };
-    assert_eq!(encode_message(&Message::Bids([bid][..].into())), [3, 1, 5, 6, 7, 0, 1, 8, 1, 9]);
+    assert_eq!(encode_message(&Message::Bids([bid][..].into())), [3, 0, 1, 5, 6, 7, 0, 1, 8, 1, 9]);
     assert_eq!(encode_message(&Message::Request { demand, chunk: 7, blocks: 8 }), [6, 5, 6, 7, 8]);
 }
 
@@ -94,9 +94,9 @@ fn values_beyond_their_range_are_malformed() {
             blocks: 0,
         }),
         [&[4, 0, long_path], &[0; 2 * TreePath::MAX_LENGTH + 2][..]].concat(),
-        vec![3, 1, stripe, 0, 0, 0, 0, 0],
-        [&[3, stripe + 1], &[0; 6 * StripeSet::CAPACITY + 6][..]].concat(),
-        [&[3], &huge_list[..]].concat(),
+        vec![3, 0, 1, stripe, 0, 0, 0, 0, 0],
+        [&[3, 0, stripe + 1], &[0; 6 * StripeSet::CAPACITY + 6][..]].concat(),
+        [&[3, 0], &huge_list[..]].concat(),
         [&[18], &huge_list[..]].concat(),
     ] {
         assert_eq!(Message::decode(&mut &bytes[..]), None, "{bytes:?}");

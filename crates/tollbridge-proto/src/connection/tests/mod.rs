@@ -2,6 +2,7 @@
 
 mod round_trip;
 mod send_limit;
+mod session_timers;
 mod table;
 
 use super::{ConnectionTable, PeerKind, RoundTrip};

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 
 use crate::connection::{Connection, ConnectionTable, PeerKind};
 use crate::session::SessionId;
-use crate::wire::Message;
+use crate::wire::{Bids, Message};
 use crate::{Duration, Instant, MAX_DATAGRAM_BYTES};
 
 const ID: SessionId = SessionId::from_index(3);
@@ -66,6 +66,36 @@ fn close_is_the_last_message() {
     let mut bytes = &flush_outbox(&mut table, ID)[..];
     assert_eq!(Message::decode(&mut bytes), Some(Message::Close));
     assert!(bytes.is_empty() && table[ID].is_closing());
+}
+
+#[test]
+fn connection_is_listed_from_its_expiry_until_its_removal() {
+    let mut table = create_table();
+    table[ID].record_packet(START + Duration::from_secs(2), Duration::ZERO);
+    table[ID].renew_lease(START + Duration::from_secs(3));
+    let is_listed = |&millis: &u64| {
+        if millis == 7_300 {
+            table.remove(ID);
+        }
+        table.list_expired(Instant::from_test_millis(millis)).contains(&ID)
+    };
+    assert_eq!((0..20_000).step_by(100).filter(is_listed).collect::<Vec<_>>(), [7_100, 7_200]);
+}
+
+#[test]
+fn reordered_bids_are_refused_and_those_after_a_long_loss_are_not() {
+    let (mut sender, mut receiver) = (create_table(), create_table());
+    let send_bids = |_| {
+        sender.send_message(START, ID, &Message::Bids(Bids::default()));
+        match Message::decode(&mut &flush_outbox(&mut sender, ID)[..]) {
+            Some(Message::Bids(bids)) => bids,
+            message => panic!("expected Bids, got {message:?}"),
+        }
+    };
+    let sent: Vec<_> = (0..300).map(send_bids).collect();
+    let order = [1, 0, 2, 200, 199, 256, 253, 257];
+    let accepted = order.into_iter().filter(|&index| receiver[ID].accept_bids(&sent[index]));
+    assert_eq!(accepted.collect::<Vec<_>>(), [1, 2, 200, 256, 257]);
 }
 
 proptest! {
