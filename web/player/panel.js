@@ -118,5 +118,6 @@ function formatEstimate(kbps) {
 
 /** @param {number} bytes */
 function formatBytes(bytes) {
+  if (bytes < 1e6) return `${Math.round(bytes / 1e3)} kB`;
   return bytes < 1e9 ? `${(bytes / 1e6).toFixed(1)} MB` : `${(bytes / 1e9).toFixed(2)} GB`;
 }

@@ -13,7 +13,7 @@ const SKIP_DETAILS = {
   late: "The video did not arrive in time. The feed or your connection was interrupted.",
   disconnected: "No origin or other viewer answers. Check your network connection.",
   no_capacity: "The network has no capacity left for another viewer. The viewer keeps trying.",
-  no_feed: "The broadcaster is not sending. Playback resumes when the feed returns.",
+  no_feed: "The feed is interrupted. Playback resumes when it returns.",
   suspended: "This computer was paused or overloaded. The viewer is catching up.",
   epoch_change: "The broadcast has moved to another publisher. Playback resumes in a moment.",
 };

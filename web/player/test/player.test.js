@@ -51,9 +51,15 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
   await context.test("it explains a skip, and resumes after the publisher restarts", async () => {
     await killNode(publisher);
     await waitForState(page, "skipping");
-    await page.getByText("The broadcaster is not sending").waitFor();
+    await page.getByText("The feed is interrupted").waitFor();
+    const lateViewer = await broadcast.startViewer();
+    const { page: latePage } = await openPage(browser);
+    await latePage.goto(lateViewer.url);
+    await latePage.getByText("The broadcast is interrupted").waitFor();
     publisher = await broadcast.startPublisher();
     await assertMovingPictures(page);
+    await waitForState(latePage, "live");
+    await Promise.all([latePage.close(), killNode(lateViewer)]);
   });
 
   await context.test("it plays on when a standby publisher takes over", async () => {
