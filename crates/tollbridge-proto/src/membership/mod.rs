@@ -5,6 +5,7 @@ mod advertiser;
 mod discovery;
 mod introducer;
 mod neighbours;
+mod origin_dialer;
 mod origin_selector;
 mod reachability;
 
@@ -13,6 +14,7 @@ pub use advertiser::{Advertiser, HEARTBEAT_INTERVAL};
 pub use discovery::{Discovery, Urgency};
 pub use introducer::{Introducer, OfferContext};
 pub use neighbours::Neighbours;
+pub use origin_dialer::Attempt;
 pub use origin_selector::OriginSelector;
 pub use reachability::ReachabilityTester;
 

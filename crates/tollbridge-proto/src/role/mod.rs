@@ -71,6 +71,12 @@ impl<S: Suite> Peer<S> {
     pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
         let packet = self.core.endpoint.receive_datagram(now, source, datagram);
         self.process_connection_events(now);
+        while let Some(answer) = self.core.endpoint.poll_probe_answer() {
+            if let RoleState::Viewer(viewer) = &mut self.role {
+                viewer.handle_probe_answer(&mut self.core, now, answer);
+            }
+            self.process_connection_events(now);
+        }
         let Some(mut packet) = packet else { return };
         while let Some(message) = self.core.endpoint.read_message(now, &mut packet) {
             dispatch!(&mut self.role, role => role.handle_message(&mut self.core, now, packet.id, message));

@@ -109,6 +109,28 @@ fn list_segments(schedule: &Schedule) -> Vec<(u32, u8)> {
 }
 
 #[test]
+fn neighbour_that_declines_everything_gets_few_requests_until_it_answers() {
+    let mut viewer = Viewer::new(&[0]);
+    viewer.advertisements.truncate(1);
+    viewer.window_bytes = Some(1);
+    let mut request_count = 0;
+    for _ in 0..800 {
+        for (chunk, stripe) in list_segments(&viewer.schedule_after(10)) {
+            request_count += 1;
+            viewer.scheduler.record_decline(viewer.now, PARENT, (chunk, stripe.into()), true);
+        }
+    }
+    assert!((10..25).contains(&request_count), "{request_count} requests in 8 s");
+    let (chunk, _) =
+        (0..100).find_map(|_| list_segments(&viewer.schedule_after(10)).pop()).unwrap();
+    viewer.scheduler.record_block(viewer.now, PARENT, (chunk, 0), (false, 0));
+    viewer.scheduler.record_segment(viewer.now, chunk, 0);
+    let (chunk, _) = list_segments(&viewer.schedule_after(10))[0];
+    viewer.scheduler.record_decline(viewer.now, PARENT, (chunk, 0), true);
+    assert_eq!(viewer.schedule_after(10).requests.len(), 1);
+}
+
+#[test]
 fn overdue_push_is_requested_from_another_holder_and_counts_once_against_the_parent() {
     let mut viewer = Viewer::with_parent();
     assert_eq!(viewer.poll_request(OVERDUE_AGE.as_millis() - 1), None);

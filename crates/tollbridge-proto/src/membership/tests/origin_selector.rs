@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::membership::OriginSelector;
+use crate::membership::{Attempt, OriginSelector};
 use crate::session::SessionId;
 use crate::{Duration, Instant};
 
@@ -14,15 +14,18 @@ const TICK_MS: u64 = 50;
 enum OriginState {
     Live,
     Stalled,
+    /// Refuses each probe and dial for one second.
+    Busy,
     Down,
 }
 
-/// A selector whose origins answer pings and dials within one tick.
+/// A selector whose origins answer pings, probes and dials within one tick.
 struct Viewer {
     selector: OriginSelector,
     origins: [OriginState; ORIGIN_COUNT],
     is_base_silent: bool,
     now: Instant,
+    probes: Vec<usize>,
     dials: Vec<usize>,
 }
 
@@ -34,6 +37,7 @@ impl Viewer {
             origins: [OriginState::Live; ORIGIN_COUNT],
             is_base_silent: false,
             now: Instant::from_test_millis(0),
+            probes: Vec::new(),
             dials: Vec::new(),
         };
         viewer.run_for(3_000);
@@ -45,12 +49,12 @@ impl Viewer {
         for _ in 0..millis / TICK_MS {
             let ping =
                 self.selector.poll_ping(self.now, self.is_base_silent, Duration::from_millis(200));
-            let dials: Vec<_> =
-                self.selector.poll_dials(self.now, self.is_base_silent, ORIGIN_COUNT).collect();
+            let attempts = self.selector.poll_attempts(self.now, self.is_base_silent, ORIGIN_COUNT);
             self.now += Duration::from_millis(TICK_MS);
+            let dials: Vec<_> = attempts.filter_map(|attempt| self.make_attempt(attempt)).collect();
             self.dials.extend(&dials);
             for index in ping.map(SessionId::get_index).into_iter().chain(dials) {
-                if self.origins[index] != OriginState::Down {
+                if matches!(self.origins[index], OriginState::Live | OriginState::Stalled) {
                     let is_stalled = self.origins[index] == OriginState::Stalled;
                     self.selector.handle_pong(
                         self.now,
@@ -60,6 +64,20 @@ impl Viewer {
                 }
             }
         }
+    }
+
+    /// Returns the origin that `attempt` leads to a dial of.
+    fn make_attempt(&mut self, attempt: Attempt) -> Option<usize> {
+        let index = match attempt {
+            Attempt::Dial(index) => return Some(index),
+            Attempt::Probe(index) => index,
+        };
+        self.probes.push(index);
+        if self.origins[index] == OriginState::Busy {
+            self.selector.record_refusal(index, self.now + Duration::from_secs(1));
+        }
+        let is_accepted = matches!(self.origins[index], OriginState::Live | OriginState::Stalled);
+        (is_accepted && self.selector.take_dial(self.now)).then_some(index)
     }
 
     fn get_primary_index(&self) -> Option<usize> {
@@ -98,12 +116,37 @@ fn refused_token_pauses_dials_until_an_origin_accepts_it() {
 }
 
 #[test]
-fn urgent_search_dials_every_origin() {
+fn urgent_search_probes_every_origin_and_dials_none_that_is_silent() {
     let mut viewer = Viewer::new(1);
     (viewer.origins, viewer.is_base_silent) = ([OriginState::Down; ORIGIN_COUNT], true);
     viewer.run_for(1_500);
-    assert_eq!(BTreeSet::from_iter(&viewer.dials).len(), ORIGIN_COUNT);
-    assert_eq!(viewer.get_primary_index(), None);
+    assert_eq!(BTreeSet::from_iter(&viewer.probes).len(), ORIGIN_COUNT);
+    assert_eq!((viewer.get_primary_index(), viewer.dials.len()), (None, 0));
+}
+
+#[test]
+fn busy_origin_gets_no_attempt_before_the_time_that_it_names() {
+    let mut viewer = Viewer::new(1);
+    (viewer.origins, viewer.is_base_silent) = ([OriginState::Busy; ORIGIN_COUNT], true);
+    (1..ORIGIN_COUNT).for_each(|index| viewer.selector.record_refusal(index, Instant::NEVER));
+    viewer.run_for(20_000);
+    assert!(viewer.probes.iter().all(|&index| index == 0) && viewer.dials.is_empty());
+    assert!((15..=20).contains(&viewer.probes.len()), "{:?}", viewer.probes);
+}
+
+#[test]
+fn viewer_that_keeps_replacing_its_origin_can_still_recover_from_its_loss() {
+    let mut viewer = Viewer::new(1);
+    viewer.is_base_silent = true;
+    for _ in 0..600 {
+        viewer.selector.limit_primary_duration(Duration::ZERO);
+        viewer.run_for(100);
+    }
+    assert!(viewer.dials.len() <= 4 + 60 / 4, "{} dials in 60 s", viewer.dials.len());
+    let lost_index = viewer.get_primary_index().unwrap();
+    viewer.origins[lost_index] = OriginState::Down;
+    viewer.run_for(1_500);
+    assert!(viewer.get_primary_index().is_some_and(|index| index != lost_index));
 }
 
 proptest! {
@@ -134,6 +177,7 @@ proptest! {
             viewer.is_base_silent = is_base_silent;
             viewer.run_for(1_000);
         }
-        prop_assert!(viewer.dials.len() <= ORIGIN_COUNT + 30 * 3);
+        prop_assert!(viewer.probes.len() <= ORIGIN_COUNT + 30 * 3);
+        prop_assert!(viewer.dials.len() <= 6 + 30 / 4);
     }
 }

@@ -1,0 +1,122 @@
+//! Bounds what a viewer's search for an origin costs the origins.
+//!
+//! A probe costs an origin two MACs, and a handshake a key exchange. A viewer therefore dials only
+//! at its join and after an origin has answered a probe.
+
+use smallvec::SmallVec;
+
+use crate::token_bucket::TokenBucket;
+use crate::{Duration, Instant};
+
+/// The sustained interval between probes, and the time for which a dial is expected to take.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// The origins that an urgent search probes per call.
+const URGENT_PROBE_COUNT: usize = 4;
+/// The sustained interval between dials: 40,000 viewers then cause each of ten origins 1,000
+/// handshakes a second, half of what it admits.
+const DIAL_INTERVAL: Duration = Duration::from_secs(4);
+/// The dials that a viewer may make in a burst. The last two are reserved for one without an origin.
+const DIAL_BURST: usize = 6;
+/// A viewer without an origin dials two, which takes the nearer one and shows its NAT's mapping.
+const PARALLEL_DIAL_COUNT: usize = 2;
+
+/// Why a viewer looks for an origin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OriginSearch {
+    /// Its primary origin answers, and is due for replacement.
+    Replacement,
+    /// It has none.
+    Normal,
+    /// It has none, and lacks the base layer.
+    Urgent,
+}
+
+/// An attempt to reach the origin with this index in the descriptor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Attempt {
+    Probe(usize),
+    Dial(usize),
+}
+
+/// The schedule of probes and dials, which visits the origins in turn.
+#[derive(Debug)]
+pub struct OriginDialer {
+    next_index: usize,
+    has_dialled: bool,
+    probes: TokenBucket,
+    dials: TokenBucket,
+    /// The dials that may still be in progress.
+    pending_dials: TokenBucket,
+    /// The origins that have refused, each with the time that it has named for the next attempt.
+    refusals: SmallVec<[(usize, Instant); 2]>,
+}
+
+impl OriginDialer {
+    /// Creates a dialer whose first origin is `first_index`, modulo their number.
+    pub fn new(first_index: usize) -> Self {
+        Self {
+            next_index: first_index,
+            has_dialled: false,
+            probes: TokenBucket::new(PROBE_INTERVAL),
+            dials: TokenBucket::new(DIAL_INTERVAL),
+            pending_dials: TokenBucket::new(PROBE_INTERVAL),
+            refusals: SmallVec::new(),
+        }
+    }
+
+    /// Returns the attempts to make now. An urgent search may first probe every origin once.
+    pub fn poll_attempts(
+        &mut self,
+        now: Instant,
+        search: OriginSearch,
+        origin_count: usize,
+    ) -> SmallVec<[Attempt; URGENT_PROBE_COUNT]> {
+        let is_join = origin_count > 0 && !std::mem::replace(&mut self.has_dialled, true);
+        let (max_count, burst) = match search {
+            _ if is_join => (PARALLEL_DIAL_COUNT, PARALLEL_DIAL_COUNT),
+            // A join's own dials get their time before the search widens.
+            OriginSearch::Urgent if self.pending_dials.has_token(now, 1) => {
+                (URGENT_PROBE_COUNT, origin_count)
+            }
+            _ => (1, 1),
+        };
+        self.refusals.retain(|(_, retry_at)| now < *retry_at);
+        let mut attempts = SmallVec::new();
+        for _ in 0..origin_count {
+            if attempts.len() == max_count
+                || !self.dials.has_token(now, get_dial_burst(search))
+                || !self.probes.has_token(now, burst)
+            {
+                break;
+            }
+            let index = self.next_index % origin_count;
+            self.next_index = index + 1;
+            if self.refusals.iter().all(|(other, _)| *other != index) {
+                self.probes.take_token(now, burst);
+                let is_dial = is_join && self.take_dial(now, search);
+                attempts.push(if is_dial { Attempt::Dial(index) } else { Attempt::Probe(index) });
+            }
+        }
+        attempts
+    }
+
+    /// Returns whether to dial an origin that has answered a probe.
+    pub fn take_dial(&mut self, now: Instant, search: OriginSearch) -> bool {
+        let max_count = if search == OriginSearch::Replacement { 1 } else { PARALLEL_DIAL_COUNT };
+        self.dials.has_token(now, get_dial_burst(search))
+            && self.pending_dials.take_token(now, max_count)
+            && self.dials.take_token(now, DIAL_BURST)
+    }
+
+    /// Records that the origin `index` is busy, and must get no attempt before `retry_at`.
+    pub fn record_refusal(&mut self, index: usize, retry_at: Instant) {
+        self.refusals.push((index, retry_at));
+    }
+}
+
+fn get_dial_burst(search: OriginSearch) -> usize {
+    match search {
+        OriginSearch::Replacement => DIAL_BURST - PARALLEL_DIAL_COUNT,
+        OriginSearch::Normal | OriginSearch::Urgent => DIAL_BURST,
+    }
+}
