@@ -139,7 +139,7 @@ fn viewer_that_keeps_replacing_its_origin_can_still_recover_from_its_loss() {
     let mut viewer = Viewer::new(1);
     viewer.is_base_silent = true;
     for _ in 0..600 {
-        viewer.selector.limit_primary_duration(Duration::ZERO);
+        viewer.selector.limit_primary_duration(viewer.now, Duration::ZERO);
         viewer.run_for(100);
     }
     assert!(viewer.dials.len() <= 4 + 60 / 4, "{} dials in 60 s", viewer.dials.len());
@@ -160,9 +160,13 @@ proptest! {
     }
 
     #[test]
-    fn primary_that_loses_its_feed_alone_is_replaced(seed: u64) {
+    fn primary_that_loses_its_feed_alone_is_replaced(seed: u64, is_next_down: bool) {
         let mut viewer = Viewer::new(seed);
         let stalled = viewer.get_primary_index().unwrap();
+        // The next two origins in turn are down, and the primary one keeps answering meanwhile.
+        if is_next_down {
+            (2..4).for_each(|offset| viewer.origins[(stalled + offset) % ORIGIN_COUNT] = OriginState::Down);
+        }
         (viewer.origins[stalled], viewer.is_base_silent) = (OriginState::Stalled, true);
         viewer.run_for(1_500);
         prop_assert!(viewer.get_primary_index().is_some_and(|index| index != stalled));
