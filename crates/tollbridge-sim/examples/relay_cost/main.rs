@@ -1,0 +1,236 @@
+//! Measures an origin's processor time per message, and per child and second, by its child count.
+//!
+//! Usage: `relay_cost CHILD_COUNT...`
+//!
+//! A real publisher feeds a real origin, whose uplink has room for nine of ten scripted children.
+//! The time excludes cryptography, system calls and handshakes.
+
+mod child;
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time;
+
+use tollbridge_proto::link::Link;
+use tollbridge_proto::session::{Contact, PublicKey, SecretKey, SessionCrypto};
+use tollbridge_proto::stream::{
+    ChunkHeader, Layout, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time,
+};
+use tollbridge_proto::{
+    Bitrate, Duration, Instant, Mechanisms, Peer, PeerConfig, Role, SigningPermission,
+    StreamDescriptor, ViewerLimits,
+};
+use tollbridge_sim::SimulatedSuite;
+
+use self::child::{Child, Work};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+const STEP: Duration = Duration::from_millis(5);
+const JOIN_DURATION: Duration = Duration::from_secs(10);
+const WARM_UP_DURATION: Duration = Duration::from_secs(20);
+const MEASURED_DURATION: Duration = Duration::from_secs(10);
+/// Five stripes of 100 kbit/s. Each child takes one.
+const LAYER_KBPS: [u32; 5] = [100, 200, 300, 400, 500];
+const UPLINK_PER_CHILD: Bitrate = Bitrate::from_kbps(125);
+const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
+/// Labels the in-memory nodes; no socket is opened.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+/// Node numbers. The children follow.
+const PUBLISHER: usize = 0;
+const ORIGIN: usize = 1;
+const FIRST_CHILD: usize = 2;
+
+/// The number of calls and their total time, for each kind of work.
+type Costs = BTreeMap<Work, (u32, time::Duration)>;
+
+struct Benchmark {
+    now: Instant,
+    publisher: Peer<SimulatedSuite>,
+    origin: Peer<SimulatedSuite>,
+    children: Vec<Child>,
+    /// The children share one estimator, which only stamps packets and builds reports.
+    link: Link,
+    source: SyntheticSource<SimulatedSuite>,
+    layout: Layout,
+    next_chunk: u32,
+    costs: Costs,
+}
+
+fn main() -> Result<()> {
+    let arguments = std::env::args().skip(1).map(|argument| argument.parse::<usize>());
+    let counts = arguments.collect::<std::result::Result<Vec<_>, _>>()?;
+    if counts.is_empty() || !counts.iter().all(|count| (10..=20_000).contains(count)) {
+        return Err("usage: relay_cost CHILD_COUNT..., each from 10 to 20000".into());
+    }
+    counts.into_iter().try_for_each(measure_origin)
+}
+
+fn measure_origin(child_count: usize) -> Result<()> {
+    let mut benchmark = Benchmark::new(child_count)?;
+    benchmark.run_steps(WARM_UP_DURATION)?;
+    benchmark.costs.clear();
+    benchmark.run_steps(MEASURED_DURATION)?;
+    let status = benchmark.origin.get_status(benchmark.now);
+    println!(
+        "{child_count} sessions: {} subscriptions, {} Mbit/s granted",
+        status.child_count,
+        status.granted_kbps / 1_000
+    );
+    let child_seconds = child_count as f64 * MEASURED_DURATION.as_secs_f64();
+    println!("  {:<14}{:>10}{:>10}{:>18}", "work", "calls/s", "µs/call", "µs/child/second");
+    let mut total_micros = 0.0;
+    for (work, (count, duration)) in benchmark.costs {
+        let micros = duration.as_secs_f64() * 1e6;
+        total_micros += micros;
+        println!(
+            "  {:<14}{:>10.0}{:>10.2}{:>18.2}",
+            format!("{work:?}"),
+            f64::from(count) / MEASURED_DURATION.as_secs_f64(),
+            micros / f64::from(count),
+            micros / child_seconds
+        );
+    }
+    println!("  {:<34}{:>18.2}", "total", total_micros / child_seconds);
+    Ok(())
+}
+
+impl Benchmark {
+    fn new(child_count: usize) -> Result<Self> {
+        let now = Instant::ZERO;
+        let mut config = create_config(Role::Origin, ORIGIN);
+        // Control packets and the margins of admission take a fifth of the limit.
+        config.limits.max_upload = Some(UPLINK_PER_CHILD * child_count as u64);
+        let create_child = |index| {
+            let join_at = now + JOIN_DURATION * index as u64 / child_count as u64;
+            Child::new(FIRST_CHILD + index, join_at)
+        };
+        let publisher = create_config(Role::Publisher { stream_time: Duration::ZERO }, PUBLISHER);
+        Ok(Self {
+            now,
+            publisher: Peer::new(publisher, create_seed(PUBLISHER), now),
+            origin: Peer::new(config, create_seed(ORIGIN), now),
+            children: (0..child_count).map(create_child).collect(),
+            link: Link::new(now),
+            source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
+            layout: Layout::new(LAYER_KBPS)?,
+            next_chunk: 0,
+            costs: Costs::new(),
+        })
+    }
+
+    fn run_steps(&mut self, duration: Duration) -> Result<()> {
+        for _ in 0..duration.as_micros() / STEP.as_micros() {
+            self.now += STEP;
+            let mut datagrams = self.drive_publisher()?;
+            for (number, child) in (FIRST_CHILD..).zip(&mut self.children) {
+                let sent = child.run_step(self.now, &mut self.link);
+                datagrams.extend(sent.into_iter().map(|(work, datagram)| (work, number, datagram)));
+            }
+            self.drive_origin(datagrams);
+        }
+        Ok(())
+    }
+
+    /// Publishes the chunk that is due, and returns the publisher's datagrams.
+    fn drive_publisher(&mut self) -> Result<Vec<(Work, usize, Vec<u8>)>> {
+        if self.now - Instant::ZERO >= get_chunk_time(self.next_chunk)
+            && let Some(state) = self.publisher.get_signing_state(self.now)
+            && let SigningPermission::Start(epoch) | SigningPermission::Continue(epoch) =
+                state.permission
+        {
+            let header =
+                ChunkHeader { epoch, ..self.source.build_header(self.next_chunk, self.layout) };
+            let segments = self.source.generate_segments(&SIGNING_KEY, &header)?;
+            self.publisher.publish_chunk(self.now, segments);
+            self.next_chunk += 1;
+        }
+        self.publisher.handle_timeout(self.now);
+        let poll_datagram = || {
+            let mut datagram = Vec::new();
+            self.publisher.poll_transmit(self.now, &mut datagram)?;
+            Some((Work::Feed, PUBLISHER, datagram))
+        };
+        Ok(std::iter::from_fn(poll_datagram).collect())
+    }
+
+    /// Times the origin's calls of one step, and then delivers what it has sent.
+    fn drive_origin(&mut self, datagrams: Vec<(Work, usize, Vec<u8>)>) {
+        let Self { now, origin, costs, .. } = self;
+        for (work, number, mut datagram) in datagrams {
+            time_call(costs, work, || {
+                origin.handle_datagram(*now, get_address(number), &mut datagram)
+            });
+        }
+        time_call(costs, Work::Timers, || origin.handle_timeout(*now));
+        let mut sent = Vec::new();
+        let mut buffer = Vec::new();
+        while let Some(transmit) =
+            time_call(costs, Work::Send, || origin.poll_transmit(*now, &mut buffer))
+        {
+            sent.push((get_number(transmit.destination), buffer.clone()));
+            buffer.clear();
+        }
+        costs.remove(&Work::Handshake);
+        for (number, mut datagram) in sent {
+            match number.checked_sub(FIRST_CHILD) {
+                Some(index) => {
+                    self.children[index].handle_datagram(*now, &mut self.link, &mut datagram)
+                }
+                None => self.publisher.handle_datagram(*now, get_address(ORIGIN), &mut datagram),
+            }
+        }
+    }
+}
+
+/// Not inlined, so that a profiler can count the instructions inside it.
+#[inline(never)]
+fn time_call<T>(costs: &mut Costs, work: Work, call: impl FnOnce() -> T) -> T {
+    let start = time::Instant::now();
+    let result = call();
+    let elapsed = start.elapsed();
+    let (count, duration) = costs.entry(work).or_default();
+    (*count, *duration) = (*count + 1, *duration + elapsed);
+    result
+}
+
+fn get_address(number: usize) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + number as u32), 7_000).into()
+}
+
+fn get_number(address: SocketAddr) -> usize {
+    let IpAddr::V4(ip) = address.ip() else { unreachable!("every node has an IPv4 address") };
+    (ip.to_bits() - FIRST_ADDRESS.to_bits()) as usize
+}
+
+fn create_seed(number: usize) -> [u8; 32] {
+    let mut seed = [0; 32];
+    fastrand::Rng::with_seed(number as u64).fill(&mut seed);
+    seed
+}
+
+fn derive_key(number: usize) -> PublicKey {
+    SimulatedSuite::derive_public_key(&SecretKey(create_seed(number)))
+}
+
+fn get_origin_contact() -> Contact {
+    Contact { key: derive_key(ORIGIN), address: get_address(ORIGIN) }
+}
+
+fn create_config(role: Role, number: usize) -> PeerConfig {
+    PeerConfig {
+        role,
+        descriptor: StreamDescriptor {
+            verifying_key: SimulatedSuite::derive_verifying_key(&SIGNING_KEY),
+            feed_key: derive_key(PUBLISHER),
+            origins: vec![get_origin_contact()],
+            playout_delay: Duration::from_secs(3),
+            token_key: None,
+        },
+        secret_key: SecretKey(create_seed(number)),
+        token: None,
+        limits: ViewerLimits::default(),
+        mechanisms: Mechanisms::default(),
+    }
+}
