@@ -6,10 +6,12 @@
 
 #[cfg(feature = "encoder")]
 pub mod encoder;
+mod ingest_status;
 mod muxer;
 pub mod payload;
 mod vp9;
 mod webm;
 
+pub use ingest_status::{FeedFault, IngestStatus};
 pub use muxer::{CONTENT_TYPE, MuxError, WebmMuxer};
 pub use payload::is_video_payload;
