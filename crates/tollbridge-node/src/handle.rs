@@ -1,14 +1,15 @@
 //! Control of a running node from other threads.
 
 use std::os::unix::net::UnixDatagram;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tollbridge_proto::session::Contact;
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
-    Duration, Instant, Peer, PeerConfig, Role, SigningState, StandardSuite, Status, ViewerLimits,
+    DEFAULT_PRIORITY, Duration, Instant, Peer, PeerConfig, Role, SigningState, StandardSuite,
+    Status, ViewerLimits,
 };
 
 use crate::playout::{ChunkReader, PlayoutLog};
@@ -19,7 +20,6 @@ type PeerAccess = Box<dyn FnOnce(&mut Peer<StandardSuite>, Instant) + Send>;
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<(Status, ViewerLimits)>),
     UpdateLimits(Box<dyn FnOnce(&mut ViewerLimits) + Send>, oneshot::Sender<ViewerLimits>),
-    GetSigningState { has_chunk: bool, reply: oneshot::Sender<(Instant, SigningState)> },
     AccessPeer(PeerAccess),
     SetOrigins(Vec<Contact>),
     Drain,
@@ -43,6 +43,7 @@ struct Shared {
     playout: watch::Receiver<PlayoutLog>,
     final_status: OnceLock<(Status, ViewerLimits)>,
     is_end_requested: AtomicBool,
+    priority: AtomicU8,
     is_picture_frozen: AtomicBool,
 }
 
@@ -61,6 +62,7 @@ impl NodeHandle {
             playout,
             final_status: OnceLock::new(),
             is_end_requested: AtomicBool::new(false),
+            priority: AtomicU8::new(DEFAULT_PRIORITY),
             is_picture_frozen: AtomicBool::new(false),
         }))
     }
@@ -111,12 +113,10 @@ impl NodeHandle {
     }
 
     /// At a publisher, returns a reading of the host's clock, and the signing state at that time.
-    /// `has_chunk` tells whether the source has just yielded a chunk.
-    pub(crate) async fn get_signing_state(
-        &self,
-        has_chunk: bool,
-    ) -> Result<(Instant, SigningState), NodeStopped> {
-        self.send_request(|reply| Command::GetSigningState { has_chunk, reply }).await
+    pub(crate) async fn get_signing_state(&self) -> Result<(Instant, SigningState), NodeStopped> {
+        self.access_peer(|peer, now| Some((now, peer.get_signing_state(now)?)))
+            .await?
+            .ok_or(NodeStopped)
     }
 
     /// Sends the segments of one chunk to the origins. Returns whether the signing state permits it.
@@ -163,6 +163,15 @@ impl NodeHandle {
 
     pub(crate) fn is_end_requested(&self) -> bool {
         self.0.is_end_requested.load(Ordering::Relaxed)
+    }
+
+    /// Sets a publisher's [priority](tollbridge_proto::SourceState::priority), from its next chunk on.
+    pub fn set_priority(&self, priority: u8) {
+        self.0.priority.store(priority, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_priority(&self) -> u8 {
+        self.0.priority.load(Ordering::Relaxed)
     }
 
     pub(crate) fn set_picture_frozen(&self, is_frozen: bool) {

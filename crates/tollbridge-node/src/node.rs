@@ -11,8 +11,8 @@ use tollbridge_proto::inbox::{
 };
 use tollbridge_proto::session::MAX_INITIATION_AGE;
 use tollbridge_proto::{
-    Duration, Event, Instant, Load, Peer, PeerConfig, Phase, PlaintextHook, Role, StandardSuite,
-    Status, ViewerLimits,
+    Duration, Event, Instant, Load, Peer, PeerConfig, PlaintextHook, Role, StandardSuite, Status,
+    ViewerLimits,
 };
 
 use crate::batcher::Batcher;
@@ -39,8 +39,6 @@ const MAX_WAIT: Duration = Duration::from_millis(250);
 const MAX_ROUND_TIME: Duration = Duration::from_micros(500);
 /// The interval at which the loop collects the results of pending key exchanges.
 const WORKER_TICK: Duration = Duration::from_millis(2);
-/// A standby whose source yields no chunk for this long cannot take over, and reports a stall.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The event loop cannot keep more send threads busy.
 const MAX_SEND_THREAD_COUNT: usize = 2;
 const COMMAND_QUEUE_LENGTH: usize = 64;
@@ -67,8 +65,6 @@ pub struct Node<S = UdpSocket> {
     woke_at: Instant,
     /// Until when the loop reads on a tick instead of waiting for the socket.
     busy_until: Instant,
-    /// At a publisher, until when the source counts as delivering.
-    source_expires_at: Instant,
     /// The total time outside the wait.
     busy_time: Duration,
     has_unsent_datagrams: bool,
@@ -105,7 +101,6 @@ impl<S: DatagramSocket> Node<S> {
             now,
             woke_at: Instant::ZERO,
             busy_until: Instant::ZERO,
-            source_expires_at: now + SOURCE_TIMEOUT,
             busy_time: Duration::ZERO,
             has_unsent_datagrams: true,
             is_draining: false,
@@ -151,9 +146,7 @@ impl<S: DatagramSocket> Node<S> {
 
     /// Returns a snapshot of the peer.
     pub fn get_status(&self) -> Status {
-        let status = Status { load: self.get_load(), ..self.peer.get_status(self.now) };
-        let is_unable = status.phase == Phase::Standby && self.now >= self.source_expires_at;
-        Status { phase: if is_unable { Phase::Stalled } else { status.phase }, ..status }
+        Status { load: self.get_load(), ..self.peer.get_status(self.now) }
     }
 
     /// Starts to hand children over. The node finishes within 3 s.
@@ -299,14 +292,6 @@ impl<S: DatagramSocket> Node<S> {
                 update(&mut self.limits);
                 self.peer.set_limits(self.now, self.limits);
                 let _ = reply.send(self.limits);
-            }
-            Command::GetSigningState { has_chunk, reply } => {
-                if has_chunk {
-                    self.source_expires_at = self.now + SOURCE_TIMEOUT;
-                }
-                if let Some(state) = self.peer.get_signing_state(self.now) {
-                    let _ = reply.send((self.now, state));
-                }
             }
             Command::AccessPeer(access) => access(&mut self.peer, self.now),
             Command::SetOrigins(origins) => self.peer.set_origins(self.now, origins),

@@ -7,10 +7,18 @@ use crate::stream::Timeline;
 use crate::{Duration, Instant};
 
 /// Growth of the error bound per elapsed time: two clocks that drift by 100 ppm each.
-const DRIFT_BOUND: f64 = 200e-6;
+pub const DRIFT_BOUND: f64 = 200e-6;
 
 /// The largest step to another timeline across which chunk numbers still run on.
-const MAX_CONTINUOUS_STEP: Duration = Duration::from_secs(2);
+pub const MAX_CONTINUOUS_STEP: Duration = Duration::from_secs(2);
+/// A timeline runs until it has had no chunk for this long, which outlasts a takeover.
+const RUNNING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Timelines whose ages differ by less are equally old. It exceeds the error of a reading.
+const AGE_TOLERANCE: Duration = Duration::from_secs(1);
+/// Up to this age, a publisher replaces its timeline if the viewers' clocks disagree with it.
+const PROVISIONAL_AGE: Duration = Duration::from_secs(2);
+/// A reading with a longer round trip is too vague to tell whether its timeline continues another.
+const MAX_SWITCH_ROUND_TRIP: Duration = Duration::from_millis(1_500);
 
 /// The offset from the caller's monotonic clock to the stream clock.
 ///
@@ -18,13 +26,16 @@ const MAX_CONTINUOUS_STEP: Duration = Duration::from_secs(2);
 /// middle of the intersection of all intervals, so a slow ping cannot spoil a fast one.
 ///
 /// An origin that was cut off may hold a clock that has drifted, or that of an earlier broadcast.
-/// Of clocks that disagree, the one on which a chunk arrived most recently counts.
+/// Of clocks that disagree, the older counts while it runs, and otherwise the one on which a chunk
+/// arrived most recently.
 #[derive(Debug, Default)]
 pub struct StreamClock {
     bounds: Option<OffsetBounds>,
     timeline: Option<Timeline>,
     /// An instant, and the age of the newest known chunk at that instant.
     feed_age: Option<(Instant, Duration)>,
+    /// The stream time of the timeline's first chunk.
+    start_time: Option<Duration>,
     has_jumped: bool,
 }
 
@@ -37,6 +48,26 @@ pub struct ClockReport {
     pub stream_time: Duration,
     /// The time since the newest chunk arrived.
     pub feed_age: Duration,
+    /// The time since the timeline's first chunk.
+    pub age: Duration,
+}
+
+impl ClockReport {
+    /// Returns whether this timeline still runs, and started before that of `other`.
+    pub(crate) fn is_senior_to(&self, other: &Self) -> bool {
+        self.timeline != other.timeline
+            && self.feed_age < RUNNING_TIMEOUT
+            && self.age > other.age + AGE_TOLERANCE
+    }
+
+    /// Returns whether the timeline is so new that its publisher may still replace it.
+    pub(crate) fn is_provisional(&self) -> bool {
+        self.age < PROVISIONAL_AGE
+    }
+
+    fn is_fresher_than(&self, other: &Self) -> bool {
+        self.feed_age + EPOCH_TIMEOUT < other.feed_age
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -63,7 +94,8 @@ impl StreamClock {
     /// Returns the reading to send to another peer.
     pub fn get_report(&self, now: Instant) -> Option<ClockReport> {
         let (timeline, stream_time) = self.timeline.zip(self.get_time(now))?;
-        Some(ClockReport { timeline, stream_time, feed_age: self.get_feed_age(now) })
+        let age = stream_time - self.start_time.unwrap_or(stream_time);
+        Some(ClockReport { timeline, stream_time, feed_age: self.get_feed_age(now), age })
     }
 
     /// Returns the time since the newest chunk arrived, here or at a peer that reported it.
@@ -74,32 +106,80 @@ impl StreamClock {
     /// Records that the base segment of a new chunk arrived or was published at `now`.
     pub fn record_chunk(&mut self, now: Instant) {
         self.feed_age = Some((now, Duration::ZERO));
+        self.start_time = self.start_time.or(self.get_time(now));
     }
 
     /// Handles a `report` that an origin made between `sent_at` and `now`. Returns false if it was
-    /// ignored in favour of a clock with a more recent chunk.
+    /// ignored in favour of a clock with a more recent chunk, or to avoid a jump.
+    ///
+    /// Chunk numbers jump only to a senior timeline, or from one that no longer runs to one that is
+    /// no longer provisional.
     pub fn record_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) -> bool {
-        let feed_age = self.get_feed_age(now);
-        let is_accepted = match self.timeline {
-            None => true,
-            Some(own) if own == report.timeline => report.feed_age <= feed_age + EPOCH_TIMEOUT,
-            Some(_) => report.feed_age + EPOCH_TIMEOUT < feed_age,
-        };
+        let is_accepted = self.get_report(now).is_none_or(|own| {
+            if own.timeline == report.timeline {
+                return !own.is_fresher_than(report);
+            }
+            let round_trip = now - sent_at;
+            let is_lost = own.feed_age >= RUNNING_TIMEOUT && !report.is_provisional();
+            report.is_fresher_than(&own)
+                && round_trip < MAX_SWITCH_ROUND_TRIP
+                && (is_continuous(own.stream_time, report.stream_time + round_trip / 2)
+                    || report.is_senior_to(&own)
+                    || is_lost)
+        });
         if is_accepted {
             self.follow_report(now, sent_at, report);
-            self.feed_age = Some((now, feed_age.min(report.feed_age)));
         }
         is_accepted
+    }
+
+    /// At a publisher or an origin, moves to the timeline of a `report` made between `sent_at` and
+    /// `now`, if that is senior to this clock at `compared_at`, or fresher and not junior.
+    pub fn adopt_preferred_timeline(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        compared_at: Instant,
+        report: &ClockReport,
+    ) {
+        let is_preferred = match self.get_report(compared_at) {
+            None => report.feed_age != Duration::MAX,
+            Some(own) if own.timeline == report.timeline || own.is_senior_to(report) => false,
+            Some(own) => report.is_senior_to(&own) || report.is_fresher_than(&own),
+        };
+        if is_preferred {
+            self.follow_report(now, sent_at, report);
+        }
+    }
+
+    /// Replaces a provisional timeline by a senior `timeline`, which read `stream_time` between
+    /// `sent_at` and `now`.
+    pub fn restore_timeline(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        timeline: Timeline,
+        stream_time: Duration,
+    ) {
+        let age = self.get_report(now).map_or(Duration::ZERO, |own| own.age) + PROVISIONAL_AGE;
+        let report = ClockReport { timeline, stream_time, feed_age: Duration::ZERO, age };
+        self.follow_report(now, sent_at, &report);
     }
 
     /// Takes the timeline and the time from `report` unconditionally.
     pub fn follow_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) {
         let is_other = self.timeline.replace(report.timeline) != Some(report.timeline);
         let previous = self.get_time(now).filter(|_| is_other);
-        self.bounds.take_if(|_| is_other);
+        if is_other {
+            (self.bounds, self.feed_age, self.start_time) = (None, None, None);
+        }
         self.record_sample(now, sent_at, report.stream_time);
+        self.feed_age = Some((now, self.get_feed_age(now).min(report.feed_age)));
+        if report.feed_age != Duration::MAX {
+            self.start_time = Some(report.stream_time - report.age);
+        }
         if let Some((previous, current)) = previous.zip(self.get_time(now)) {
-            self.has_jumped |= previous.max(current) - previous.min(current) > MAX_CONTINUOUS_STEP;
+            self.has_jumped |= !is_continuous(previous, current);
         }
     }
 
@@ -142,6 +222,11 @@ impl StreamClock {
         self.bounds
             .map_or(Duration::MAX, |b| Duration::from_micros(b.max_micros.abs_diff(b.min_micros)))
     }
+}
+
+/// Returns whether chunk numbers run on when a clock steps from `previous` to `current`.
+fn is_continuous(previous: Duration, current: Duration) -> bool {
+    previous.max(current) - previous.min(current) <= MAX_CONTINUOUS_STEP
 }
 
 #[cfg(test)]
@@ -197,6 +282,7 @@ mod tests {
             timeline: Timeline(timeline),
             stream_time: Duration::from_secs(now_s + offset_s),
             feed_age: Duration::from_secs(feed_age_s),
+            age: Duration::from_secs(now_s + offset_s),
         };
         clock.record_report(now, now, &report)
     }
@@ -221,6 +307,41 @@ mod tests {
         assert!(!record_report(&mut clock, 10, 2, 500, 0));
         assert!(!record_report(&mut clock, 10, 1, 98, 86_400));
         assert_eq!((get_offset_ms(&clock), clock.take_jump()), (90_000, false));
+    }
+
+    /// Returns a report of a clock that reads 1,000 s times its `timeline`.
+    fn create_report(timeline: u32, age_s: u64, feed_age_s: u64) -> ClockReport {
+        ClockReport {
+            timeline: Timeline(timeline),
+            stream_time: Duration::from_secs(1_000 * u64::from(timeline)),
+            feed_age: Duration::from_secs(feed_age_s),
+            age: Duration::from_secs(age_s),
+        }
+    }
+
+    #[test]
+    fn running_timeline_outlives_a_newer_one_at_servers_and_viewers() {
+        // Each timeline is an age and a feed age, in seconds.
+        for (own, other, is_taken_by_server, is_taken_by_viewer) in [
+            ((60, 4), (30, 0), false, false),
+            ((60, 5), (30, 0), true, true),
+            ((60, 9), (1, 0), true, false),
+            ((30, 0), (60, 4), true, false),
+            ((30, 1), (60, 0), true, true),
+            ((30, 0), (60, 5), false, false),
+            ((30, 0), (31, 0), false, false),
+        ] {
+            let (now, report) = (Instant::ZERO, create_report(2, other.0, other.1));
+            let [mut server, mut viewer] = [(); 2].map(|()| {
+                let mut clock = StreamClock::default();
+                clock.follow_report(now, now, &create_report(1, own.0, own.1));
+                clock
+            });
+            server.adopt_preferred_timeline(now, now, now, &report);
+            viewer.record_report(now, now, &report);
+            let jumps = [server.take_jump(), viewer.take_jump()];
+            assert_eq!(jumps, [is_taken_by_server, is_taken_by_viewer], "{own:?} to {other:?}");
+        }
     }
 
     #[test]

@@ -32,9 +32,11 @@ pub use config::{Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
 #[doc(hidden)]
 pub use connection::PlaintextHook;
 pub use event::{Event, PlayedChunk, SkipReason, Transmit};
-pub use feed::{SigningPermission, SigningState};
+pub use feed::{
+    DEFAULT_PRIORITY, EndState, RequestError, SigningPermission, SigningState, SourceState,
+};
 pub use role::Peer;
-pub use status::{Counters, Load, Phase, Status, StripeStatus, TrafficBytes};
+pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};
 pub use units::{Bitrate, Duration, Instant};
 

@@ -51,6 +51,8 @@ pub struct Status {
     pub publisher_count: usize,
     /// The bytes that count against [`upload_quota_bytes`](crate::ViewerLimits::upload_quota_bytes).
     pub quota_used_bytes: u64,
+    /// At a publisher, its own feed. At an origin, that of the publisher which it followed last.
+    pub feed: Option<FeedSummary>,
     /// Totals since the start.
     pub counters: Counters,
     /// The processor's load. The driver fills it in, because the peer reads no clock.
@@ -98,6 +100,24 @@ pub enum Phase {
     Draining,
     /// The broadcast has ended.
     Ended,
+}
+
+/// The state of one publisher's feed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedSummary {
+    /// The number of its epoch, while that is live.
+    pub epoch: Option<u64>,
+    /// Times that this publisher has replaced another, or that this origin has changed epochs
+    /// within a broadcast.
+    pub takeover_count: u64,
+    /// Whether the feed continues without new pictures.
+    pub is_picture_frozen: bool,
+    /// Whether the feed has lost its sound or is damaged.
+    pub is_input_faulty: bool,
+    /// The layers that the publisher's uplink delivers. A standby shows its last shortage for a time.
+    pub delivered_layer_count: usize,
+    /// The publisher's configured priority.
+    pub priority: u8,
 }
 
 /// One stripe that a peer receives.

@@ -1,10 +1,10 @@
-//! Status, health and the end of the broadcast.
+//! Status and health.
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Serialize;
-use tollbridge_proto::{Phase, Role, SigningPermission, SkipReason, Status};
+use tollbridge_proto::{FeedSummary, LAYER_COUNT, Phase, Role, SkipReason, Status};
 
 use crate::NodeHandle;
 use crate::limits::LimitSet;
@@ -42,25 +42,16 @@ pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, S
     }
 }
 
-pub(super) async fn post_end(State(node): State<NodeHandle>) -> (StatusCode, &'static str) {
-    let state = node.get_signing_state(false).await;
-    if state.is_ok_and(|(_, state)| state.permission == SigningPermission::Denied) {
-        return (
-            StatusCode::CONFLICT,
-            "this publisher does not sign: it stands by, or no origin answers\n",
-        );
-    }
-    node.request_end();
-    (StatusCode::ACCEPTED, "the broadcast ends after the buffered input\n")
-}
-
 /// Returns why the node does not carry a moving picture, unless it does, stands by with one, or the
 /// broadcast has ended.
 pub(super) fn check_health(status: &Status, is_picture_frozen: bool) -> Result<(), String> {
+    if let (Phase::Live | Phase::Standby, Some(feed)) = (status.phase, &status.feed) {
+        check_feed(&FeedSummary {
+            is_picture_frozen: is_picture_frozen || feed.is_picture_frozen,
+            ..*feed
+        })?;
+    }
     match (status.phase, status.base_age_ms) {
-        (Phase::Live | Phase::Standby, _) if is_picture_frozen => {
-            Err("the picture is frozen: the feed continues without new pictures".into())
-        }
         (Phase::Ended | Phase::Standby, _) => Ok(()),
         (Phase::Unreachable, _) => Err("no origin answers".into()),
         (Phase::Waiting, _) => Err("the broadcast has not started yet".into()),
@@ -71,6 +62,21 @@ pub(super) fn check_health(status: &Status, is_picture_frozen: bool) -> Result<(
         (_, None) => Err("no chunk has arrived yet".into()),
         (_, Some(0..=MAX_BASE_AGE_MS)) => Ok(()),
         (_, Some(age_ms)) => Err(format!("the feed has stalled: no chunk for {age_ms} ms")),
+    }
+}
+
+fn check_feed(feed: &FeedSummary) -> Result<(), String> {
+    match feed.delivered_layer_count {
+        _ if feed.is_picture_frozen => {
+            Err("the picture is frozen: the feed continues without new pictures".into())
+        }
+        _ if feed.is_input_faulty => {
+            Err("the publisher's input has lost its sound or is damaged".into())
+        }
+        LAYER_COUNT.. => Ok(()),
+        count => {
+            Err(format!("the publisher's uplink carries only {count} of {LAYER_COUNT} layers"))
+        }
     }
 }
 
@@ -85,6 +91,27 @@ pub(super) fn get_role_name(role: Role) -> &'static str {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn faulty_feed_fails_the_health_check_until_the_end() {
+        let healthy = FeedSummary { delivered_layer_count: 5, ..FeedSummary::default() };
+        for (feed, expected) in [
+            (healthy, None),
+            (FeedSummary { is_picture_frozen: true, ..healthy }, Some("the picture is frozen")),
+            (FeedSummary { is_input_faulty: true, ..healthy }, Some("is damaged")),
+            (FeedSummary { delivered_layer_count: 2, ..healthy }, Some("only 2 of 5 layers")),
+        ] {
+            for (phase, expected) in
+                [(Phase::Live, expected), (Phase::Standby, expected), (Phase::Ended, None)]
+            {
+                let status =
+                    Status { phase, base_age_ms: Some(0), feed: Some(feed), ..Status::default() };
+                let reason = check_health(&status, false).err();
+                assert_eq!(reason.is_some(), expected.is_some(), "{phase:?}: {feed:?}");
+                assert!(reason.zip(expected).is_none_or(|(reason, text)| reason.contains(text)));
+            }
+        }
+    }
 
     #[test]
     fn health_depends_on_the_phase_before_the_age_of_the_newest_chunk() {

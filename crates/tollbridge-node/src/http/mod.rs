@@ -4,6 +4,7 @@ mod assets;
 mod connections;
 mod control;
 mod guard;
+mod handover;
 mod limits;
 mod metrics;
 mod readers;
@@ -173,7 +174,9 @@ fn build_router(
             .route("/limits", get(limits::get_limits).patch(limits::patch_limits))
             .route("/limits/count", delete(limits::delete_count))
             .layer(Extension(limits_controller)),
-        Role::Publisher { .. } => router.route("/end", post(control::post_end)),
+        Role::Publisher { .. } => router
+            .route("/end", post(handover::post_end))
+            .route("/takeover", post(handover::post_takeover)),
         Role::Origin => router,
     };
     router

@@ -3,6 +3,8 @@
 mod schedule;
 mod signer;
 mod synthetic;
+#[cfg(test)]
+mod tests;
 #[cfg(feature = "encoder")]
 mod video;
 
@@ -44,7 +46,7 @@ pub trait ChunkSource: Send {
     fn request_end(&mut self);
 
     /// Returns whether the chunks repeat one picture because the feed has no new one. The node's
-    /// health check then fails.
+    /// health check then fails, and a healthy standby takes over.
     fn is_picture_frozen(&self) -> bool {
         false
     }
@@ -72,7 +74,7 @@ pub enum PublishError {
     /// The source failed.
     #[error(transparent)]
     Source(#[from] SourceError),
-    /// The source ended, and the end could not be published.
+    /// The source ended, and no origin has confirmed the end.
     #[error("no origin answers, so the end of the broadcast was not published")]
     Unreachable,
 }

@@ -4,7 +4,8 @@ use pollster::block_on;
 use tollbridge_proto::audience::LayerRateController;
 use tollbridge_proto::stream::{ChunkHeader, Epoch, get_chunk_time, sign_chunk};
 use tollbridge_proto::{
-    CHUNK_DURATION, Duration, Instant, LAYER_COUNT, Phase, SigningPermission, StandardSuite,
+    CHUNK_DURATION, Duration, EndState, Instant, LAYER_COUNT, Phase, SigningPermission,
+    SigningState, SourceState, StandardSuite,
 };
 
 use super::{ChunkSource, PublishError, Publisher, Schedule, SourceOutput};
@@ -13,6 +14,8 @@ use crate::{NodeHandle, NodeStopped, read_clock, sleep_until};
 /// The time for which a chunk waits for a pending permission. The encoder buffers this much.
 const MAX_PENDING_DURATION: Duration = Duration::from_millis(400);
 const PENDING_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The time for which a publisher repeats an end that no origin confirms.
+const END_TIMEOUT: Duration = Duration::from_secs(30);
 
 type Payloads = Box<[Vec<u8>; LAYER_COUNT]>;
 
@@ -28,6 +31,9 @@ pub(super) struct Signer<'a> {
     has_source_ended: bool,
     /// The epoch for whose start a keyframe has been requested.
     requested_epoch: Option<Epoch>,
+    /// The chunks that were dropped as late or repeated since the last published one.
+    dropped_count: u64,
+    published_chunk: Option<u32>,
     rate_controller: LayerRateController,
 }
 
@@ -43,6 +49,8 @@ impl<'a> Signer<'a> {
             next_chunk: publisher.schedule.first_chunk,
             has_source_ended: false,
             requested_epoch: None,
+            dropped_count: 0,
+            published_chunk: None,
             rate_controller: LayerRateController::new(publisher.layout, read_clock()),
             publisher,
             node,
@@ -55,31 +63,33 @@ impl<'a> Signer<'a> {
         loop {
             let chunk = self.wait_for_chunk()?;
             let header = chunk.as_ref().map(|(header, _)| header);
-            let Ok((permission, schedule)) = self.wait_for_permission(header) else {
+            let Ok((state, schedule)) = self.wait_for_permission(header) else {
                 return Ok(());
             };
-            let is_last = header.is_some_and(|header| header.is_last);
+            let (permission, is_last) =
+                (state.permission, header.is_some_and(|header| header.is_last));
+            if is_last && state.is_rival_live {
+                return self.finish_broadcast();
+            }
             let epoch = header.and_then(|header| self.select_epoch(header, permission, &schedule));
             if let Some((epoch, (header, payloads))) = epoch.zip(chunk)
                 && self.publish_chunk(&ChunkHeader { epoch, ..header }, &payloads)?
             {
-                if permission == SigningPermission::Start(epoch) {
-                    tracing::info!(first_chunk = header.chunk, epoch = epoch.number, "publishing");
+                if state.is_rival_live {
+                    self.source.request_keyframe();
                 }
                 if is_last {
                     tracing::info!(chunk = header.chunk, "published the last chunk");
-                    // Origins may still request its blocks until it is played.
-                    std::thread::sleep(self.node.get_playout_delay().into());
-                    return Ok(());
+                    return self.finish_broadcast();
                 }
                 continue;
             }
             match permission {
                 SigningPermission::Ended => {
                     tracing::info!("another publisher has ended the broadcast");
-                    return Ok(());
+                    return self.finish_broadcast();
                 }
-                SigningPermission::Denied if is_last => return self.stop_without_signing(),
+                SigningPermission::Denied if is_last => return self.finish_broadcast(),
                 SigningPermission::Continue(_) => continue,
                 SigningPermission::Start(epoch) => {
                     if self.requested_epoch.replace(epoch) != Some(epoch) {
@@ -105,6 +115,14 @@ impl<'a> Signer<'a> {
             false => self.source.wait_for_output()?,
         };
         self.node.set_picture_frozen(self.source.is_picture_frozen());
+        let source = SourceState {
+            has_chunk: matches!(output, SourceOutput::Chunk(..)),
+            is_picture_frozen: self.source.is_picture_frozen(),
+            is_input_faulty: false,
+            priority: self.node.get_priority(),
+        };
+        // The next request shows that the node has stopped.
+        let _ = block_on(self.node.access_peer(move |peer, now| peer.record_source(now, source)));
         let schedule = self.publisher.schedule;
         let is_last = |chunk| schedule.get_publication_time(chunk) + CHUNK_DURATION >= self.ends_at;
         let due_chunk = schedule.get_due_chunk(read_clock()).max(self.next_chunk);
@@ -132,18 +150,18 @@ impl<'a> Signer<'a> {
         Ok(Some((header, payloads)))
     }
 
-    /// Returns the permission for the chunk with `header`, and the schedule of the node's clock.
+    /// Returns the signing state for the chunk with `header`, and the schedule of the node's clock.
     fn wait_for_permission(
         &self,
         header: Option<&ChunkHeader>,
-    ) -> Result<(SigningPermission, Schedule), NodeStopped> {
+    ) -> Result<(SigningState, Schedule), NodeStopped> {
         let deadline = header.map_or(Instant::ZERO, |header| {
             self.publisher.schedule.get_publication_time(header.chunk) + MAX_PENDING_DURATION
         });
         loop {
-            let (now, state) = block_on(self.node.get_signing_state(header.is_some()))?;
+            let (now, state) = block_on(self.node.get_signing_state())?;
             if state.permission != SigningPermission::Pending || now >= deadline {
-                return Ok((state.permission, Schedule::from_stream_time(now, state.stream_time)));
+                return Ok((state, Schedule::from_stream_time(now, state.stream_time)));
             }
             sleep_until(now + PENDING_POLL_INTERVAL);
         }
@@ -151,24 +169,42 @@ impl<'a> Signer<'a> {
 
     /// Returns the epoch in which to sign the chunk with `header`, or `None` to drop the chunk.
     fn select_epoch(
-        &self,
+        &mut self,
         header: &ChunkHeader,
         permission: SigningPermission,
         schedule: &Schedule,
     ) -> Option<Epoch> {
         let lateness = read_clock() - self.publisher.schedule.get_publication_time(header.chunk);
         let playout_delay = self.node.get_playout_delay();
-        match permission {
-            SigningPermission::Continue(epoch) => (lateness < playout_delay).then_some(epoch),
-            SigningPermission::Start(epoch) => {
-                let is_on_schedule = lateness < playout_delay / 2
-                    && self.publisher.schedule.is_aligned_with(schedule);
-                (is_on_schedule && (header.is_keyframe() || header.is_last)).then_some(epoch)
+        let (epoch, max_lateness) = match permission {
+            SigningPermission::Continue(_) if Some(header.chunk) <= self.published_chunk => {
+                // The node refuses it too, which keeps two contents from sharing an identity.
+                self.record_drop(header, lateness, "the source has repeated its number");
+                return None;
             }
-            SigningPermission::Pending | SigningPermission::Denied | SigningPermission::Ended => {
-                None
+            SigningPermission::Continue(epoch) => (epoch, playout_delay),
+            SigningPermission::Start(epoch)
+                if self.publisher.schedule.is_aligned_with(schedule)
+                    && (header.is_keyframe() || header.is_last) =>
+            {
+                (epoch, playout_delay / 2)
             }
+            _ => return None,
+        };
+        if lateness >= max_lateness {
+            self.record_drop(header, lateness, "the source is behind its schedule");
+            return None;
         }
+        Some(epoch)
+    }
+
+    /// Logs the first of a run of dropped chunks.
+    fn record_drop(&mut self, header: &ChunkHeader, lateness: Duration, reason: &str) {
+        if self.dropped_count == 0 {
+            let (chunk, lateness_ms) = (header.chunk, lateness.as_millis());
+            tracing::warn!(chunk, lateness_ms, reason, "dropping chunks");
+        }
+        self.dropped_count += 1;
     }
 
     /// Returns whether the chunk was signed, and the node accepted it.
@@ -185,6 +221,12 @@ impl<'a> Signer<'a> {
                     false
                 }
             };
+        if is_published {
+            self.published_chunk = Some(header.chunk);
+            if let dropped_count @ 1.. = std::mem::take(&mut self.dropped_count) {
+                tracing::info!(dropped_count, chunk = header.chunk, "publishing again");
+            }
+        }
         if self.publisher.adapts_layer_rates && header.is_keyframe() {
             let audience = block_on(self.node.get_status()).audience;
             if let Some(layout) = self.rate_controller.propose_layout(read_clock(), &audience) {
@@ -195,11 +237,29 @@ impl<'a> Signer<'a> {
         Ok(is_published)
     }
 
-    fn stop_without_signing(&self) -> Result<(), PublishError> {
-        if block_on(self.node.get_status()).phase == Phase::Unreachable {
-            return Err(PublishError::Unreachable);
+    /// Waits until an origin has the end, if the broadcast ends with this publisher.
+    fn finish_broadcast(&self) -> Result<(), PublishError> {
+        let deadline = read_clock() + END_TIMEOUT;
+        loop {
+            match block_on(self.node.get_signing_state()).map(|(now, state)| (now, state.end)) {
+                Ok((_, EndState::Confirmed)) => break,
+                Ok((now, EndState::Pending)) if now < deadline => {
+                    sleep_until(now + PENDING_POLL_INTERVAL)
+                }
+                Ok((_, EndState::None))
+                    if block_on(self.node.get_status()).phase != Phase::Unreachable =>
+                {
+                    tracing::warn!(
+                        "this standby's source has ended; the broadcast continues without it"
+                    );
+                    return Ok(());
+                }
+                Err(NodeStopped) => return Ok(()),
+                Ok(_) => return Err(PublishError::Unreachable),
+            }
         }
-        tracing::warn!("this standby's source has ended; the broadcast continues without it");
+        // Origins may still request the last blocks, and those that lack the end learn it now.
+        std::thread::sleep(self.node.get_playout_delay().into());
         Ok(())
     }
 }

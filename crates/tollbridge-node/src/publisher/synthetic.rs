@@ -19,6 +19,7 @@ pub struct PacedSyntheticSource {
     next_chunk: u32,
     layout: Layout,
     requested_layout: Layout,
+    is_keyframe_requested: bool,
     is_end_requested: bool,
 }
 
@@ -32,6 +33,7 @@ impl PacedSyntheticSource {
             next_chunk,
             layout,
             requested_layout: layout,
+            is_keyframe_requested: false,
             is_end_requested: false,
         }
     }
@@ -47,7 +49,7 @@ impl ChunkSource for PacedSyntheticSource {
         self.next_chunk = chunk.saturating_add(1);
         let mut header = self.source.build_header(chunk, self.layout);
         header.is_last = self.is_end_requested;
-        if chunk == self.schedule.first_chunk {
+        if std::mem::take(&mut self.is_keyframe_requested) || chunk == self.schedule.first_chunk {
             header.switch_mask = ALL_SWITCH_POINTS;
         }
         let payloads = Box::new(self.source.generate_payloads(chunk, &self.layout));
@@ -64,8 +66,9 @@ impl ChunkSource for PacedSyntheticSource {
         (self.schedule, self.next_chunk) = (schedule, schedule.first_chunk);
     }
 
-    /// A publisher that waits for a keyframe sets the schedule too, which causes one.
-    fn request_keyframe(&mut self) {}
+    fn request_keyframe(&mut self) {
+        self.is_keyframe_requested = true;
+    }
 
     fn request_end(&mut self) {
         self.is_end_requested = true;

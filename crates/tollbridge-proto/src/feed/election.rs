@@ -1,12 +1,17 @@
 //! A publisher's decision to sign or to stand by.
 
-use super::{EPOCH_TIMEOUT, EpochState, FeedStatus};
+use super::candidacy::{Candidacy, Preemption};
+use super::end::LatestEnd;
+use super::origin_table::OriginTable;
+use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
+use super::{
+    EPOCH_TIMEOUT, EndReport, EpochState, FeedAnswer, FeedStatus, Participation, Rank,
+    RequestError, SourceState,
+};
 use crate::session::{Contact, SessionId};
-use crate::stream::{ChunkHeader, Epoch};
-use crate::{CHUNK_DURATION, Duration, Instant, Phase, StreamClock};
+use crate::stream::{ChunkHeader, Epoch, Timeline};
+use crate::{Duration, FeedSummary, Instant, Phase, StreamClock};
 
-/// An origin's answer counts for this long after the status that caused it was sent.
-const ANSWER_LIFETIME: Duration = Duration::from_millis(1_500);
 /// After the first answer, the time for the other origins to answer, and for a running publisher
 /// to reconnect to origins that have restarted. It exceeds the longest gap between handshakes.
 const DISCOVERY_DURATION: Duration = Duration::from_secs(1);
@@ -33,23 +38,40 @@ pub struct SigningState {
     pub permission: SigningPermission,
     /// The stream clock. It is constant in rate and offset while an epoch continues.
     pub stream_time: Duration,
+    /// Whether another publisher is live. Its chunk may then reach the origins before the first of
+    /// a new epoch, so the second should be a keyframe chunk too.
+    pub is_rival_live: bool,
+    /// Whether the broadcast ends.
+    pub end: EndState,
+}
+
+/// How far the end of a publisher's broadcast has got.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EndState {
+    /// The broadcast continues.
+    None,
+    /// This publisher has ended it, and no origin has confirmed that yet.
+    Pending,
+    /// An origin has the end. No takeover undoes it.
+    Confirmed,
 }
 
 /// Decides from the origins' answers whether this publisher signs.
 ///
 /// An epoch lapses after [`EPOCH_TIMEOUT`] without a chunk, so a publisher that was paused or lost
-/// its feed competes again like any other, and cannot take the stream back.
+/// its feed competes again like any other.
 #[derive(Debug)]
 pub struct SigningElection {
-    origins: Vec<OriginState>,
+    origins: OriginTable,
     origin_count: usize,
-    /// The last chunk that this publisher signed, and when.
-    signed: Option<(ChunkHeader, Instant)>,
-    /// Whether a greater live epoch has displaced that of `signed`.
-    is_displaced: bool,
+    candidacy: Candidacy,
+    signed: Option<SignedEpoch>,
     /// The last epoch of another publisher that an origin reported as live.
     rival: Option<Epoch>,
-    has_ended: bool,
+    takeover_count: u64,
+    end: LatestEnd,
+    participation: Participation,
+    is_end_confirmed: bool,
     /// The greatest epoch number that this publisher has seen.
     max_number: u64,
     /// The step from `max_number` to this publisher's next epoch.
@@ -60,26 +82,14 @@ pub struct SigningElection {
     random: fastrand::Rng,
 }
 
-#[derive(Debug)]
-struct OriginState {
-    /// `None` once the session has ended. The answer still counts until it expires.
-    id: Option<SessionId>,
-    send_at: Instant,
-    answer: Option<Answer>,
-}
-
-#[derive(Debug)]
-struct Answer {
-    status: FeedStatus,
-    received_at: Instant,
-    /// When the status that it answers was sent.
-    asked_at: Instant,
-}
-
-impl OriginState {
-    fn get_answer(&self, now: Instant) -> Option<&Answer> {
-        self.answer.as_ref().filter(|answer| now < answer.asked_at + ANSWER_LIFETIME)
-    }
+/// The last epoch that this publisher signed.
+#[derive(Debug, Clone, Copy)]
+struct SignedEpoch {
+    newest_header: ChunkHeader,
+    started_at: Instant,
+    signed_at: Instant,
+    /// Whether another epoch has followed or displaced it.
+    is_lost: bool,
 }
 
 impl SigningElection {
@@ -87,12 +97,15 @@ impl SigningElection {
     pub fn new(now: Instant, origins: &[Contact], seed: u64) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
         Self {
-            origins: Vec::new(),
+            origins: OriginTable::default(),
             origin_count: count_origins(origins),
+            candidacy: Candidacy::new(now),
             signed: None,
-            is_displaced: false,
             rival: None,
-            has_ended: false,
+            takeover_count: 0,
+            end: LatestEnd::default(),
+            participation: Participation::Active,
+            is_end_confirmed: false,
             max_number: 0,
             number_step: random.u32(1..).into(),
             answered_since: now,
@@ -106,6 +119,16 @@ impl SigningElection {
         self.origin_count = count_origins(origins);
     }
 
+    /// Records the source's output for one chunk interval.
+    pub fn record_source(&mut self, now: Instant, source: SourceState) {
+        self.candidacy.record_source(now, source);
+    }
+
+    /// Records that the uplink delivers `layer_count` layers.
+    pub fn record_delivery(&mut self, now: Instant, layer_count: u8) {
+        self.candidacy.record_delivery(now, layer_count);
+    }
+
     /// Returns the status to send to the connected origin `id`, if one is due.
     pub fn poll_status(
         &mut self,
@@ -113,61 +136,66 @@ impl SigningElection {
         id: SessionId,
         clock: &StreamClock,
     ) -> Option<FeedStatus> {
-        let epoch = self.get_own_epoch(now);
-        let origin = self.find_or_insert_origin(now, id);
-        if now < origin.send_at {
-            return None;
-        }
-        origin.send_at = now + CHUNK_DURATION;
+        let echo = self.origins.take_status_turn(now, id)?;
         Some(FeedStatus {
             sent_at: now - Instant::ZERO,
-            echo: (origin.answer.as_ref()).map(|a| a.status.sent_at + (now - a.received_at)),
+            echo,
+            uptime: now - self.started_at,
             clock: clock.get_report(now),
-            epoch,
+            epoch: self.get_own_epoch(now),
+            rank: self.get_rank(now),
+            end: self.end.get_report(now),
+            participation: self.participation,
+            checked_chunk: None,
         })
     }
 
-    /// Handles the answer of the origin `id`. Unless this publisher signs, origins set `clock`.
-    pub fn handle_status(
+    /// Handles the `answer` of the origin `id`, which may set `clock`.
+    pub fn handle_answer(
         &mut self,
         now: Instant,
         id: SessionId,
-        status: &FeedStatus,
+        answer: &FeedAnswer,
         clock: &mut StreamClock,
     ) {
-        let Some(asked_at) = status.get_earliest_send_time(now) else { return };
-        if self.iter_answers(now).next().is_none() {
+        if self.origins.iter_answers(now).next().is_none() {
             self.answered_since = now;
         }
-        let origin = self.find_or_insert_origin(now, id);
-        match &origin.answer {
-            Some(newer) if newer.asked_at > asked_at => return,
-            Some(_) => {}
-            // The origin needs an echo before it can follow this publisher.
-            None => origin.send_at = now,
+        if !self.origins.record_answer(now, id, answer) {
+            return;
         }
-        origin.answer = Some(Answer { status: *status, received_at: now, asked_at });
-        if let Some((epoch, state)) = status.epoch {
-            self.record_epoch(epoch, state);
+        let asked_at = get_earliest_send_time(now, answer.echo);
+        self.record_end(now, asked_at, answer);
+        // The origin has compared the same two readings.
+        let is_senior = (clock.get_report(asked_at).zip(answer.clock))
+            .is_some_and(|(own, other)| own.is_senior_to(&other));
+        if let Some((epoch, state)) = answer.epoch {
+            self.max_number = self.max_number.max(epoch.number);
+            if state == EpochState::Live && self.get_signed_epoch() != Some(epoch) && !is_senior {
+                self.record_rival(now, epoch);
+            }
         }
-        if let Some(report) = status.clock.filter(|_| self.get_live_epoch(now).is_none()) {
-            clock.record_report(now, asked_at, &report);
-        }
+        self.update_clock(now, asked_at, answer, clock);
+        let rivals = self.list_rivals(now);
+        self.candidacy.compare_rivals(
+            now,
+            self.origins.count_answering(now, Instant::ZERO),
+            &rivals,
+        );
     }
 
     /// Forgets the session `id`, which has ended.
     pub fn remove_session(&mut self, id: SessionId) {
-        for origin in &mut self.origins {
-            origin.id.take_if(|own| *own == id);
-        }
+        self.origins.remove_session(id);
     }
 
     /// Returns whether this publisher may sign at `now`, and the stream time.
     pub fn get_signing_state(&self, now: Instant, clock: &StreamClock) -> SigningState {
+        let is_rival_live = !self.list_rivals(now).is_empty();
         let permission = match (self.get_live_epoch(now), clock.get_timeline()) {
-            _ if self.has_ended => SigningPermission::Ended,
+            _ if self.has_ended() => SigningPermission::Ended,
             (Some(epoch), _) => SigningPermission::Continue(epoch),
-            _ if self.is_rival_live(now) => SigningPermission::Denied,
+            _ if is_rival_live && self.get_preemption(now).is_none() => SigningPermission::Denied,
             (None, Some(timeline)) if self.is_discovery_complete(now) => {
                 let number = self.max_number.saturating_add(self.number_step);
                 SigningPermission::Start(Epoch { number, timeline })
@@ -175,79 +203,223 @@ impl SigningElection {
             _ if self.get_phase(now) != Phase::Unreachable => SigningPermission::Pending,
             _ => SigningPermission::Denied,
         };
-        SigningState { permission, stream_time: clock.get_time(now).unwrap_or_default() }
+        let end = match self.participation {
+            Participation::Active => EndState::None,
+            _ if self.is_end_confirmed => EndState::Confirmed,
+            _ => EndState::Pending,
+        };
+        let stream_time = clock.get_time(now).unwrap_or_default();
+        SigningState { permission, stream_time, is_rival_live, end }
     }
 
     /// Returns whether the chunk with `header` may be sent to the origins, and records it if so.
     /// Within a timeline, it admits each chunk number at most once.
     pub fn admit_chunk(&mut self, now: Instant, header: &ChunkHeader, clock: &StreamClock) -> bool {
-        let is_repeated = self.signed.is_some_and(|(signed, _)| {
-            signed.epoch.timeline == header.epoch.timeline && signed.chunk >= header.chunk
-        });
-        let is_start = match self.get_signing_state(now, clock).permission {
+        let is_repeated =
+            self.signed.is_some_and(|SignedEpoch { newest_header: newest, .. }| {
+                newest.epoch.timeline == header.epoch.timeline && newest.chunk >= header.chunk
+            });
+        let state = self.get_signing_state(now, clock);
+        let started_at = match (state.permission, self.signed) {
             _ if is_repeated => return false,
-            SigningPermission::Continue(epoch) if epoch == header.epoch => false,
-            SigningPermission::Start(epoch)
+            (SigningPermission::Continue(epoch), Some(signed)) if epoch == header.epoch => {
+                signed.started_at
+            }
+            // A standby whose source has ended only stops.
+            (SigningPermission::Start(_), _) if header.is_last && state.is_rival_live => {
+                return false;
+            }
+            (SigningPermission::Start(epoch), _)
                 if epoch == header.epoch && (header.is_keyframe() || header.is_last) =>
             {
-                true
+                self.start_epoch(now, header);
+                now
             }
             _ => return false,
         };
-        if is_start {
-            self.max_number = header.epoch.number;
-            self.number_step = self.random.u32(1..).into();
-            self.is_displaced = false;
-            self.origins.iter_mut().for_each(|origin| origin.send_at = now);
+        self.signed = Some(SignedEpoch {
+            newest_header: *header,
+            started_at,
+            signed_at: now,
+            is_lost: false,
+        });
+        if header.is_last {
+            self.start_end(now);
         }
-        self.signed = Some((*header, now));
-        self.has_ended = header.is_last;
         true
+    }
+
+    /// Ends the broadcast for every publisher that runs now. This one may sign its buffered input.
+    pub fn request_end(&mut self, now: Instant) -> Result<(), RequestError> {
+        if self.participation == Participation::Active {
+            self.check_origins(now)?;
+            if !self.list_rivals(now).is_empty() {
+                return Err(RequestError::Standby);
+            }
+            self.start_end(now);
+        }
+        Ok(())
+    }
+
+    /// Makes this publisher take over, and keep the stream while no other is healthier.
+    pub fn request_takeover(&mut self, now: Instant) -> Result<(), RequestError> {
+        if self.participation != Participation::Active {
+            return Err(RequestError::Ended);
+        }
+        self.check_origins(now)?;
+        self.candidacy.select(now, &self.list_rivals(now))?;
+        self.origins.request_statuses(now);
+        Ok(())
     }
 
     /// Returns the publisher's phase. It is live only if an origin confirms that chunks arrive.
     pub fn get_phase(&self, now: Instant) -> Phase {
         let own = self.get_live_epoch(now);
-        let is_reported = |epoch, state| {
-            self.iter_answers(now).any(|answer| answer.epoch == Some((epoch, state)))
-        };
-        match self.iter_answers(now).next() {
-            _ if self.has_ended => Phase::Ended,
-            None if now < self.started_at + ANSWER_LIFETIME => Phase::Joining,
-            None => Phase::Unreachable,
-            _ if own.is_some_and(|own| is_reported(own, EpochState::Live)) => Phase::Live,
-            _ if own.is_none() && self.is_rival_live(now) => Phase::Standby,
-            _ if own.map_or(self.signed.is_some(), |own| is_reported(own, EpochState::Silent)) => {
+        let states = || self.origins.iter_answers(now).filter_map(|answer| answer.epoch);
+        let is_reported =
+            |state| states().any(|(epoch, other)| (Some(epoch), other) == (own, state));
+        let has_begun = self.signed.is_some()
+            || self.rival.is_some()
+            || states().any(|(_, state)| state == EpochState::Silent);
+        match self.check_origins(now) {
+            _ if self.has_ended() => Phase::Ended,
+            Err(RequestError::Joining) => Phase::Joining,
+            Err(_) => Phase::Unreachable,
+            Ok(()) if is_reported(EpochState::Live) => Phase::Live,
+            Ok(()) if !self.list_rivals(now).is_empty() => match self.candidacy.has_feed(now) {
+                true => Phase::Standby,
+                false => Phase::Stalled,
+            },
+            Ok(()) if is_reported(EpochState::Silent) || (own.is_none() && has_begun) => {
                 Phase::Stalled
             }
-            _ => Phase::Waiting,
+            Ok(()) if own.is_some() && self.rival.is_some() => Phase::Standby,
+            Ok(()) => Phase::Waiting,
         }
     }
 
-    fn record_epoch(&mut self, epoch: Epoch, state: EpochState) {
-        self.max_number = self.max_number.max(epoch.number);
-        let own = self.signed.map(|(header, _)| header.epoch);
-        // An end that predates this publisher belongs to an earlier broadcast.
-        let is_witnessed = |known: Epoch| known.timeline == epoch.timeline && known <= epoch;
-        match state {
-            _ if own == Some(epoch) => {}
-            EpochState::Live => {
-                self.rival = Some(epoch);
-                self.is_displaced |= own < Some(epoch);
-            }
-            EpochState::Ended => self.has_ended |= own.max(self.rival).is_some_and(is_witnessed),
-            EpochState::Silent => {}
+    /// Returns this publisher's epoch, rank and takeovers.
+    pub fn get_summary(&self, now: Instant) -> FeedSummary {
+        self.get_rank(now).summarize(self.get_live_epoch(now), self.takeover_count)
+    }
+
+    fn check_origins(&self, now: Instant) -> Result<(), RequestError> {
+        match self.origins.iter_answers(now).next() {
+            Some(_) => Ok(()),
+            None if now < self.started_at + MAX_ROUND_TRIP => Err(RequestError::Joining),
+            None => Err(RequestError::Unreachable),
         }
+    }
+
+    fn start_epoch(&mut self, now: Instant, header: &ChunkHeader) {
+        let own = self.get_signed_epoch();
+        let mut states = self.origins.iter_answers(now).filter_map(|answer| answer.epoch);
+        let (epoch, first_chunk) = (header.epoch.number, header.chunk);
+        if states.any(|(other, state)| Some(other) != own && state != EpochState::Ended) {
+            let reason = match self.get_preemption(now) {
+                None => "the live publisher has stopped",
+                Some(Preemption::Health) => "the live publisher is less healthy",
+                Some(Preemption::Request) => "the operator has requested it",
+                Some(Preemption::Failback) => "this publisher is preferred",
+            };
+            tracing::warn!(epoch, first_chunk, reason, "taking over");
+            self.takeover_count += 1;
+        }
+        drop(states);
+        tracing::info!(epoch, first_chunk, "publishing");
+        (self.max_number, self.number_step) = (epoch, self.random.u32(1..).into());
+        self.origins.request_statuses(now);
+    }
+
+    fn start_end(&mut self, now: Instant) {
+        if self.participation == Participation::Active {
+            let id = self.random.u32(..);
+            self.end = LatestEnd::default();
+            self.end.record_report(now, now, EndReport { id, age: Duration::ZERO });
+            self.participation = Participation::Ending(id);
+            self.origins.request_statuses(now);
+        }
+    }
+
+    fn record_end(&mut self, now: Instant, asked_at: Instant, answer: &FeedAnswer) {
+        if answer.end.is_some_and(|end| self.end.record_report(now, asked_at, end)) {
+            self.origins.request_statuses(now);
+        }
+        self.is_end_confirmed |= answer.has_ended;
+        if answer.has_ended && self.participation == Participation::Active {
+            self.participation = Participation::Ended;
+        }
+    }
+
+    /// Records that an origin follows the live `epoch` of another publisher.
+    fn record_rival(&mut self, now: Instant, epoch: Epoch) {
+        self.rival = Some(epoch);
+        let is_displaced = self.get_live_epoch(now) < Some(epoch);
+        if let Some(signed) = self.signed.as_mut().filter(|signed| is_displaced && !signed.is_lost)
+        {
+            tracing::warn!(epoch = epoch.number, "another publisher has taken over");
+            signed.is_lost = true;
+            self.candidacy.record_loss(signed.signed_at - signed.started_at);
+        }
+    }
+
+    /// While this publisher signs, its clock changes only to another timeline, which ends the epoch.
+    fn update_clock(
+        &mut self,
+        now: Instant,
+        asked_at: Instant,
+        answer: &FeedAnswer,
+        clock: &mut StreamClock,
+    ) {
+        match answer.clock {
+            Some(report) if Some(report.timeline) != clock.get_timeline() => {
+                clock.adopt_preferred_timeline(now, asked_at, asked_at, &report);
+            }
+            Some(report) if self.get_live_epoch(now).is_none() => {
+                clock.record_report(now, asked_at, &report);
+            }
+            _ => {}
+        }
+        if let Some(stream_time) = answer.audience_time
+            && clock.get_report(now).is_some_and(|own| own.is_provisional())
+            && self.list_rivals(now).is_empty()
+            && self.is_discovery_complete(now)
+        {
+            tracing::warn!(
+                "no origin had a stream clock, so it continues from that of the viewers"
+            );
+            clock.restore_timeline(now, asked_at, Timeline(self.random.u32(..)), stream_time);
+        }
+        if let Some(signed) = &mut self.signed {
+            signed.is_lost |= Some(signed.newest_header.epoch.timeline) != clock.get_timeline();
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.participation == Participation::Ended
+            || self.signed.is_some_and(|signed| signed.newest_header.is_last)
+    }
+
+    fn get_rank(&self, now: Instant) -> Rank {
+        self.candidacy.get_rank(now, self.origins.count_answering(now, Instant::ZERO))
+    }
+
+    fn get_preemption(&self, now: Instant) -> Option<Preemption> {
+        self.candidacy.get_preemption(now).filter(|_| self.participation == Participation::Active)
+    }
+
+    fn get_signed_epoch(&self) -> Option<Epoch> {
+        self.signed.map(|signed| signed.newest_header.epoch)
     }
 
     fn get_own_epoch(&self, now: Instant) -> Option<(Epoch, EpochState)> {
-        let (header, signed_at) = self.signed?;
-        let state = match header.is_last {
+        let signed = self.signed?;
+        let state = match self.has_ended() {
             true => EpochState::Ended,
-            false if !self.is_displaced && now - signed_at < EPOCH_TIMEOUT => EpochState::Live,
+            false if !signed.is_lost && now - signed.signed_at < EPOCH_TIMEOUT => EpochState::Live,
             false => EpochState::Silent,
         };
-        Some((header.epoch, state))
+        Some((signed.newest_header.epoch, state))
     }
 
     fn get_live_epoch(&self, now: Instant) -> Option<Epoch> {
@@ -255,39 +427,28 @@ impl SigningElection {
         (state == EpochState::Live).then_some(epoch)
     }
 
-    fn is_rival_live(&self, now: Instant) -> bool {
-        let own = self.signed.map(|(header, _)| header.epoch);
-        (self.iter_answers(now).filter_map(|answer| answer.epoch))
-            .any(|(epoch, state)| state == EpochState::Live && Some(epoch) != own)
+    /// Returns the ranks of the live publishers that keep this one from signing.
+    fn list_rivals(&self, now: Instant) -> Vec<Rank> {
+        let (own, is_signing) = (self.get_signed_epoch(), self.get_live_epoch(now).is_some());
+        let is_rival =
+            |(epoch, state)| !is_signing && state == EpochState::Live && Some(epoch) != own;
+        let answers = self.origins.iter_answers(now);
+        answers
+            .filter(|answer| answer.epoch.is_some_and(is_rival))
+            .map(|answer| answer.rank)
+            .collect()
     }
 
     /// A publisher that has never seen a rival need not wait once every origin has answered.
     fn is_discovery_complete(&self, now: Instant) -> bool {
         // An answer from before a pause cannot show a rival that took over during the pause.
-        let lapsed_at =
-            self.signed.map_or(Instant::ZERO, |(_, signed_at)| signed_at + EPOCH_TIMEOUT);
-        let is_answering = |origin: &&OriginState| {
-            origin.id.is_some() && origin.get_answer(now).is_some_and(|a| a.asked_at >= lapsed_at)
-        };
-        match self.origins.iter().filter(is_answering).count() {
+        let lapsed_at = self.signed.map(|signed| signed.signed_at + EPOCH_TIMEOUT);
+        let min_asked_at = lapsed_at.filter(|&lapsed_at| lapsed_at <= now).unwrap_or(Instant::ZERO);
+        match self.origins.count_answering(now, min_asked_at) {
             0 => false,
             count if count >= self.origin_count && self.rival.is_none() => true,
             _ => now - self.answered_since >= DISCOVERY_DURATION,
         }
-    }
-
-    fn iter_answers(&self, now: Instant) -> impl Iterator<Item = &FeedStatus> {
-        self.origins.iter().filter_map(move |origin| Some(&origin.get_answer(now)?.status))
-    }
-
-    fn find_or_insert_origin(&mut self, now: Instant, id: SessionId) -> &mut OriginState {
-        self.origins.retain(|origin| origin.id.is_some() || origin.get_answer(now).is_some());
-        let index = self.origins.iter().position(|origin| origin.id == Some(id));
-        let index = index.unwrap_or_else(|| {
-            self.origins.push(OriginState { id: Some(id), send_at: now, answer: None });
-            self.origins.len() - 1
-        });
-        &mut self.origins[index]
     }
 }
 

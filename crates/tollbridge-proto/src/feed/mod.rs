@@ -1,25 +1,34 @@
 //! Which publisher feeds the origins, and what a viewer knows about the feed.
 //!
-//! Every publisher exchanges a [`FeedStatus`] with every origin. An origin's [`PublisherSelector`]
-//! follows one publisher, and reports whether its chunks arrive. A publisher's [`SigningElection`]
-//! lets it sign only while no origin that it reaches reports another live epoch. No majority is
-//! needed. `docs/stream-format.md` specifies the rules.
+//! Every publisher sends a [`FeedStatus`] to every origin. An origin's [`PublisherSelector`]
+//! follows one publisher, and answers whether its chunks arrive. A publisher's [`SigningElection`]
+//! lets it sign only while no origin that it reaches reports another live epoch of an equal or
+//! higher [`Rank`]. No majority is needed. `docs/stream-format.md` specifies the rules.
 
+mod audience_clock;
+mod candidacy;
+mod delivery_monitor;
 mod election;
+mod end;
 #[allow(dead_code)]
 mod epoch_filter;
 mod monitor;
+mod origin_table;
 mod selector;
 mod status;
 #[cfg(test)]
 mod tests;
 
-pub use election::{SigningElection, SigningPermission, SigningState};
+pub use audience_clock::AudienceClock;
+pub use candidacy::{DEFAULT_PRIORITY, Rank, RequestError, SourceState};
+pub use delivery_monitor::DeliveryMonitor;
+pub use election::{EndState, SigningElection, SigningPermission, SigningState};
+pub use end::EndReport;
 #[allow(unused_imports)]
 pub use epoch_filter::EpochFilter;
 pub use monitor::FeedMonitor;
 pub use selector::PublisherSelector;
-pub use status::{EpochState, FeedStatus};
+pub use status::{EpochState, FeedAnswer, FeedStatus, Participation};
 
 use crate::Duration;
 

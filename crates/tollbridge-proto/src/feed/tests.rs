@@ -6,7 +6,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::session::{Contact, PublicKey, SessionId};
-use crate::stream::{ChunkHeader, Epoch, Layout, Timeline, get_chunk_at};
+use crate::stream::{ChunkHeader, Epoch, Layout, Timeline, get_chunk_at, get_chunk_time};
 use crate::{CHUNK_DURATION, Instant, Phase, StreamClock};
 
 const NODE_COUNT: usize = 3;
@@ -25,7 +25,6 @@ struct Publisher {
 struct Origin {
     selector: PublisherSelector,
     clock: StreamClock,
-    newest_header: Option<ChunkHeader>,
 }
 
 #[derive(Default)]
@@ -41,6 +40,11 @@ struct Model {
 
 fn get_id(index: usize) -> SessionId {
     SessionId::from_index(index as u16)
+}
+
+fn create_header(chunk: u32, epoch: Epoch) -> ChunkHeader {
+    let (publication_time, layout) = (get_chunk_time(chunk), Layout::default());
+    ChunkHeader { chunk, epoch, publication_time, layout, switch_mask: 1, is_last: false }
 }
 
 impl Model {
@@ -111,9 +115,11 @@ impl Model {
         let header = header?;
         assert!(self.identities.insert((header.epoch, header.chunk)), "signed twice: {header:?}");
         for (origin, is_cut) in self.origins.iter_mut().zip(self.is_cut[index]) {
-            if !is_cut && origin.selector.get_publisher() == Some(get_id(index)) {
-                origin.clock.record_chunk(self.now);
-                origin.newest_header = Some(header);
+            if !is_cut && origin.selector.is_accepted(self.now, get_id(index), header.chunk) {
+                origin.selector.record_chunk(self.now, header.chunk, &mut origin.clock);
+                if header.is_last {
+                    origin.selector.record_last_chunk(self.now, &header, &origin.clock);
+                }
             }
         }
         Some(())
@@ -122,20 +128,17 @@ impl Model {
     fn sign_chunk(&mut self, index: usize) -> Option<ChunkHeader> {
         let now = self.now;
         let publisher = self.publishers[index].as_mut().filter(|publisher| publisher.has_feed)?;
+        publisher
+            .election
+            .record_source(now, SourceState { has_chunk: true, ..SourceState::default() });
         let state = publisher.election.get_signing_state(now, &publisher.clock);
         let (SigningPermission::Start(epoch) | SigningPermission::Continue(epoch)) =
             state.permission
         else {
             return None;
         };
-        let header = ChunkHeader {
-            chunk: get_chunk_at(state.stream_time),
-            epoch,
-            publication_time: state.stream_time,
-            layout: Layout::default(),
-            switch_mask: 1,
-            is_last: publisher.is_ending,
-        };
+        let header = create_header(get_chunk_at(state.stream_time), epoch);
+        let header = ChunkHeader { is_last: publisher.is_ending, ..header };
         publisher.election.admit_chunk(now, &header, &publisher.clock).then(|| {
             publisher.clock.record_chunk(now);
             header
@@ -149,15 +152,9 @@ impl Model {
             while let Some(status) = election.poll_status(now, id, clock)
                 && !self.is_cut[index][origin_index]
             {
-                let Origin { selector, clock: origin_clock, newest_header } = origin;
-                let answer = selector.handle_status(
-                    now,
-                    get_id(index),
-                    &status,
-                    origin_clock,
-                    newest_header.as_ref(),
-                );
-                election.handle_status(now, id, &answer, clock);
+                let answer =
+                    origin.selector.handle_status(now, get_id(index), &status, &mut origin.clock);
+                election.handle_answer(now, id, &answer, clock);
             }
         }
     }
@@ -220,6 +217,49 @@ fn end_stops_a_standby_and_not_a_later_publisher() {
     assert_eq!(model.get_phase(1), Phase::Ended);
     model.start_publisher(2, 0);
     model.assert_only_signer(2);
+}
+
+#[test]
+fn chunk_number_is_admitted_once_in_an_epoch_and_in_the_next() {
+    let mut model = Model::default();
+    model.start_publisher(0, 100);
+    model.run_steps(5);
+    let (signed_epoch, signed_chunk) = *model.identities.last().unwrap();
+    // After five steps without a feed, the epoch has lapsed.
+    for (step_count, is_same_epoch) in [(0, true), (5, false)] {
+        model.get_publisher(0).has_feed = false;
+        model.run_steps(step_count);
+        let (now, publisher) = (model.now, model.get_publisher(0));
+        let (SigningPermission::Start(epoch) | SigningPermission::Continue(epoch)) =
+            publisher.election.get_signing_state(now, &publisher.clock).permission
+        else {
+            panic!("the only publisher may sign")
+        };
+        assert_eq!(epoch == signed_epoch, is_same_epoch);
+        let newest_chunk = signed_chunk + u32::from(!is_same_epoch);
+        let admissions =
+            [newest_chunk - 1, newest_chunk, newest_chunk + 1, newest_chunk + 1].map(|chunk| {
+                publisher.election.admit_chunk(now, &create_header(chunk, epoch), &publisher.clock)
+            });
+        assert_eq!(admissions, [false, false, true, false]);
+    }
+}
+
+#[test]
+fn standby_without_a_feed_reports_a_stall_once_a_broadcast_has_begun() {
+    let mut model = Model::default();
+    for (has_broadcast, expected) in [(false, Phase::Waiting), (true, Phase::Stalled)] {
+        if has_broadcast {
+            model.start_publisher(0, 100);
+            model.run_steps(5);
+            model.get_publisher(0).has_feed = false;
+            model.run_steps(10);
+        }
+        model.start_publisher(1, 0);
+        model.get_publisher(1).has_feed = false;
+        model.run_steps(2);
+        assert_eq!(model.get_phase(1), expected);
+    }
 }
 
 #[test]

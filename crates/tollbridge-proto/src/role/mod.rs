@@ -17,12 +17,13 @@ use self::publisher::Publisher;
 use self::viewer::Viewer;
 use crate::allocation::HANDOVER_DURATION;
 use crate::connection::{ConnectionEvent, PlaintextHook};
+use crate::feed::SigningElection;
 use crate::link::Link;
 use crate::session::Contact;
 use crate::stream::Segment;
 use crate::{
-    Duration, Event, Instant, PeerConfig, Phase, Role, SigningState, Status, Suite, Transmit,
-    ViewerLimits,
+    Duration, Event, Instant, PeerConfig, Phase, RequestError, Role, SigningState, SourceState,
+    Status, Suite, Transmit, ViewerLimits,
 };
 
 /// The publisher, an origin or a viewer.
@@ -133,6 +134,24 @@ impl<S: Suite> Peer<S> {
         Some(publisher.get_signing_state(&self.core, now))
     }
 
+    /// At a publisher, records what its source has yielded. Call it once per chunk interval.
+    pub fn record_source(&mut self, now: Instant, source: SourceState) {
+        if let RoleState::Publisher(publisher) = &mut self.role {
+            publisher.election.record_source(now, source);
+        }
+    }
+
+    /// At a publisher, ends the broadcast. It may still sign its buffered input. The
+    /// [signing state](Self::get_signing_state) tells when an origin has the end.
+    pub fn request_end(&mut self, now: Instant) -> Result<(), RequestError> {
+        self.get_election_mut()?.request_end(now)
+    }
+
+    /// Makes this publisher take over, and keep the stream while no other is healthier.
+    pub fn request_takeover(&mut self, now: Instant) -> Result<(), RequestError> {
+        self.get_election_mut()?.request_takeover(now)
+    }
+
     /// Replaces the user's limits. The upload limit applies at once.
     pub fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
         self.core.config.limits = limits;
@@ -186,6 +205,13 @@ impl<S: Suite> Peer<S> {
             status.phase = Phase::Draining;
         }
         status
+    }
+
+    fn get_election_mut(&mut self) -> Result<&mut SigningElection, RequestError> {
+        match &mut self.role {
+            RoleState::Publisher(publisher) => Ok(&mut publisher.election),
+            RoleState::Origin(_) | RoleState::Viewer(_) => Err(RequestError::NotPublisher),
+        }
     }
 
     fn run_tick(&mut self, now: Instant, elapsed: Duration) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::core::PeerCore;
 use crate::allocation::{Need, Supplier};
 use crate::delivery::{Availability, DownloadScheduler, StripePlan};
-use crate::feed::PublisherSelector;
+use crate::feed::{AudienceClock, FeedStatus, PublisherSelector};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::{InsertOutcome, Segment};
@@ -17,6 +17,7 @@ const FEED_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct OriginFeed {
     selector: PublisherSelector,
+    audience_clock: AudienceClock,
     downloads: DownloadScheduler,
     /// A wall clock reading, and when it was taken.
     unix_time: Option<(Instant, Duration)>,
@@ -26,6 +27,7 @@ impl OriginFeed {
     pub fn new(random: fastrand::Rng) -> Self {
         Self {
             selector: PublisherSelector::default(),
+            audience_clock: AudienceClock::default(),
             downloads: DownloadScheduler::new(random),
             unix_time: None,
         }
@@ -50,6 +52,11 @@ impl OriginFeed {
         self.downloads.remove_source(now, id);
     }
 
+    /// Records that the clock of the viewer `id` reads `stream_time`.
+    pub fn record_viewer_time(&mut self, now: Instant, id: SessionId, stream_time: Duration) {
+        self.audience_clock.record_reading(now, id, stream_time);
+    }
+
     /// Handles a message of the publisher `id`. Returns the segment that it completes, if any.
     pub fn handle_message<S: Suite>(
         &mut self,
@@ -65,12 +72,9 @@ impl OriginFeed {
                 self.downloads.record_decline(now, id, (chunk, stripe.into()), is_held);
             }
             Message::Feed(status) => {
-                let newest_header = core.store.get_newest_header();
-                let answer =
-                    self.selector.handle_status(now, id, &status, &mut core.clock, newest_header);
-                core.endpoint.connections[id].renew_lease(now);
-                core.endpoint.send_message(now, id, &Message::Feed(answer));
+                self.answer_status(core, now, id, &status);
                 if core.apply_clock(now) {
+                    self.selector.forget_chunks();
                     *availability = Availability::default();
                     self.downloads = DownloadScheduler::new(core.random.fork());
                 }
@@ -101,7 +105,8 @@ impl OriginFeed {
                 .filter(|_| core.config.descriptor.token_key.is_some())
                 .map(|(read_at, unix_time)| unix_time + (now - read_at)),
             is_feed_stalled: core.get_base_age(now) > FEED_TIMEOUT,
-            has_ended: newest_header.is_some_and(|header| header.is_last),
+            has_ended: self.selector.has_ended(now),
+            end: self.selector.get_end(now),
             newest_chunk,
             keyframe_mask: (0..u32::BITS)
                 .filter(is_keyframe)
@@ -110,12 +115,42 @@ impl OriginFeed {
     }
 
     pub fn complete_status<S: Suite>(&self, core: &PeerCore<S>, now: Instant, status: &mut Status) {
+        status.feed = self.selector.get_summary(now, &core.clock);
         status.phase = match core.store.get_newest_header() {
+            _ if self.selector.has_ended(now) => Phase::Ended,
             None => Phase::Joining,
-            Some(header) if header.is_last => Phase::Ended,
             Some(_) if core.get_base_age(now) > FEED_TIMEOUT * 3 => Phase::Stalled,
             Some(_) => Phase::Live,
         };
+    }
+
+    fn answer_status<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        id: SessionId,
+        status: &FeedStatus,
+    ) {
+        let previous = self.selector.get_publisher();
+        let mut answer = self.selector.handle_status(now, id, status, &mut core.clock);
+        if let Some(contact) = core.endpoint.get_contact(id)
+            && previous != self.selector.get_publisher()
+        {
+            let epoch = answer.epoch.map(|(epoch, _)| epoch.number);
+            tracing::info!(address = %contact.address, epoch, "following a publisher");
+        }
+        answer.audience_time = (status.clock.filter(|report| report.is_provisional()))
+            .and_then(|report| self.audience_clock.get_correction(now, report.stream_time));
+        let checked_chunk = status.checked_chunk.filter(|&chunk| {
+            self.selector.is_expected(id, chunk) && core.store.get_window().contains(&chunk)
+        });
+        answer.complete_layer_count = checked_chunk.map(|chunk| {
+            let (header, mask) =
+                (core.store.get_header(chunk), core.store.get_complete_mask(chunk));
+            header.map_or(0, |header| header.layout.count_complete_layers(mask) as u8)
+        });
+        core.endpoint.connections[id].renew_lease(now);
+        core.endpoint.send_message(now, id, &Message::FeedAnswer(Box::new(answer)));
     }
 
     fn handle_block<S: Suite>(
@@ -126,11 +161,20 @@ impl OriginFeed {
         block: &Block<'_>,
         availability: &mut Availability,
     ) -> Option<Arc<Segment>> {
-        if self.selector.get_publisher() != Some(id) {
+        let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
+        if !self.selector.is_accepted(now, id, chunk) {
             return None;
         }
-        let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
-        match core.insert_block(now, id, block) {
+        let outcome = core.insert_block(now, id, block);
+        // A block that has waited in a paused process's socket says nothing about the feed.
+        if core.get_deadlines(now).is_some_and(|d| chunk >= d.get_first_useful_chunk()) {
+            // The stored segment may be that of the previous epoch.
+            match stripe == 0 && core.store.has_segment(chunk, stripe) {
+                true => self.selector.record_chunk(now, chunk, &mut core.clock),
+                false => self.selector.record_block(now, chunk),
+            }
+        }
+        match outcome {
             InsertOutcome::Pending => {
                 let is_last = block.index + 1 == block.block_count;
                 let answer = self.downloads.record_block(
@@ -144,6 +188,9 @@ impl OriginFeed {
                 }
             }
             InsertOutcome::Complete(segment) => {
+                if segment.get_header().is_last {
+                    self.selector.record_last_chunk(now, segment.get_header(), &core.clock);
+                }
                 self.downloads.record_segment(now, chunk, stripe);
                 let is_newest = availability.get_newest_chunk(stripe) < Some(chunk);
                 let age = core.get_deadlines(now).filter(|_| is_newest).map(|d| d.get_age(chunk));
@@ -162,6 +209,7 @@ impl OriginFeed {
         now: Instant,
         availability: &Availability,
     ) {
+        self.selector.update_closing(now, &core.clock);
         let Some(deadlines) = core.get_deadlines(now) else { return };
         let (layout, publisher) = (core.get_layout(), self.selector.get_publisher());
         let mut advertisement = Advertisement::default();
@@ -192,14 +240,12 @@ impl OriginFeed {
             .collect();
         // Without a feed, the missing chunks do not exist.
         let connection = publisher.and_then(|id| core.endpoint.connections.get(id));
-        let mut supplier =
-            connection.filter(|_| core.get_base_age(now) < FEED_TIMEOUT).map(|connection| {
-                Supplier {
-                    timeout: connection.get_round_trip().get_timeout(),
-                    spare: Bitrate::MAX,
-                    ..Supplier::new(connection.get_id(), &advertisement)
-                }
-            });
+        let has_feed = core.get_base_age(now) < FEED_TIMEOUT || self.selector.is_signing(now);
+        let mut supplier = connection.filter(|_| has_feed).map(|connection| Supplier {
+            timeout: connection.get_round_trip().get_timeout(),
+            spare: Bitrate::MAX,
+            ..Supplier::new(connection.get_id(), &advertisement)
+        });
         let schedule = self.downloads.schedule_requests(
             now,
             &deadlines,

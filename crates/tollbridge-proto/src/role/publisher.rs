@@ -7,18 +7,26 @@ use super::core::PeerCore;
 use crate::audience::aggregation::PublisherAggregator;
 use crate::connection::{ConnectionEvent, PeerKind};
 use crate::delivery::Transfer;
-use crate::feed::SigningElection;
+use crate::feed::{DeliveryMonitor, FeedAnswer, FeedStatus, SigningElection};
 use crate::link::LinkLoad;
+use crate::parameters::get_layers_wire_rate;
 use crate::session::{Contact, SessionId};
 use crate::stream::{Segment, Timeline};
 use crate::wire::Message;
-use crate::{CHUNK_DURATION, Duration, Instant, SigningState, Status, StreamClock, Suite};
+use crate::{
+    CHUNK_DURATION, Duration, Instant, LAYER_COUNT, SigningState, Status, StreamClock, Suite,
+};
 
-/// The publisher redials an origin that has been silent for this long.
-const FEED_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The publisher redials an origin that has been silent for this long at an outdated address.
+const MOVED_ORIGIN_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The value between two layers, which advances the lower one in the queue by [`MAX_PACED_AGE`].
+const LAYER_VALUE: u16 = 10_000;
+/// A paced feed drops what has waited this long, which would otherwise pass a lower layer.
+const MAX_PACED_AGE: Duration = Duration::from_secs(2);
 
 pub struct Publisher {
-    election: SigningElection,
+    pub election: SigningElection,
+    delivery: DeliveryMonitor,
     aggregator: PublisherAggregator,
     /// The segments that are not yet sent, by release time. The stripes of a chunk leave evenly
     /// spread over its period, so that they do not reach a viewer's downlink as one burst.
@@ -34,6 +42,7 @@ impl Publisher {
                 &core.config.descriptor.origins,
                 core.random.u64(..),
             ),
+            delivery: DeliveryMonitor::default(),
             aggregator: PublisherAggregator::default(),
             scheduled_segments: VecDeque::new(),
         }
@@ -64,6 +73,7 @@ impl Publisher {
             return false;
         }
         core.clock.record_chunk(now);
+        self.delivery.record_chunk(now, segments[0].get_chunk());
         self.send_statuses(core, now);
         core.advance_window(now);
         let spacing = CHUNK_DURATION / segments.len() as u64;
@@ -85,23 +95,30 @@ impl Publisher {
         while let Some((_, segment)) = self.scheduled_segments.pop_front_if(|(at, _)| *at <= now) {
             core.store.insert_segment(now, Arc::clone(&segment));
             core.record_segment(now, &segment);
-            for id in list_origins(core) {
-                core.uploads.push_transfer(Transfer::for_push(id, &segment), 0);
+            // A full queue drops the last transfers, which must not always be one origin's.
+            let mut ids = list_origins(core);
+            let offset = (segment.get_chunk() as usize + segment.get_stripe()) % ids.len().max(1);
+            ids.rotate_left(offset);
+            for id in ids {
+                queue_transfer(core, Transfer::for_push(id, &segment));
             }
         }
     }
 
     pub fn run_tick<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant, _elapsed: Duration) {
-        core.endpoint.link.update(now, &LinkLoad::default());
+        self.update_uplink(core, now);
         let origins = &core.config.descriptor.origins;
         // The random offset lets each address of an origin with several be tried first.
         let offset = core.random.usize(..=origins.len());
         let ids: Vec<_> = (origins.iter().cycle().skip(offset).take(origins.len()))
             .filter_map(|&origin| core.endpoint.connect(now, origin))
             .collect();
+        // A silent origin may only be slow, and a new handshake would add to its load. One that has
+        // restarted answers with a reset, and any other session expires.
         for id in ids {
+            let is_listed = core.endpoint.get_contact(id).is_some_and(|own| origins.contains(&own));
             match core.endpoint.connections.get_mut(id) {
-                Some(origin) if origin.get_silence(now) > FEED_TIMEOUT => {
+                Some(origin) if !is_listed && origin.get_silence(now) > MOVED_ORIGIN_TIMEOUT => {
                     core.endpoint.remove_connection(id)
                 }
                 Some(origin) => origin.renew_lease(now),
@@ -130,7 +147,10 @@ impl Publisher {
                     _ => core.endpoint.remove_connection(id),
                 }
             }
-            ConnectionEvent::Removed { id, .. } => self.election.remove_session(id),
+            ConnectionEvent::Removed { id, .. } => {
+                self.election.remove_session(id);
+                self.delivery.remove_session(id);
+            }
         }
     }
 
@@ -142,17 +162,12 @@ impl Publisher {
         message: Message<'_>,
     ) {
         match message {
-            Message::Feed(status) => {
-                self.election.handle_status(now, id, &status, &mut core.clock);
-                if core.apply_clock(now) {
-                    self.scheduled_segments.clear();
-                }
-                self.send_statuses(core, now);
-            }
+            Message::FeedAnswer(answer) => self.handle_answer(core, now, id, &answer),
             Message::Request { demand, chunk, blocks } => {
                 match core.store.get_segment(chunk, demand.stripe.into()) {
                     Some(segment) => {
-                        core.uploads.push_transfer(Transfer::for_request(id, segment, blocks), 0)
+                        let transfer = Transfer::for_request(id, segment, blocks);
+                        queue_transfer(core, transfer);
                     }
                     None => {
                         let decline =
@@ -168,16 +183,60 @@ impl Publisher {
 
     pub fn complete_status<S: Suite>(&self, _: &PeerCore<S>, now: Instant, status: &mut Status) {
         status.phase = self.election.get_phase(now);
+        status.feed = Some(self.election.get_summary(now));
         status.audience = *self.aggregator.get_summary();
+    }
+
+    fn handle_answer<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        now: Instant,
+        id: SessionId,
+        answer: &FeedAnswer,
+    ) {
+        self.election.handle_answer(now, id, answer, &mut core.clock);
+        self.delivery.record_answer(now, id, answer);
+        if core.apply_clock(now) {
+            self.scheduled_segments.clear();
+        }
+        self.send_statuses(core, now);
+    }
+
+    /// Paces the feed while the origins lack parts of it. The pacer keeps the uplink full, so its
+    /// estimate follows a recovery.
+    fn update_uplink<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+        if let Some(layer_count) = self.delivery.update(now) {
+            self.election.record_delivery(now, layer_count);
+        }
+        core.is_paced = self.delivery.is_paced(now);
+        let feed_rate = get_layers_wire_rate(&core.get_layout(), LAYER_COUNT);
+        let granted = feed_rate.scale_by(list_origins(core).len() as f64);
+        let load = LinkLoad {
+            granted: granted.min(core.endpoint.link.get_uplink_capacity()),
+            ..LinkLoad::default()
+        };
+        core.endpoint.link.update(now, &load);
+        if let Some(deadlines) = core.get_deadlines(now).filter(|_| core.is_paced) {
+            core.uploads.cancel_expired_transfers(deadlines.get_first_chunk_within(MAX_PACED_AGE));
+        }
     }
 
     fn send_statuses<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
         for id in list_origins(core) {
             if let Some(status) = self.election.poll_status(now, id, &core.clock) {
-                core.endpoint.send_message(now, id, &Message::Feed(status));
+                let status =
+                    FeedStatus { checked_chunk: self.delivery.get_checked_chunk(now), ..status };
+                core.endpoint.send_message(now, id, &Message::Feed(Box::new(status)));
             }
         }
     }
+}
+
+/// Queues `transfer` behind those of lower layers.
+fn queue_transfer<S: Suite>(core: &mut PeerCore<S>, transfer: Transfer) {
+    let layer = transfer.segment.get_header().layout.get_layer(transfer.segment.get_stripe());
+    let value = LAYER_VALUE * (LAYER_COUNT - layer) as u16;
+    core.uploads.push_transfer(transfer, value);
 }
 
 fn list_origins<S: Suite>(core: &PeerCore<S>) -> Vec<SessionId> {

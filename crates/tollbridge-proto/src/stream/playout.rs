@@ -21,13 +21,19 @@ pub struct Playout {
     sustained_layer_count: usize,
     /// The base chunks that must be held from a keyframe on, before playback starts with it.
     start_chunk_count: u32,
+    /// Playback does not start before this chunk.
+    min_start_chunk: u32,
     state: State,
     /// The next chunk to report; while waiting, the oldest chunk that is still playable.
     next_chunk: u32,
     /// Number of layers that are unbroken since their switch points.
     decodable_layer_count: usize,
-    /// The end of the broadcast, as an origin announced it.
-    last_chunk: Option<u32>,
+    /// The last chunk of this viewer's broadcast, as it was signed and as an origin announced it.
+    /// No later broadcast changes either.
+    signed_last_chunk: Option<u32>,
+    announced_last_chunk: Option<u32>,
+    /// The last chunk of a broadcast that had ended at the join.
+    earlier_last_chunk: Option<u32>,
     /// The chunk that was being published at the first poll.
     joined_chunk: Option<u32>,
     /// The epoch of the last played chunk.
@@ -51,10 +57,13 @@ impl Playout {
             max_layer_count: LAYER_COUNT,
             sustained_layer_count: LAYER_COUNT,
             start_chunk_count: 1,
+            min_start_chunk: 0,
             state: State::WaitingForKeyframe,
             next_chunk: 0,
             decodable_layer_count: 0,
-            last_chunk: None,
+            signed_last_chunk: None,
+            announced_last_chunk: None,
+            earlier_last_chunk: None,
             joined_chunk: None,
             epoch: None,
         }
@@ -83,9 +92,19 @@ impl Playout {
         self.start_chunk_count = start_chunk_count;
     }
 
+    /// Starts no earlier than `chunk`, because the chunks before it are no longer fetched.
+    pub fn set_min_start_chunk(&mut self, chunk: u32) {
+        self.min_start_chunk = chunk;
+    }
+
     /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk.
     pub fn set_last_chunk(&mut self, chunk: u32) {
-        self.last_chunk = Some(chunk);
+        self.announced_last_chunk.get_or_insert(chunk);
+    }
+
+    /// Ignores the chunks up to `chunk`, whose broadcast ended before the viewer started.
+    pub fn ignore_broadcast(&mut self, chunk: u32) {
+        self.earlier_last_chunk = Some(chunk);
     }
 
     /// Returns the next chunk to report, once the first has been played.
@@ -113,9 +132,7 @@ impl Playout {
     pub fn poll_timeout<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<Duration> {
         match self.state {
             State::WaitingForKeyframe => {
-                let last_chunk =
-                    self.get_last_chunk(store).filter(|&last| self.is_after_join(last));
-                let chunk = self.find_keyframe(store).or(last_chunk)?;
+                let chunk = self.find_keyframe(store).or(self.get_last_chunk(store))?;
                 Some(self.get_due_time(chunk))
             }
             State::Playing => Some(self.get_due_time(self.next_chunk)),
@@ -133,6 +150,8 @@ impl Playout {
         stream_time: Duration,
         skip_reason: SkipReason,
     ) -> Option<Event> {
+        self.joined_chunk.get_or_insert(get_chunk_at(stream_time));
+        self.signed_last_chunk = self.get_signed_last_chunk(store);
         let last_chunk = self.get_last_chunk(store);
         match self.state {
             State::WaitingForKeyframe => self.start_if_due(store, stream_time),
@@ -185,7 +204,6 @@ impl Playout {
     }
 
     fn start_if_due<S: StreamCrypto>(&mut self, store: &SegmentStore<S>, stream_time: Duration) {
-        self.joined_chunk.get_or_insert(get_chunk_at(stream_time));
         self.next_chunk = get_chunk_at(stream_time - self.playout_delay - MAX_LATENESS);
         if stream_time - self.get_due_time(self.next_chunk) > MAX_LATENESS {
             self.next_chunk = self.next_chunk.saturating_add(1);
@@ -203,13 +221,17 @@ impl Playout {
     fn find_keyframe<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
         let window = store.get_window();
         let last_chunk = self.get_last_chunk(store);
-        let earlier_end = last_chunk.filter(|&last| !self.is_after_join(last));
-        (window.start.max(self.next_chunk)..window.end).find(|&chunk| {
+        let signed_end = store.get_newest_header().filter(|header| header.is_last);
+        let earlier_end = (signed_end.map(|header| header.chunk))
+            .filter(|&last| !self.is_after_join(last))
+            .max(self.earlier_last_chunk);
+        (window.start.max(self.next_chunk).max(self.min_start_chunk)..window.end).find(|&chunk| {
             Some(chunk) > earlier_end
+                && last_chunk.is_none_or(|last| chunk <= last)
                 && store.get_base_received_at(chunk).is_some()
                 && store.get_header(chunk).is_some_and(ChunkHeader::is_keyframe)
                 && (chunk..chunk.saturating_add(self.start_chunk_count))
-                    .take_while(|&next| last_chunk.is_none_or(|last| next <= last || chunk > last))
+                    .take_while(|&next| last_chunk.is_none_or(|last| next <= last))
                     .all(|next| store.get_base_received_at(next).is_some())
         })
     }
@@ -238,8 +260,14 @@ impl Playout {
 
     /// Returns the chunk that ends the broadcast, if its header or an origin has announced it.
     fn get_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
-        let newest = store.get_newest_header();
-        let announced = self.last_chunk.filter(|&last| newest.is_none_or(|h| h.chunk <= last));
-        newest.filter(|header| header.is_last).map(|header| header.chunk).or(announced)
+        self.get_signed_last_chunk(store).or(self.announced_last_chunk)
+    }
+
+    /// The next broadcast may have replaced the newest header, so the next chunk's counts too.
+    fn get_signed_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
+        let headers = [store.get_header(self.next_chunk), store.get_newest_header()];
+        let last_chunks = headers.into_iter().flatten().filter(|h| h.is_last).map(|h| h.chunk);
+        self.signed_last_chunk
+            .or_else(|| last_chunks.filter(|&last| self.is_after_join(last)).min())
     }
 }

@@ -1,9 +1,18 @@
 //! Broadcasts with several publishers, wrong clocks and early viewers, in virtual time.
 
+mod ends;
+mod invariants;
 mod network;
+mod node;
+mod schedule;
+mod takeovers;
+mod uplink;
 
-use network::{Line, Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, VIEWERS};
+use network::{Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, Topology, VIEWERS};
+use node::Line;
+use tollbridge_proto::stream::Layout;
 use tollbridge_proto::{Instant, LAYER_COUNT, Phase};
+use tollbridge_sim::SimulatedSuite;
 
 /// The longest time from a fault or a heal to the first chunk that plays after it.
 const RECOVERY_S: f64 = 3.0;
@@ -106,6 +115,58 @@ fn split_gives_two_epochs_and_converges_after_the_heal_without_a_ban() {
 }
 
 #[test]
+fn viewers_play_every_layer_of_one_epoch_in_a_lasting_split() {
+    for seed in 0..8 {
+        // Without relays, each stripe has either origin as its parent.
+        let topology = Topology {
+            origin_upload: None,
+            may_relay: false,
+            layout: Layout::default(),
+            ..Topology::default()
+        };
+        let mut network = Network::<SimulatedSuite>::new(topology, seed);
+        network.start_origins();
+        network.start_publisher(PRIMARY, DAY_S);
+        network.start_viewers();
+        network.run_for(3.0);
+        network.start_publisher(STANDBY, 0);
+        network.run_for(15.0);
+        network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
+        network.run_for(50.0);
+        for viewer in VIEWERS {
+            let recent: Vec<_> = network.nodes[&viewer].lines.iter().rev().take(100).collect();
+            let is_full =
+                |line: &&&Line| line.played.is_some_and(|(_, count)| count >= LAYER_COUNT - 1);
+            assert!(
+                recent.iter().filter(is_full).count() >= 95,
+                "seed {seed}, viewer {viewer}: {recent:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn standby_that_restarts_with_an_origin_in_a_split_does_not_reset_the_clock() {
+    for seed in 0..8 {
+        let mut network: Network = Network::new(Topology::default(), seed);
+        network.start_origins();
+        network.start_publisher(PRIMARY, DAY_S);
+        network.start_viewers();
+        network.run_for(8.0);
+        let origin = ORIGINS.start + 1;
+        network.cuts.extend([(PRIMARY, origin), (STANDBY, ORIGINS.start)]);
+        network.cuts.extend(VIEWERS.map(|viewer| (origin, viewer)));
+        network.start_origin(origin);
+        network.start_publisher(STANDBY, 0);
+        network.run_for(5.0);
+        assert_eq!(network.get_phase(STANDBY), Phase::Live);
+        network.cuts.clear();
+        assert_recovery(&mut network, PRIMARY);
+        assert_jump_count(&network, 0);
+    }
+}
+
+#[test]
 fn publishers_that_start_in_a_split_converge_on_one_clock() {
     let mut network = Network::default();
     network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
@@ -134,15 +195,24 @@ fn restart_of_every_origin_keeps_the_publisher_and_the_clock() {
 
 #[test]
 fn viewers_follow_a_new_clock_after_every_origin_and_publisher_restarts() {
-    for (clock_error_s, jump_count) in [(0, 0), (-60, 1), (-3_600, 1), (365 * DAY_S as i64, 1)] {
+    let clock_errors_s = [0, -60, -3_600, 365 * DAY_S as i64];
+    for (clock_error_s, is_paused) in
+        clock_errors_s.into_iter().flat_map(|s| [(s, false), (s, true)])
+    {
         let mut network = start_broadcast();
         network.nodes.retain(|index, _| VIEWERS.contains(index));
         network.run_for(10.0);
         network.start_origins();
         let stream_time_s = DAY_S + network.get_time_s() as u64;
         network.start_publisher(PRIMARY, stream_time_s.saturating_add_signed(clock_error_s));
+        // Only viewers that run while the timeline is provisional can restore the clock.
+        if is_paused {
+            VIEWERS.for_each(|index| network.get_node(index).socket_buffer = Some(Vec::new()));
+            network.run_for(3.0);
+            VIEWERS.for_each(|index| network.resume_node(index));
+        }
         assert_recovery(&mut network, PRIMARY);
-        assert_jump_count(&network, jump_count);
+        assert_jump_count(&network, usize::from(is_paused && clock_error_s != 0));
         assert!(VIEWERS.into_iter().all(|viewer| network.nodes[&viewer].lines.len() < 400));
     }
 }

@@ -1,84 +1,146 @@
 //! Whole peers in virtual time, on a network whose links can be cut. Every played chunk is checked.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
-use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
-use tollbridge_proto::stream::{
-    ALL_SWITCH_POINTS, ChunkHeader, Epoch, Layout, SigningKey, StreamCrypto, SyntheticSource,
-    get_chunk_at, join_layer,
-};
+use tollbridge_proto::session::{Contact, SecretKey};
+use tollbridge_proto::stream::{Epoch, Layout, Timeline, join_layer};
 use tollbridge_proto::{
-    Bitrate, Duration, Event, Instant, Mechanisms, Peer, PeerConfig, Phase, Role,
-    SigningPermission, StandardSuite, StreamDescriptor, ViewerLimits,
+    Bitrate, Duration, Event, Instant, Mechanisms, Peer, PeerConfig, Phase, Role, StandardSuite,
+    Status, StreamDescriptor, Suite, ViewerLimits,
 };
 
-/// Node indices. A publisher's index is also the seed of its payloads.
+use crate::node::{Line, Node, SIGNING_KEY, create_source, read_clock};
+
+/// Node indices of the default topology. A publisher's index is also the seed of its payloads.
 pub const PRIMARY: usize = 0;
 pub const STANDBY: usize = 1;
 pub const ORIGINS: Range<usize> = 2..4;
 pub const VIEWERS: Range<usize> = 4..10;
 pub const PLAYOUT_DELAY_S: f64 = 3.0;
-/// The one-way delay, which is also the step of time.
-const STEP: Duration = Duration::from_millis(10);
-const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
 const FEED_KEY: SecretKey = SecretKey([200; 32]);
 
-pub struct Node {
-    pub peer: Peer<StandardSuite>,
-    /// `Some` while the process is paused: the datagrams in its socket, with their senders.
-    pub socket_buffer: Option<Vec<(usize, Vec<u8>)>>,
-    pub is_ending: bool,
-    pub lines: Vec<Line>,
-    pub has_ended: bool,
-    /// At a publisher, the chunk that was due in the last step.
-    due_chunk: Option<u32>,
+/// What does not change during a run. Publishers have the indices below the origins.
+pub struct Topology {
+    pub origins: Range<usize>,
+    pub viewers: Range<usize>,
+    pub layout: Layout,
+    pub origin_upload: Option<Bitrate>,
+    pub may_relay: bool,
+    pub max_layer_count: usize,
+    /// The least one-way delay, which is also the step of time.
+    pub step: Duration,
 }
 
-/// What a viewer has reported for one chunk.
-#[derive(Debug, Clone, Copy)]
-pub struct Line {
-    pub time_s: f64,
-    pub chunk: u32,
-    /// The publisher and the number of layers, or `None` for a skip.
-    pub played: Option<(usize, usize)>,
+/// A node's uplink: a rate, behind a queue that drops at its tail.
+pub struct Shaper {
+    pub rate: Bitrate,
+    pub max_delay: Duration,
+    pub idle_at: Instant,
 }
 
-#[derive(Default)]
-pub struct Network {
-    pub nodes: BTreeMap<usize, Node>,
-    /// Pairs of a publisher and an origin between which every datagram is lost.
+pub struct Network<S: Suite = StandardSuite> {
+    pub nodes: BTreeMap<usize, Node<S>>,
+    /// Pairs of nodes, the lower index first, between which every datagram is lost.
     pub cuts: BTreeSet<(usize, usize)>,
-    now: Instant,
-    in_flight: Vec<(usize, usize, Vec<u8>)>,
-    publishers_by_epoch: BTreeMap<Epoch, usize>,
+    /// Senders and receivers between which every datagram is lost.
+    pub one_way_cuts: BTreeSet<(usize, usize)>,
+    pub shapers: BTreeMap<usize, Shaper>,
+    /// The share of datagrams that are lost, and the most steps by which one is late.
+    pub noise: (f32, usize),
+    /// The clock of the next process: its reading at time 0, and its rate error.
+    pub next_clock: (Duration, f64),
+    /// The publisher of each epoch, and when its process started.
+    pub publishers_by_epoch: BTreeMap<Epoch, (usize, Instant)>,
+    /// When each chunk of a timeline was published.
+    pub publication_times: BTreeMap<Timeline, Vec<Instant>>,
+    /// When each process, which is a publisher and its start, signed a last chunk.
+    pub last_chunk_times: BTreeMap<(usize, Instant), Instant>,
+    pub topology: Topology,
+    pub now: Instant,
+    /// For each coming step, the datagrams that arrive, with their senders and receivers.
+    in_flight: VecDeque<Vec<(usize, usize, Vec<u8>)>>,
     start_count: u8,
+    seed: u64,
+    random: fastrand::Rng,
 }
 
-impl Network {
+impl Default for Network {
+    fn default() -> Self {
+        Self::new(Topology::default(), 0)
+    }
+}
+
+impl Default for Topology {
+    fn default() -> Self {
+        Self {
+            origins: ORIGINS,
+            viewers: VIEWERS,
+            layout: Layout::new([100, 150, 200, 250, 300]).expect("the rates increase"),
+            // The origins have uplink for half of the viewers, so that viewers relay.
+            origin_upload: Some(Bitrate::from_kbps(700)),
+            may_relay: true,
+            max_layer_count: ViewerLimits::default().max_layer_count,
+            step: Duration::from_millis(10),
+        }
+    }
+}
+
+impl<S: Suite> Network<S> {
+    pub fn new(topology: Topology, seed: u64) -> Self {
+        Self {
+            nodes: BTreeMap::new(),
+            cuts: BTreeSet::new(),
+            one_way_cuts: BTreeSet::new(),
+            shapers: BTreeMap::new(),
+            noise: (0.0, 0),
+            next_clock: (Duration::ZERO, 0.0),
+            publishers_by_epoch: BTreeMap::new(),
+            publication_times: BTreeMap::new(),
+            last_chunk_times: BTreeMap::new(),
+            topology,
+            now: Instant::ZERO,
+            in_flight: VecDeque::new(),
+            start_count: 0,
+            seed,
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
     /// Starts a publisher whose own clock reads `stream_time_s`.
     pub fn start_publisher(&mut self, index: usize, stream_time_s: u64) {
         let role = Role::Publisher { stream_time: Duration::from_secs(stream_time_s) };
         self.start_node(index, role, FEED_KEY);
     }
 
+    pub fn start_origin(&mut self, index: usize) {
+        self.start_node(index, Role::Origin, SecretKey([index as u8; 32]));
+    }
+
+    pub fn start_viewer(&mut self, index: usize) {
+        self.start_node(index, Role::Viewer, SecretKey([index as u8; 32]));
+    }
+
     pub fn start_origins(&mut self) {
-        ORIGINS
-            .for_each(|index| self.start_node(index, Role::Origin, SecretKey([index as u8; 32])));
+        self.topology.origins.clone().for_each(|index| self.start_origin(index));
     }
 
     pub fn start_viewers(&mut self) {
-        VIEWERS
-            .for_each(|index| self.start_node(index, Role::Viewer, SecretKey([index as u8; 32])));
+        self.topology.viewers.clone().for_each(|index| self.start_viewer(index));
     }
 
-    pub fn get_node(&mut self, index: usize) -> &mut Node {
+    pub fn get_node(&mut self, index: usize) -> &mut Node<S> {
         self.nodes.get_mut(&index).expect("the node runs")
     }
 
+    pub fn get_status(&self, index: usize) -> Status {
+        let node = &self.nodes[&index];
+        node.peer.get_status(read_clock(node.clock, self.now))
+    }
+
     pub fn get_phase(&self, index: usize) -> Phase {
-        self.nodes[&index].peer.get_status(self.now).phase
+        self.get_status(index).phase
     }
 
     pub fn get_time_s(&self) -> f64 {
@@ -88,85 +150,109 @@ impl Network {
     pub fn run_for(&mut self, duration_s: f64) {
         let end = self.now + Duration::from_secs_f64(duration_s);
         while self.now < end {
-            self.now += STEP;
-            for (source, destination, mut datagram) in std::mem::take(&mut self.in_flight) {
+            self.now += self.topology.step;
+            for (source, destination, mut datagram) in
+                self.in_flight.pop_front().unwrap_or_default()
+            {
                 let is_cut =
-                    self.cuts.contains(&(source.min(destination), source.max(destination)));
+                    self.cuts.contains(&(source.min(destination), source.max(destination)))
+                        || self.one_way_cuts.contains(&(source, destination));
                 match self.nodes.get_mut(&destination).filter(|_| !is_cut) {
                     Some(Node { socket_buffer: Some(buffer), .. }) => {
                         buffer.push((source, datagram))
                     }
                     Some(node) => {
-                        node.peer.handle_datagram(self.now, get_address(source), &mut datagram)
+                        let now = read_clock(node.clock, self.now);
+                        node.peer.handle_datagram(now, get_address(source), &mut datagram);
                     }
                     None => {}
                 }
             }
-            (0..VIEWERS.end).for_each(|index| _ = self.drive_node(index));
+            (0..self.topology.viewers.end).for_each(|index| _ = self.drive_node(index));
         }
     }
 
+    /// Lets a paused process run one step before it reads its socket.
     pub fn resume_node(&mut self, index: usize) {
         let buffer = self.get_node(index).socket_buffer.take().unwrap_or_default();
-        self.in_flight.extend(buffer.into_iter().map(|(source, bytes)| (source, index, bytes)));
+        for (source, datagram) in buffer {
+            push_datagram(&mut self.in_flight, 0, (source, index, datagram));
+        }
         self.drive_node(index);
     }
 
     fn start_node(&mut self, index: usize, role: Role, secret_key: SecretKey) {
         let build_contact = |index: usize| Contact {
-            key: StandardSuite::derive_public_key(&SecretKey([index as u8; 32])),
+            key: S::derive_public_key(&SecretKey([index as u8; 32])),
             address: get_address(index),
         };
         let descriptor = StreamDescriptor {
-            verifying_key: StandardSuite::derive_verifying_key(&SIGNING_KEY),
-            feed_key: StandardSuite::derive_public_key(&FEED_KEY),
-            origins: ORIGINS.map(build_contact).collect(),
+            verifying_key: S::derive_verifying_key(&SIGNING_KEY),
+            feed_key: S::derive_public_key(&FEED_KEY),
+            origins: self.topology.origins.clone().map(build_contact).collect(),
             playout_delay: Duration::from_secs_f64(PLAYOUT_DELAY_S),
             token_key: None,
         };
-        // The origins have uplink for half of the viewers, so that viewers relay.
-        let max_upload = (role == Role::Origin).then_some(Bitrate::from_kbps(700));
-        let limits = ViewerLimits { max_upload, ..ViewerLimits::default() };
+        let max_upload = self.topology.origin_upload.filter(|_| role == Role::Origin);
+        let max_layer_count = self.topology.max_layer_count;
+        let limits = ViewerLimits {
+            relay: self.topology.may_relay || role != Role::Viewer,
+            max_upload,
+            max_layer_count,
+            ..ViewerLimits::default()
+        };
         let mechanisms = Mechanisms::default();
         let config = PeerConfig { role, descriptor, secret_key, token: None, limits, mechanisms };
         self.start_count += 1;
-        let node = Node {
-            peer: Peer::new(config, [self.start_count; 32], self.now),
-            socket_buffer: None,
-            is_ending: false,
-            lines: Vec::new(),
-            has_ended: false,
-            due_chunk: None,
-        };
-        self.nodes.insert(index, node);
+        let seed =
+            std::array::from_fn(|index| self.start_count ^ self.seed.to_le_bytes()[index % 8]);
+        let peer = Peer::new(config, seed, read_clock(self.next_clock, self.now));
+        self.nodes.insert(index, Node::new(peer, self.now, self.next_clock));
     }
 
     fn drive_node(&mut self, index: usize) -> Option<()> {
-        let (now, time_s) = (self.now, self.get_time_s());
+        let (time_s, layout) = (self.get_time_s(), self.topology.layout);
         let node = self.nodes.get_mut(&index).filter(|node| node.socket_buffer.is_none())?;
-        if let Some(epoch) = node.publish_due_chunk(now, index) {
-            assert_eq!(*self.publishers_by_epoch.entry(epoch).or_insert(index), index);
+        let now = read_clock(node.clock, self.now);
+        if index < self.topology.origins.start
+            && let Some(epoch) = node.publish_due_chunk(now, index, layout)
+        {
+            let process = (index, node.started_at);
+            assert_eq!(*self.publishers_by_epoch.entry(epoch).or_insert(process), process);
+            self.publication_times.entry(epoch.timeline).or_default().push(self.now);
+            self.last_chunk_times.extend(node.is_ending.then_some((process, self.now)));
         }
-        node.peer.handle_timeout(now);
+        if node.peer.poll_timeout() <= now {
+            node.peer.handle_timeout(now);
+        }
         let mut datagram = Vec::new();
         while let Some(transmit) = node.peer.poll_transmit(now, &mut datagram) {
-            let destination = (0..VIEWERS.end).find(|&i| get_address(i) == transmit.destination)?;
-            self.in_flight.push((index, destination, std::mem::take(&mut datagram)));
+            let datagram = (index, get_index(transmit.destination), std::mem::take(&mut datagram));
+            let delay = match self.shapers.get_mut(&index) {
+                Some(shaper) => shaper.enqueue_packet(self.now, transmit.wire_bytes),
+                None => Some(Duration::ZERO),
+            };
+            if let Some(delay) = delay.filter(|_| self.random.f32() >= self.noise.0) {
+                let step_count = (delay.as_micros() / self.topology.step.as_micros()) as usize;
+                let step_count = step_count + self.random.usize(..=self.noise.1);
+                push_datagram(&mut self.in_flight, step_count, datagram);
+            }
         }
         while let Some(event) = node.peer.poll_event() {
             match event {
                 Event::Played(played) => {
-                    let publisher = self.publishers_by_epoch[&played.get_epoch()];
-                    let payloads =
-                        create_source(publisher).generate_payloads(played.chunk, &get_layout());
-                    for (layer, expected) in payloads[..played.layer_count].iter().enumerate() {
-                        assert!(join_layer(&played.segments, layer) == *expected, "wrong payload");
+                    let (chunk, epoch) = (played.chunk, played.get_epoch());
+                    let (publisher, _) = self.publishers_by_epoch[&epoch];
+                    for layer in 0..played.layer_count {
+                        let expected =
+                            create_source::<S>(publisher).generate_payload(chunk, &layout, layer);
+                        assert!(join_layer(&played.segments, layer) == expected, "wrong payload");
                     }
-                    let (chunk, played) = (played.chunk, Some((publisher, played.layer_count)));
-                    node.lines.push(Line { time_s, chunk, played });
+                    let played = Some((publisher, played.layer_count));
+                    node.lines.push(Line { time_s, chunk, played, epoch: Some(epoch) });
                 }
                 Event::Skipped { chunk, .. } => {
-                    node.lines.push(Line { time_s, chunk, played: None })
+                    node.lines.push(Line { time_s, chunk, played: None, epoch: None })
                 }
                 Event::Ended => node.has_ended = true,
             }
@@ -175,34 +261,28 @@ impl Network {
     }
 }
 
-impl Node {
-    fn publish_due_chunk(&mut self, now: Instant, index: usize) -> Option<Epoch> {
-        let state = self.peer.get_signing_state(now)?;
-        let chunk = get_chunk_at(state.stream_time);
-        self.due_chunk.replace(chunk).filter(|&previous| previous != chunk)?;
-        let source = create_source(index);
-        let header =
-            ChunkHeader { is_last: self.is_ending, ..source.build_header(chunk, get_layout()) };
-        let header = match state.permission {
-            SigningPermission::Start(epoch) => {
-                ChunkHeader { epoch, switch_mask: ALL_SWITCH_POINTS, ..header }
-            }
-            SigningPermission::Continue(epoch) => ChunkHeader { epoch, ..header },
-            _ => return None,
-        };
-        let segments = source.generate_segments(&SIGNING_KEY, &header).expect("the chunk fits");
-        self.peer.publish_chunk(now, segments).then_some(header.epoch)
+impl Shaper {
+    /// Returns the delay of a packet that is sent at `now`, or `None` if the queue is full.
+    fn enqueue_packet(&mut self, now: Instant, wire_bytes: usize) -> Option<Duration> {
+        (self.idle_at - now < self.max_delay).then(|| {
+            self.idle_at = self.idle_at.max(now) + self.rate.get_transfer_time(wire_bytes as u64);
+            self.idle_at - now
+        })
     }
 }
 
-fn create_source(publisher: usize) -> SyntheticSource<StandardSuite> {
-    SyntheticSource::new(publisher as u64, Duration::from_secs(1), 1.0)
-}
-
-fn get_layout() -> Layout {
-    Layout::new([100, 150, 200, 250, 300]).expect("the rates increase")
+fn push_datagram<T>(in_flight: &mut VecDeque<Vec<T>>, step_count: usize, datagram: T) {
+    if in_flight.len() <= step_count {
+        in_flight.resize_with(step_count + 1, Vec::new);
+    }
+    in_flight[step_count].push(datagram);
 }
 
 fn get_address(index: usize) -> SocketAddr {
     (Ipv4Addr::new(198, 51, 100, 1 + index as u8), 7000).into()
+}
+
+fn get_index(address: SocketAddr) -> usize {
+    let IpAddr::V4(ip) = address.ip() else { panic!("no node has the address {address}") };
+    usize::from(ip.octets()[3]) - 1
 }

@@ -76,6 +76,28 @@ fn playout_starts_at_a_keyframe_and_steps_up_only_at_keyframes() {
 }
 
 #[test]
+fn playout_does_not_start_at_an_abandoned_keyframe() {
+    let mut viewer = Viewer::new();
+    viewer.playout.set_min_start_chunk(5);
+    viewer.receive_layers("11000222");
+    assert_eq!(viewer.play_on_time(3), "222");
+}
+
+#[test]
+fn next_broadcast_does_not_undo_an_end() {
+    for is_signed in [true, false] {
+        let mut viewer = Viewer::new();
+        viewer.receive_layers("11");
+        viewer.receive_stripes(&ChunkHeader { is_last: is_signed, ..create_header(2) }, 1);
+        if !is_signed {
+            viewer.playout.set_last_chunk(2);
+        }
+        (3..9).for_each(|chunk| viewer.receive_stripes(&create_header(chunk), 1));
+        assert_eq!(viewer.play_on_time(9), "111E");
+    }
+}
+
+#[test]
 fn layer_is_joined_at_its_own_switch_point_only_above_an_unbroken_layer() {
     let mut viewer = Viewer::new();
     viewer.receive_layers("1");
@@ -153,7 +175,7 @@ fn end_is_reported_once_whenever_the_last_header_is_known() {
 #[test]
 fn broadcast_that_ended_before_the_join_neither_plays_nor_ends() {
     let mut viewer = Viewer::join_at(Duration::from_millis(500));
-    viewer.playout.set_last_chunk(2);
+    viewer.playout.ignore_broadcast(2);
     viewer.receive_layers("11");
     assert!(viewer.poll_events(PLAYOUT_DELAY).is_empty());
     assert_eq!(viewer.playout.poll_timeout(&viewer.store), None);

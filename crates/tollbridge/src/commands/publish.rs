@@ -10,7 +10,7 @@ use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, S
 use tollbridge_node::{OriginResolver, read_clock, read_unix_time};
 use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::stream::{Layout, SigningKey, SyntheticSource, get_chunk_time};
-use tollbridge_proto::{LAYER_COUNT, Mechanisms, PeerConfig, Role, ViewerLimits};
+use tollbridge_proto::{DEFAULT_PRIORITY, LAYER_COUNT, Mechanisms, PeerConfig, Role, ViewerLimits};
 
 use crate::node_options::NodeOptions;
 use crate::stream_files::{
@@ -28,7 +28,8 @@ Examples:
   tollbridge publish match/stream.toml --source final.mp4
   tollbridge publish match/stream.toml --source rtmp://127.0.0.1:1935
   tollbridge publish match/stream.toml --source srt://0.0.0.0:9000 --ingest-secret-file srt.txt
-  curl -X POST http://127.0.0.1:7482/end      ends the broadcast; SIGTERM only interrupts it";
+  curl -X POST http://127.0.0.1:7482/takeover   makes this standby the live publisher
+  curl -X POST http://127.0.0.1:7482/end        ends the broadcast; SIGTERM only interrupts it";
 
 /// Encode and sign a feed and send it to the origins, or stand by while another publisher does
 #[derive(Debug, clap::Args)]
@@ -68,6 +69,10 @@ pub struct Arguments {
     /// End the broadcast after this time, such as 2h
     #[arg(long, env = "TOLLBRIDGE_DURATION")]
     duration: Option<humantime::Duration>,
+    /// Of equally healthy publishers, the one with the highest priority signs. 0 marks a slate,
+    /// which replaces no moving picture
+    #[arg(long, env = "TOLLBRIDGE_PRIORITY", value_name = "0-255", default_value_t = DEFAULT_PRIORITY)]
+    priority: u8,
     /// The seed of the synthetic source
     #[arg(long, env = "TOLLBRIDGE_SEED", default_value_t = 1)]
     seed: u64,
@@ -123,6 +128,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         mechanisms: Mechanisms::default(),
     };
     let (node, service) = arguments.node.start_node(config, 0)?;
+    node.get_handle().set_priority(arguments.priority);
     resolver.forward_changes(node.get_handle())?;
     let publisher = Publisher {
         signing_key: SigningKey(signing_key),

@@ -8,12 +8,12 @@ use tollbridge_proto::audience::AudienceSummary;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::{Epoch, Timeline};
 use tollbridge_proto::wire::{
-    Advertisement, Bid, Block, ClockReport, Demand, EpochState, FeedStatus, Message, PeerTag, Pong,
-    Query, Reachability, StripeSet, TreePath,
+    Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
+    Message, Participation, PeerTag, Pong, Query, Rank, Reachability, StripeSet, TreePath,
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 21;
+pub const MESSAGE_CODE_COUNT: u8 = 23;
 pub const CLOSE_CODE: u8 = 19;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
@@ -85,19 +85,29 @@ impl<'a> Generator<'a, '_> {
             17 => Message::ObservedAddress(self.generate_address()?),
             18 => Message::Audience(Box::new(self.generate_audience()?)),
             CLOSE_CODE => Message::Close,
-            _ => Message::Feed(FeedStatus {
+            20 => Message::Feed(Box::new(FeedStatus {
                 sent_at: self.generate_duration()?,
                 echo: Some(self.generate_duration()?),
+                uptime: self.generate_duration()?,
                 clock: Some(self.generate_clock_report()?),
-                epoch: Some((
-                    Epoch { number: self.generate_number()?, timeline: Timeline(chunk) },
-                    *self.input.choose(&[
-                        EpochState::Live,
-                        EpochState::Silent,
-                        EpochState::Ended,
-                    ])?,
-                )),
-            }),
+                epoch: Some(self.generate_epoch()?),
+                rank: Rank::default(),
+                end: self.generate_option(Self::generate_end)?,
+                participation: Participation::Ending(chunk),
+                checked_chunk: Some(chunk),
+            })),
+            21 => Message::FeedAnswer(Box::new(FeedAnswer {
+                sent_at: self.generate_duration()?,
+                echo: self.generate_duration()?,
+                clock: Some(self.generate_clock_report()?),
+                audience_time: self.generate_option(Self::generate_duration)?,
+                epoch: Some(self.generate_epoch()?),
+                rank: Rank::default(),
+                end: self.generate_option(Self::generate_end)?,
+                has_ended: flag,
+                complete_layer_count: Some(stripe),
+            })),
+            _ => Message::StreamTime(self.generate_duration()?),
         })
     }
 
@@ -213,7 +223,18 @@ impl<'a> Generator<'a, '_> {
             timeline: Timeline(self.generate_number()? as u32),
             stream_time: self.generate_duration()?,
             feed_age: self.generate_duration()?,
+            age: self.generate_duration()?,
         })
+    }
+
+    fn generate_epoch(&mut self) -> Result<(Epoch, EpochState)> {
+        let epoch =
+            Epoch { number: self.generate_number()?, timeline: Timeline(self.generate_chunk()?) };
+        Ok((epoch, *self.input.choose(&[EpochState::Live, EpochState::Silent, EpochState::Ended])?))
+    }
+
+    fn generate_end(&mut self) -> Result<EndReport> {
+        Ok(EndReport { id: self.generate_number()? as u32, age: self.generate_duration()? })
     }
 
     fn generate_pong(&mut self) -> Result<Pong> {
@@ -223,6 +244,7 @@ impl<'a> Generator<'a, '_> {
             unix_time: self.input.arbitrary::<Option<u64>>()?.map(Duration::from_micros),
             is_feed_stalled: self.input.arbitrary()?,
             has_ended: self.input.arbitrary()?,
+            end: self.generate_option(Self::generate_end)?.zip(Some(self.generate_chunk()?)),
             newest_chunk: self.generate_chunk()?,
             keyframe_mask: self.generate_number()? as u32,
         })

@@ -1,0 +1,358 @@
+//! When a standby takes over from a publisher that is still live.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use super::EPOCH_TIMEOUT;
+use crate::stream::Epoch;
+use crate::{Duration, FeedSummary, Instant, LAYER_COUNT};
+
+/// The priority of a publisher that is given none.
+pub const DEFAULT_PRIORITY: u8 = 100;
+/// A publisher whose source yields no chunk for this long has no feed.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A standby must be the healthier for this long. Two feeds of one camera freeze within this time.
+const HEALTH_DELAY: Duration = Duration::from_secs(1);
+/// A standby must be healthy and preferred for this long. Each epoch that it loses doubles the time.
+const MIN_FAILBACK_DELAY: Duration = Duration::from_secs(10);
+const MAX_LOSS_COUNT: u32 = 5;
+/// An epoch that has lasted this long resets the doubling.
+const STABLE_DURATION: Duration = Duration::from_secs(600);
+/// A standby cannot measure its uplink, so it assumes its last shortage for this many failback
+/// delays.
+const SHORTAGE_DELAY_COUNT: u64 = 6;
+/// The time for which the operator's request skips the failback delay.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(4);
+
+/// What a publisher's source has yielded for one chunk interval.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SourceState {
+    /// Whether it has yielded a chunk.
+    pub has_chunk: bool,
+    /// Whether the chunks repeat one picture because the feed has no new one.
+    pub is_picture_frozen: bool,
+    /// Whether the feed has lost its sound or is damaged.
+    pub is_input_faulty: bool,
+    /// Of equally healthy publishers, the one with the highest priority signs. Priority 0 marks a
+    /// slate, which replaces no moving picture.
+    pub priority: u8,
+}
+
+impl Default for SourceState {
+    fn default() -> Self {
+        Self {
+            has_chunk: false,
+            is_picture_frozen: false,
+            is_input_faulty: false,
+            priority: DEFAULT_PRIORITY,
+        }
+    }
+}
+
+/// A publisher's claim to sign. Health counts first, then the operator's choice, then priority.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rank {
+    /// Whether its feed has no new pictures.
+    pub is_picture_frozen: bool,
+    /// Whether its feed has lost its sound or is damaged.
+    pub is_input_faulty: bool,
+    /// The layers that its uplink delivers.
+    pub layer_count: u8,
+    /// Highest at the publisher that the operator selected last.
+    pub selection: u32,
+    /// The configured priority.
+    pub priority: u8,
+    /// The origins that answer it.
+    pub origin_count: u8,
+}
+
+impl Rank {
+    /// Returns what a status page shows of the publisher with this rank.
+    pub(super) fn summarize(&self, live_epoch: Option<Epoch>, takeover_count: u64) -> FeedSummary {
+        FeedSummary {
+            epoch: live_epoch.map(|epoch| epoch.number),
+            takeover_count,
+            is_picture_frozen: self.is_picture_frozen,
+            is_input_faulty: self.is_input_faulty,
+            delivered_layer_count: self.layer_count.into(),
+            priority: self.priority,
+        }
+    }
+
+    /// Returns why this publisher should sign in place of `rival`, if it should. No two ranks have
+    /// an advantage over each other.
+    fn get_advantage(&self, rival: &Self) -> Option<Preemption> {
+        let get_picture = |rank: &Self| (rank.layer_count > 0, !rank.is_picture_frozen);
+        let get_quality = |rank: &Self| (!rank.is_input_faulty, rank.layer_count);
+        let is_content =
+            |rank: &Self, other: &Self| rank.priority > 0 || rank.selection > other.selection;
+        let get_preference = |rank: &Self| (rank.selection, rank.priority);
+        // The rival may share this publisher's slow uplink, and still be adapting to it.
+        let is_short = usize::from(self.layer_count) < LAYER_COUNT;
+        let quality_reason = if is_short { Preemption::Failback } else { Preemption::Health };
+        let criteria = [
+            (get_picture(self).cmp(&get_picture(rival)), Preemption::Health),
+            (is_content(self, rival).cmp(&is_content(rival, self)), Preemption::Failback),
+            (get_quality(self).cmp(&get_quality(rival)), quality_reason),
+            (get_preference(self).cmp(&get_preference(rival)), Preemption::Failback),
+        ];
+        let (order, reason) = criteria.into_iter().find(|(order, _)| order.is_ne())?;
+        // A failback is not worth the loss of an origin.
+        let has_origins = reason == Preemption::Health || self.origin_count >= rival.origin_count;
+        (order == Ordering::Greater && has_origins).then_some(reason)
+    }
+}
+
+/// Why a standby takes over from a live publisher, by increasing urgency.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Preemption {
+    /// It is as healthy, and was selected or has a higher priority.
+    Failback,
+    /// It is healthier.
+    Health,
+    /// The operator has asked for it.
+    Request,
+}
+
+/// Why a publisher refuses a request of the operator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum RequestError {
+    /// The publisher has only just started.
+    #[error("no origin has answered this publisher yet")]
+    Joining,
+    /// It reaches no origin.
+    #[error("no origin answers this publisher")]
+    Unreachable,
+    /// Another publisher is live.
+    #[error("this publisher stands by: send the request to the live one")]
+    Standby,
+    /// Its source yields no chunks.
+    #[error("this publisher has no feed")]
+    NoFeed,
+    /// The live publisher would take the stream back.
+    #[error("this publisher is less healthy than the live one: /health has the cause")]
+    Unhealthy,
+    /// The broadcast is over.
+    #[error("the broadcast has ended")]
+    Ended,
+    /// The peer is an origin or a viewer.
+    #[error("this node is not a publisher")]
+    NotPublisher,
+}
+
+/// One publisher's rank, and for how long it has exceeded that of the live publisher.
+#[derive(Debug)]
+pub struct Candidacy {
+    source: SourceState,
+    started_at: Instant,
+    chunk_at: Option<Instant>,
+    /// The layers that the uplink last delivered, and when that was measured.
+    delivery: Option<(u8, Instant)>,
+    selection: u32,
+    max_selection: u32,
+    requested_at: Option<Instant>,
+    /// The epochs that it has lost since its last stable one.
+    loss_count: u32,
+    /// Since when it has outranked the live publisher without interruption, and why it does now.
+    lead: Option<(Instant, Preemption)>,
+}
+
+impl Candidacy {
+    /// Creates the state of a publisher that starts at `now`.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            source: SourceState::default(),
+            started_at: now,
+            chunk_at: None,
+            delivery: None,
+            selection: 0,
+            max_selection: 0,
+            requested_at: None,
+            loss_count: 0,
+            lead: None,
+        }
+    }
+
+    /// Records the source's output for one chunk interval.
+    pub fn record_source(&mut self, now: Instant, source: SourceState) {
+        self.source = source;
+        self.chunk_at = source.has_chunk.then_some(now).or(self.chunk_at);
+    }
+
+    /// Records that the uplink delivers `layer_count` layers.
+    pub fn record_delivery(&mut self, now: Instant, layer_count: u8) {
+        self.delivery = Some((layer_count, now));
+    }
+
+    /// Records that another publisher has followed an epoch of this one that lasted for `duration`.
+    pub fn record_loss(&mut self, duration: Duration) {
+        let loss_count = if duration < STABLE_DURATION { self.loss_count + 1 } else { 1 };
+        (self.loss_count, self.requested_at) = (loss_count.min(MAX_LOSS_COUNT + 1), None);
+    }
+
+    /// Returns whether the source delivers, or has had no time to start.
+    pub fn has_feed(&self, now: Instant) -> bool {
+        now - self.chunk_at.unwrap_or(self.started_at) < SOURCE_TIMEOUT
+    }
+
+    /// Returns the rank of this publisher, which `origin_count` origins answer.
+    pub fn get_rank(&self, now: Instant, origin_count: usize) -> Rank {
+        let lifetime = self.get_failback_delay() * SHORTAGE_DELAY_COUNT;
+        let delivery = self.delivery.filter(|(_, measured_at)| now - *measured_at < lifetime);
+        Rank {
+            is_picture_frozen: self.source.is_picture_frozen,
+            is_input_faulty: self.source.is_input_faulty,
+            layer_count: delivery.map_or(LAYER_COUNT as u8, |(layer_count, _)| layer_count),
+            selection: self.selection,
+            priority: self.source.priority,
+            origin_count: origin_count.try_into().unwrap_or(u8::MAX),
+        }
+    }
+
+    /// Compares this publisher with the live `rivals`. Call it for each answer of an origin.
+    pub fn compare_rivals(&mut self, now: Instant, origin_count: usize, rivals: &[Rank]) {
+        let selections = rivals.iter().map(|rival| rival.selection);
+        self.max_selection = selections.fold(self.max_selection, u32::max);
+        let is_requested = self.requested_at.is_some_and(|at| now - at < REQUEST_LIFETIME);
+        let own = self.get_rank(now, if is_requested { usize::MAX } else { origin_count });
+        let is_steady = self.chunk_at.is_some_and(|chunk_at| now - chunk_at < EPOCH_TIMEOUT);
+        let advantages = rivals.iter().map(|rival| own.get_advantage(rival));
+        let preemption = (advantages.min().flatten().filter(|_| is_steady))
+            .map(|reason| if is_requested { Preemption::Request } else { reason });
+        // A rival's brief fault must not cut the failback delay short.
+        let since = self.lead.filter(|(_, reason)| Some(*reason) == preemption);
+        self.lead = preemption.map(|reason| since.unwrap_or((now, reason)));
+    }
+
+    /// Returns why this publisher may take over from the live one, if it may.
+    pub fn get_preemption(&self, now: Instant) -> Option<Preemption> {
+        let (since, reason) = self.lead?;
+        let delay = match reason {
+            Preemption::Request => Duration::ZERO,
+            Preemption::Health => HEALTH_DELAY,
+            Preemption::Failback => self.get_failback_delay(),
+        };
+        (now - since >= delay).then_some(reason)
+    }
+
+    /// Makes this publisher the operator's choice, unless one of the live `rivals` would take the
+    /// stream back. The operator may have repaired the uplink, so its last shortage is forgotten.
+    pub fn select(&mut self, now: Instant, rivals: &[Rank]) -> Result<(), RequestError> {
+        if !self.has_feed(now) {
+            return Err(RequestError::NoFeed);
+        }
+        let selection = self.max_selection.saturating_add(1);
+        let own =
+            Rank { layer_count: LAYER_COUNT as u8, selection, ..self.get_rank(now, usize::MAX) };
+        if rivals.iter().any(|rival| own.get_advantage(rival).is_none()) {
+            return Err(RequestError::Unhealthy);
+        }
+        self.delivery.take_if(|_| !rivals.is_empty());
+        (self.selection, self.max_selection, self.requested_at) = (selection, selection, Some(now));
+        Ok(())
+    }
+
+    fn get_failback_delay(&self) -> Duration {
+        MIN_FAILBACK_DELAY * (1 << self.loss_count.saturating_sub(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CHUNK_DURATION;
+
+    const SOURCE: SourceState = SourceState {
+        has_chunk: true,
+        is_picture_frozen: false,
+        is_input_faulty: false,
+        priority: 2,
+    };
+    const EQUAL: Rank = Rank {
+        is_picture_frozen: false,
+        is_input_faulty: false,
+        layer_count: 5,
+        selection: 0,
+        priority: 2,
+        origin_count: 2,
+    };
+    const BACKUP: Rank = Rank { priority: 1, ..EQUAL };
+
+    /// Returns after how many seconds, of at most 1,000, `candidacy` takes over from `rival`.
+    fn measure_delay_s(candidacy: &mut Candidacy, source: SourceState, rival: Rank) -> Option<u64> {
+        candidacy.compare_rivals(Instant::ZERO, 2, &[]);
+        let mut times = (0..5_000).map(|index| Instant::ZERO + CHUNK_DURATION * index);
+        let preempted_at = times.find(|&now| {
+            candidacy.record_source(now, source);
+            candidacy.compare_rivals(now, 2, &[rival]);
+            candidacy.get_preemption(now).is_some()
+        });
+        preempted_at.map(|at| at.as_micros() / 1_000_000)
+    }
+
+    #[test]
+    fn health_counts_before_selection_and_selection_before_priority() {
+        let frozen = SourceState { is_picture_frozen: true, ..SOURCE };
+        let slate = SourceState { priority: 0, ..SOURCE };
+        for (source, rival, expected_s) in [
+            (slate, Rank { layer_count: 1, is_input_faulty: true, ..EQUAL }, None),
+            (slate, Rank { is_picture_frozen: true, ..EQUAL }, Some(1)),
+            (
+                SourceState { is_input_faulty: true, ..SOURCE },
+                Rank { priority: 0, ..EQUAL },
+                Some(10),
+            ),
+            (SOURCE, Rank { priority: 0, selection: 1, ..EQUAL }, None),
+            (SOURCE, Rank { is_input_faulty: true, ..EQUAL }, Some(1)),
+            (SOURCE, EQUAL, None),
+            (SOURCE, BACKUP, Some(10)),
+            (SOURCE, Rank { origin_count: 3, ..BACKUP }, None),
+            (SOURCE, Rank { selection: 1, ..BACKUP }, None),
+            (SOURCE, Rank { is_picture_frozen: true, selection: 1, priority: 9, ..EQUAL }, Some(1)),
+            (SOURCE, Rank { layer_count: 4, ..EQUAL }, Some(1)),
+            (frozen, Rank { layer_count: 1, ..BACKUP }, None),
+            (frozen, Rank { layer_count: 0, ..EQUAL }, Some(1)),
+            (frozen, Rank { is_picture_frozen: true, ..EQUAL }, None),
+            (SourceState { has_chunk: false, ..SOURCE }, Rank { layer_count: 0, ..BACKUP }, None),
+        ] {
+            let delay_s = measure_delay_s(&mut Candidacy::new(Instant::ZERO), source, rival);
+            assert_eq!(delay_s, expected_s, "{source:?} against {rival:?}");
+        }
+    }
+
+    #[test]
+    fn failback_delay_doubles_with_each_loss_until_an_epoch_is_stable() {
+        let mut candidacy = Candidacy::new(Instant::ZERO);
+        let delays_s = [5, 5, 5, 5, 5, 5, 5, 600].map(|duration_s| {
+            candidacy.record_loss(Duration::from_secs(duration_s));
+            measure_delay_s(&mut candidacy, SOURCE, BACKUP).unwrap()
+        });
+        assert_eq!(delays_s, [10, 20, 40, 80, 160, 320, 320, 10]);
+    }
+
+    #[test]
+    fn standby_assumes_its_last_shortage_for_a_minute() {
+        let mut candidacy = Candidacy::new(Instant::ZERO);
+        candidacy.record_delivery(Instant::ZERO, 2);
+        let rival = Rank { layer_count: 2, ..EQUAL };
+        assert_eq!(measure_delay_s(&mut candidacy, SOURCE, rival), Some(61));
+    }
+
+    #[test]
+    fn selection_applies_at_once_unless_the_rival_is_healthier() {
+        let (mut candidacy, rival) =
+            (Candidacy::new(Instant::ZERO), Rank { selection: 7, ..EQUAL });
+        assert_eq!(
+            candidacy.select(Instant::ZERO + SOURCE_TIMEOUT, &[]),
+            Err(RequestError::NoFeed)
+        );
+        candidacy.record_source(Instant::ZERO, SourceState { is_picture_frozen: true, ..SOURCE });
+        assert_eq!(candidacy.select(Instant::ZERO, &[rival]), Err(RequestError::Unhealthy));
+        candidacy.record_source(Instant::ZERO, SOURCE);
+        candidacy.compare_rivals(Instant::ZERO, 2, &[rival]);
+        assert_eq!(candidacy.select(Instant::ZERO, &[rival]), Ok(()));
+        assert_eq!(measure_delay_s(&mut candidacy, SOURCE, rival), Some(0));
+    }
+}

@@ -1,0 +1,173 @@
+//! Whether a publisher's uplink carries the feed, by what the origins receive.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::FeedAnswer;
+use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
+use crate::session::SessionId;
+use crate::{Duration, Instant, LAYER_COUNT};
+
+/// A chunk is checked this long after its publication, which allows for one repair of each stripe.
+const CHECK_AGE: Duration = Duration::from_secs(1);
+/// A round trip this much above an origin's least shows a queue that has not overflowed yet.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(400);
+/// Pacing starts when the evidence has covered two chunks.
+const ONSET_DURATION: Duration = Duration::from_millis(200);
+/// Pacing ends this long after the last evidence.
+const PACING_DURATION: Duration = Duration::from_secs(20);
+/// A layer counts as missing when no chunk of this time had it.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(3);
+
+/// Compares what was published with what the origins hold.
+///
+/// An uplink limits every origin, so at least half of them must agree. One overloaded origin or
+/// one lossy path then slows down no other.
+#[derive(Debug, Default)]
+pub struct DeliveryMonitor {
+    /// The chunks of the current run, from the checked one on, and when each was published.
+    published: VecDeque<(Instant, u32)>,
+    origins: BTreeMap<SessionId, OriginSample>,
+    /// The layers that the better half of the origins held, at each update since the last gap.
+    history: VecDeque<(Instant, u8)>,
+    short_since: Option<Instant>,
+    paced_until: Instant,
+}
+
+#[derive(Debug)]
+struct OriginSample {
+    received_at: Instant,
+    min_round_trip: Duration,
+    is_delayed: bool,
+    layer_count: Option<u8>,
+}
+
+impl DeliveryMonitor {
+    /// Records that `chunk` was published at `now`.
+    pub fn record_chunk(&mut self, now: Instant, chunk: u32) {
+        self.published.push_back((now, chunk));
+        while self.published.get(1).is_some_and(|(at, _)| now - *at >= CHECK_AGE) {
+            self.published.pop_front();
+        }
+    }
+
+    /// Returns a recent chunk that the origins should hold.
+    pub fn get_checked_chunk(&self, now: Instant) -> Option<u32> {
+        let is_due =
+            |(at, _): &&(Instant, u32)| (CHECK_AGE..CHECK_AGE * 3 / 2).contains(&(now - *at));
+        self.published.iter().rfind(is_due).map(|(_, chunk)| *chunk)
+    }
+
+    /// Records the `answer` of the origin `id`.
+    pub fn record_answer(&mut self, now: Instant, id: SessionId, answer: &FeedAnswer) {
+        let round_trip = now - get_earliest_send_time(now, answer.echo);
+        let previous = self.origins.get(&id).map_or(round_trip, |origin| origin.min_round_trip);
+        let sample = OriginSample {
+            received_at: now,
+            min_round_trip: previous.min(round_trip),
+            is_delayed: round_trip > previous + MAX_QUEUE_DELAY,
+            layer_count: answer.complete_layer_count,
+        };
+        self.origins.insert(id, sample);
+    }
+
+    /// Forgets the session `id`, which has ended.
+    pub fn remove_session(&mut self, id: SessionId) {
+        self.origins.remove(&id);
+    }
+
+    /// Evaluates the latest answers. Returns the layers that the uplink delivers, once the answers
+    /// have covered enough time.
+    pub fn update(&mut self, now: Instant) -> Option<u8> {
+        let samples = self.origins.values().filter(|o| now - o.received_at < MAX_ROUND_TRIP);
+        let is_full = |count: u8| usize::from(count) >= LAYER_COUNT;
+        let is_short =
+            |o: &&OriginSample| o.is_delayed || o.layer_count.is_some_and(|c| !is_full(c));
+        if samples.clone().filter(is_short).count() * 2 <= samples.clone().count() {
+            self.short_since = None;
+        } else if now - *self.short_since.get_or_insert(now) >= ONSET_DURATION {
+            self.paced_until = now + PACING_DURATION;
+        }
+        let mut counts: Vec<_> = samples.filter_map(|origin| origin.layer_count).collect();
+        counts.sort_unstable();
+        let Some(&count) = counts.get(counts.len() / 2) else {
+            self.history.clear();
+            return None;
+        };
+        self.history.push_back((now, count));
+        while self.history.get(1).is_some_and(|(at, _)| now - *at >= SHORTAGE_DURATION) {
+            self.history.pop_front();
+        }
+        let is_covered = self.history.front().is_some_and(|(at, _)| now - *at >= SHORTAGE_DURATION);
+        let max_count = self.history.iter().map(|(_, count)| *count).max()?;
+        (is_covered || is_full(max_count)).then_some(max_count.min(LAYER_COUNT as u8))
+    }
+
+    /// Returns whether the feed must be paced to the measured uplink.
+    pub fn is_paced(&self, now: Instant) -> bool {
+        now < self.paced_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CHUNK_DURATION;
+    use crate::feed::Rank;
+
+    /// Gives each origin's `(round trip in ms, layer count)` to `monitor` for the chunk periods
+    /// `indices`. Returns the last delivered layer count, and whether the feed is paced.
+    fn run_periods(
+        monitor: &mut DeliveryMonitor,
+        indices: std::ops::Range<u64>,
+        origins: &[(u64, u8)],
+    ) -> (Option<u8>, bool) {
+        indices.fold((None, false), |_, index| {
+            let now = Instant::ZERO + CHUNK_DURATION * (index + 10);
+            for (id, &(round_trip_ms, layer_count)) in (0..).zip(origins) {
+                let answer = FeedAnswer {
+                    sent_at: Duration::ZERO,
+                    echo: now - Instant::ZERO - Duration::from_millis(round_trip_ms),
+                    clock: None,
+                    audience_time: None,
+                    epoch: None,
+                    rank: Rank::default(),
+                    end: None,
+                    has_ended: false,
+                    complete_layer_count: Some(layer_count),
+                };
+                monitor.record_answer(now, SessionId::from_index(id), &answer);
+            }
+            (monitor.update(now), monitor.is_paced(now))
+        })
+    }
+
+    #[test]
+    fn only_a_majority_of_origins_shows_a_shortage() {
+        for (origins, expected) in [
+            (&[(20, 5), (20, 5), (900, 0)][..], (Some(5), false)),
+            (&[(20, 5), (20, 0)], (Some(5), false)),
+            (&[(20, 5), (20, 2), (20, 1)], (Some(2), true)),
+            (&[(900, 5)], (Some(5), true)),
+        ] {
+            let mut monitor = DeliveryMonitor::default();
+            run_periods(&mut monitor, 0..1, &vec![(20, 5); origins.len()]);
+            assert_eq!(run_periods(&mut monitor, 1..20, origins), expected, "{origins:?}");
+        }
+    }
+
+    #[test]
+    fn pacing_starts_before_a_shortage_is_reported_and_ends_after_it() {
+        let mut monitor = DeliveryMonitor::default();
+        for (indices, layer_count, expected) in [
+            (0..1, 0, (None, false)),
+            (1..10, 5, (Some(5), false)),
+            (10..12, 1, (Some(5), true)),
+            (12..26, 1, (Some(1), true)),
+            (26..27, 5, (Some(5), true)),
+            (27..127, 5, (Some(5), false)),
+        ] {
+            let result = run_periods(&mut monitor, indices.clone(), &[(20, layer_count)]);
+            assert_eq!(result, expected, "{indices:?}");
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! One process of the test network: a peer, its clock, and what a signer or a player does with it.
+
+use std::sync::Arc;
+
+use tollbridge_proto::stream::{
+    ALL_SWITCH_POINTS, ChunkHeader, Epoch, Layout, Segment, SigningKey, SyntheticSource,
+    get_chunk_at,
+};
+use tollbridge_proto::{
+    Duration, EndState, Instant, Peer, RequestError, SigningPermission, SourceState, Suite,
+};
+
+pub const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
+
+pub struct Node<S: Suite> {
+    pub peer: Peer<S>,
+    pub started_at: Instant,
+    /// The reading of the process's monotonic clock at the network's time 0, and its rate error.
+    pub clock: (Duration, f64),
+    /// `Some` while the process is paused: the datagrams in its socket, with their senders.
+    pub socket_buffer: Option<Vec<(usize, Vec<u8>)>>,
+    pub source: SourceState,
+    /// Whether the source's next chunk is its last.
+    pub is_ending: bool,
+    pub lines: Vec<Line>,
+    /// Whether a viewer has played to the end, or an origin has confirmed a publisher's end.
+    pub has_ended: bool,
+    /// The buffered chunks that a publisher signs before the last, once the end is requested.
+    buffered_count: Option<u32>,
+    /// At a publisher, the chunk that was due in the last step.
+    due_chunk: Option<u32>,
+    is_keyframe_requested: bool,
+}
+
+/// What a viewer has reported for one chunk.
+#[derive(Debug, Clone, Copy)]
+pub struct Line {
+    pub time_s: f64,
+    pub chunk: u32,
+    /// The publisher and the number of layers, or `None` for a skip.
+    pub played: Option<(usize, usize)>,
+    pub epoch: Option<Epoch>,
+}
+
+impl<S: Suite> Node<S> {
+    pub fn new(peer: Peer<S>, started_at: Instant, clock: (Duration, f64)) -> Self {
+        Self {
+            peer,
+            started_at,
+            clock,
+            socket_buffer: None,
+            source: SourceState { has_chunk: true, ..SourceState::default() },
+            is_ending: false,
+            lines: Vec::new(),
+            has_ended: false,
+            buffered_count: None,
+            due_chunk: None,
+            is_keyframe_requested: false,
+        }
+    }
+
+    /// Does what `POST /end` does at a publisher whose source holds `buffered_count` chunks.
+    pub fn request_end(&mut self, now: Instant, buffered_count: u32) -> Result<(), RequestError> {
+        self.peer.request_end(read_clock(self.clock, now))?;
+        self.buffered_count.get_or_insert(buffered_count);
+        Ok(())
+    }
+
+    /// At publisher `index`, signs and publishes the chunk that has become due, if it may.
+    pub fn publish_due_chunk(
+        &mut self,
+        now: Instant,
+        index: usize,
+        layout: Layout,
+    ) -> Option<Epoch> {
+        let chunk = get_chunk_at(self.peer.get_stream_time(now)?);
+        self.due_chunk.replace(chunk).filter(|&previous| previous != chunk)?;
+        self.peer.record_source(now, self.source);
+        let state = self.peer.get_signing_state(now)?;
+        self.has_ended = state.end == EndState::Confirmed;
+        if let Some(count) = &mut self.buffered_count {
+            self.is_ending |= *count == 0 || !self.source.has_chunk;
+            *count = count.saturating_sub(1);
+        }
+        let (epoch, is_start) = match state.permission {
+            _ if !self.source.has_chunk && !self.is_ending => return None,
+            SigningPermission::Start(epoch) => (epoch, true),
+            SigningPermission::Continue(epoch) => (epoch, false),
+            _ => return None,
+        };
+        let source = create_source::<S>(index);
+        let mut header =
+            ChunkHeader { epoch, is_last: self.is_ending, ..source.build_header(chunk, layout) };
+        if std::mem::replace(&mut self.is_keyframe_requested, state.is_rival_live) || is_start {
+            header.switch_mask = ALL_SWITCH_POINTS;
+        }
+        let segments: Vec<Arc<Segment>> =
+            source.generate_segments(&SIGNING_KEY, &header).expect("the chunk fits");
+        self.peer.publish_chunk(now, segments).then_some(epoch)
+    }
+}
+
+/// Returns the reading of a process's `clock` at the network's time `now`.
+pub fn read_clock((offset, rate_error): (Duration, f64), now: Instant) -> Instant {
+    Instant::ZERO + offset + (now - Instant::ZERO).scale_by(1.0 + rate_error)
+}
+
+/// Returns the source of publisher `index`, whose payloads no other publisher has.
+pub fn create_source<S: Suite>(index: usize) -> SyntheticSource<S> {
+    SyntheticSource::new(index as u64, Duration::from_secs(1), 1.0)
+}

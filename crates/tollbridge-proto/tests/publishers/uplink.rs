@@ -1,0 +1,106 @@
+//! A publisher behind a slow uplink, and one whose origin is slow.
+
+use tollbridge_proto::stream::Layout;
+use tollbridge_proto::{Bitrate, Duration, Instant, LAYER_COUNT, Phase};
+use tollbridge_sim::SimulatedSuite;
+
+use crate::network::{Network, PRIMARY, STANDBY, Shaper, Topology};
+
+const ORIGIN: usize = 2;
+const VIEWER: usize = 5;
+/// The 3 s of promise 3.
+const MAX_SKIP_COUNT: usize = 15;
+
+/// Returns a broadcast with the default rates, whose three origins take 14.5 Mbit/s.
+fn start_broadcast(seed: u64) -> Network<SimulatedSuite> {
+    let topology = Topology {
+        origins: ORIGIN..VIEWER,
+        viewers: VIEWER..VIEWER + 1,
+        layout: Layout::default(),
+        origin_upload: None,
+        step: Duration::from_millis(2),
+        ..Topology::default()
+    };
+    let mut network = Network::new(topology, seed);
+    network.start_origins();
+    network.start_publisher(PRIMARY, 0);
+    network.start_viewers();
+    network.run_for(6.0 + seed as f64 / 40.0);
+    network
+}
+
+fn shape_uplink(network: &mut Network<SimulatedSuite>, index: usize, kbps: u64, queue_ms: u64) {
+    let (rate, max_delay) = (Bitrate::from_kbps(kbps), Duration::from_millis(queue_ms));
+    network.shapers.insert(index, Shaper { rate, max_delay, idle_at: Instant::ZERO });
+}
+
+/// Runs for `duration_s`, and returns the layers of each chunk that the viewer reports meanwhile.
+fn record_layers(network: &mut Network<SimulatedSuite>, duration_s: f64) -> Vec<usize> {
+    let line_count = network.nodes[&VIEWER].lines.len();
+    network.run_for(duration_s);
+    let lines = &network.nodes[&VIEWER].lines[line_count..];
+    lines.iter().map(|line| line.played.map_or(0, |(_, layer_count)| layer_count)).collect()
+}
+
+fn count_skips(layer_counts: &[usize]) -> usize {
+    layer_counts.iter().filter(|&&count| count == 0).count()
+}
+
+#[test]
+fn slow_uplink_carries_the_lowest_layers_reports_the_shortage_and_recovers() {
+    // The rate, the queue, and the layers that fit.
+    let uplinks =
+        [(1_300, 150, 1), (3_000, 150, 2), (3_000, 20, 2), (3_000, 2_000, 2), (11_000, 150, 4)];
+    for (seed, (kbps, queue_ms, layer_count)) in (0..8).flat_map(|seed| uplinks.map(|u| (seed, u)))
+    {
+        let mut network = start_broadcast(seed);
+        shape_uplink(&mut network, PRIMARY, kbps, queue_ms);
+        let layer_counts = record_layers(&mut network, 20.0);
+        let context = format!("seed {seed}, {kbps} kbit/s, {queue_ms} ms: {layer_counts:?}");
+        assert!(count_skips(&layer_counts) <= MAX_SKIP_COUNT, "{context}");
+        assert!(
+            layer_counts[75..].iter().all(|&count| count + 1 >= layer_count.max(2)),
+            "{context}"
+        );
+        for index in [PRIMARY, ORIGIN] {
+            let feed = network.get_status(index).feed.unwrap();
+            assert_eq!(feed.delivered_layer_count, layer_count, "{context}");
+        }
+        network.shapers.clear();
+        network.run_for(4.0);
+        let feed = network.get_status(PRIMARY).feed.unwrap();
+        assert_eq!(feed.delivered_layer_count, LAYER_COUNT, "{context}");
+    }
+}
+
+#[test]
+fn standby_takes_over_from_a_slow_uplink_once_even_if_its_own_is_as_slow() {
+    for (seed, is_shared) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut network = start_broadcast(seed);
+        network.start_publisher(STANDBY, 0);
+        shape_uplink(&mut network, PRIMARY, 3_000, 150);
+        if is_shared {
+            shape_uplink(&mut network, STANDBY, 3_000, 150);
+        }
+        let layer_counts = record_layers(&mut network, 45.0);
+        let context = format!("seed {seed}, shared {is_shared}: {layer_counts:?}");
+        assert!(count_skips(&layer_counts) <= MAX_SKIP_COUNT, "{context}");
+        assert!(is_shared || layer_counts.ends_with(&[LAYER_COUNT; 25]), "{context}");
+        assert_eq!(network.get_phase(STANDBY), Phase::Live, "{context}");
+        assert_eq!(network.get_status(ORIGIN).feed.unwrap().takeover_count, 1, "{context}");
+    }
+}
+
+#[test]
+fn slow_origin_keeps_its_session_and_slows_no_other() {
+    for seed in 0..8 {
+        let mut network = start_broadcast(seed);
+        network.get_node(ORIGIN).socket_buffer = Some(Vec::new());
+        for _ in 0..20 {
+            network.run_for(0.2);
+            let status = network.get_status(PRIMARY);
+            let state = (status.neighbour_count, status.feed.unwrap().delivered_layer_count);
+            assert_eq!(state, (3, LAYER_COUNT), "seed {seed} at {} s", network.get_time_s());
+        }
+    }
+}
