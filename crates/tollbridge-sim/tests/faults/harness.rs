@@ -1,161 +1,53 @@
-//! A peer that logs its player output, and queries over a simulation of such peers.
+//! Queries and checks over a simulation of [`LoggedPeer`]s.
+//!
+//! With one test, one seed and `--nocapture`, `TOLLBRIDGE_TRACE_LINK=37` prints that peer's state.
 
-use std::cell::Cell;
-use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tollbridge_netem::records::PeerRole;
-use tollbridge_netem::scenario::{self, EventKind};
+use tollbridge_netem::scenario::{self, EventKind, Operation};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
-use tollbridge_proto::stream::{Segment, get_chunk_time};
-use tollbridge_proto::{
-    Event, Instant, LAYER_COUNT, Peer, PeerConfig, SigningState, SkipReason, Status, Transmit,
-    ViewerLimits,
-};
-use tollbridge_sim::{Options, SimulatedPeer, SimulatedSuite, Simulation};
+use tollbridge_proto::stream::{get_chunk_at, get_chunk_time};
+use tollbridge_proto::{Instant, LAYER_COUNT, Status, ViewerLimits};
+use tollbridge_sim::{Options, Simulation};
+
+use crate::logged_peer::{BlockedSources, LoggedPeer, PlayerLog, get_link};
+use crate::seeds::Checks;
 
 /// The `playout_delay_ms` of every scenario here, in seconds.
 pub const PLAYOUT_DELAY_S: f64 = 3.0;
+/// Promise 3 allows a gap of 3 s, and 3 s of skips in any 10 s.
+pub const PROMISED_GAP_S: f64 = 3.0;
+pub const PROMISED_SKIP_COUNT: usize = 15;
 
 /// A run whose viewers receive only the base layer, which costs a fifteenth of the packets.
 pub type BaseLayerRun = Run<1>;
 pub type AllLayersRun = Run<LAYER_COUNT>;
 
-/// What a viewer has reported to its player. Times are on the stream clock.
-#[derive(Debug, Clone, Default)]
-pub struct PlayerLog {
-    pub lines: Vec<Line>,
-    pub has_ended: bool,
-}
-
-#[derive(Debug, Clone, Copy)]
-pub struct Line {
-    pub chunk: u32,
-    /// When the base layer was complete, or why the chunk was skipped.
-    pub outcome: Result<f64, SkipReason>,
-}
-
-impl Line {
-    pub fn get_publication_s(&self) -> f64 {
-        get_chunk_time(self.chunk).as_secs_f64()
-    }
-}
-
-impl PlayerLog {
-    /// Returns the lines of the chunks that were published in `interval_s`.
-    pub fn iter_lines(&self, interval_s: &Range<f64>) -> impl Iterator<Item = &Line> {
-        self.lines.iter().filter(|line| interval_s.contains(&line.get_publication_s()))
-    }
-
-    /// Returns the number of chunks published in `interval_s` that were skipped or not reported.
-    pub fn count_unplayed_chunks(&self, interval_s: &Range<f64>) -> usize {
-        let chunk_count = (0..)
-            .map(|chunk| get_chunk_time(chunk).as_secs_f64())
-            .take_while(|time_s| *time_s < interval_s.end)
-            .filter(|time_s| interval_s.contains(time_s))
-            .count();
-        chunk_count - self.iter_lines(interval_s).filter(|line| line.outcome.is_ok()).count()
-    }
-
-    /// Returns the longest time between two completions of base chunks published in `interval_s`.
-    pub fn find_longest_gap_s(&self, interval_s: &Range<f64>) -> f64 {
-        let mut times_s: Vec<f64> =
-            self.iter_lines(interval_s).filter_map(|line| line.outcome.ok()).collect();
-        times_s.extend([interval_s.start, interval_s.end]);
-        times_s.sort_by(f64::total_cmp);
-        times_s.array_windows().map(|[earlier, later]| later - earlier).fold(0.0, f64::max)
-    }
-
-    /// Panics if `event` repeats or omits a chunk, or follows the end.
-    fn append_event(&mut self, event: &Event) {
-        assert!(!self.has_ended, "{event:?} follows the end of the broadcast");
-        let line = match *event {
-            Event::Played(ref played) => Line {
-                chunk: played.chunk,
-                outcome: Ok(played.base_received_stream_time.as_secs_f64()),
-            },
-            Event::Skipped { chunk, reason } => Line { chunk, outcome: Err(reason) },
-            Event::Ended => return self.has_ended = true,
-        };
-        assert_eq!(line.chunk, self.lines.last().map_or(line.chunk, |last| last.chunk + 1));
-        self.lines.push(line);
-    }
-}
-
-/// The real peer, with a log of its player output and a filter on its socket.
-pub struct LoggedPeer<const MAX_LAYER_COUNT: usize> {
-    peer: Peer<SimulatedSuite>,
-    log: PlayerLog,
-    /// Drops the publisher's datagrams, which no scenario event can do.
-    is_feed_blocked: Cell<bool>,
-}
-
-impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT> {
-    fn new(mut config: PeerConfig, seed: [u8; 32], now: Instant) -> Self {
-        config.limits.max_layer_count = MAX_LAYER_COUNT;
-        let peer = Peer::new(config, seed, now);
-        Self { peer, log: PlayerLog::default(), is_feed_blocked: Cell::new(false) }
-    }
-
-    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
-        if !self.is_feed_blocked.get() || get_link(source) != LinkId::PUBLISHER {
-            self.peer.handle_datagram(now, source, datagram);
-        }
-    }
-
-    fn handle_timeout(&mut self, now: Instant) {
-        self.peer.handle_timeout(now);
-    }
-
-    fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.peer.poll_transmit(now, buffer)
-    }
-
-    fn poll_event(&mut self) -> Option<Event> {
-        self.peer.poll_event().inspect(|event| self.log.append_event(event))
-    }
-
-    fn poll_timeout(&self) -> Instant {
-        self.peer.poll_timeout()
-    }
-
-    fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) {
-        self.peer.publish_chunk(now, segments);
-    }
-
-    fn get_status(&self, now: Instant) -> Status {
-        self.peer.get_status(now)
-    }
-
-    fn get_signing_state(&self, now: Instant) -> Option<SigningState> {
-        self.peer.get_signing_state(now)
-    }
-
-    fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
-        self.peer.set_limits(now, limits);
-    }
-
-    fn start_drain(&mut self, now: Instant) {
-        self.peer.start_drain(now);
-    }
-
-    fn is_drained(&self) -> bool {
-        self.peer.is_drained()
-    }
-}
-
 /// A simulation of [`LoggedPeer`]s.
 pub struct Run<const MAX_LAYER_COUNT: usize> {
     pub simulation: Simulation<LoggedPeer<MAX_LAYER_COUNT>>,
+    traced_link: Option<LinkId>,
 }
 
 impl<const MAX_LAYER_COUNT: usize> Run<MAX_LAYER_COUNT> {
     pub fn new(scenario: &Scenario, options: Options) -> Self {
-        Self { simulation: Simulation::with_peer_type(scenario, options).unwrap() }
+        let traced_link = std::env::var("TOLLBRIDGE_TRACE_LINK").ok().map(|text| {
+            LinkId(text.parse().expect("TOLLBRIDGE_TRACE_LINK must be the number of a link"))
+        });
+        Self { simulation: Simulation::with_peer_type(scenario, options).unwrap(), traced_link }
     }
 
     pub fn run_until(&mut self, time_s: f64) {
+        while let Some(link) = self.traced_link
+            && let next = self.get_next_chunk_time()
+            && next <= convert_seconds(time_s)
+        {
+            self.simulation.run_until(next).unwrap();
+            assert_eq!(self.simulation.get_time(), next, "duration_s is too short");
+            self.print_state(link);
+        }
         self.simulation.run_until(convert_seconds(time_s)).unwrap();
         assert_eq!(self.simulation.get_time(), convert_seconds(time_s), "duration_s is too short");
     }
@@ -179,8 +71,42 @@ impl<const MAX_LAYER_COUNT: usize> Run<MAX_LAYER_COUNT> {
         self.simulation.inspect_peer(link, |peer| peer.log.clone()).unwrap()
     }
 
-    pub fn set_feed_blocked(&self, origin: LinkId, is_blocked: bool) {
-        self.simulation.inspect_peer(origin, |peer| peer.is_feed_blocked.set(is_blocked)).unwrap();
+    pub fn block_sources(&self, link: LinkId, sources: BlockedSources) {
+        self.simulation.inspect_peer(link, |peer| peer.blocked_sources.set(sources)).unwrap();
+    }
+
+    pub fn set_relaying(&mut self, viewers: &[LinkId], relay: bool) {
+        let limits = ViewerLimits { relay, max_layer_count: MAX_LAYER_COUNT, ..Default::default() };
+        viewers.iter().for_each(|&link| self.simulation.set_limits(link, limits));
+    }
+
+    /// Pins the capacities that are given, for `duration_s`.
+    pub fn set_links(
+        &mut self,
+        links: &[LinkId],
+        duration_s: f64,
+        uplink_kbps: Option<f64>,
+        downlink_kbps: Option<f64>,
+    ) {
+        let operation = Operation::SetLink { duration_s, uplink_kbps, downlink_kbps };
+        self.simulation.apply_operation(links, operation);
+    }
+
+    /// Runs until `time_s`, while none of `viewers` can leave its base parent voluntarily.
+    pub fn run_with_pinned_parents(&mut self, viewers: &[LinkId], time_s: f64) {
+        let set_pinned = |run: &Self, link, is_pinned| {
+            let store_flag = |peer: &LoggedPeer<MAX_LAYER_COUNT>| {
+                peer.is_parent_pinned.store(is_pinned, Ordering::Relaxed);
+            };
+            run.simulation.inspect_peer(link, store_flag).unwrap();
+        };
+        while self.simulation.get_time() < convert_seconds(time_s) {
+            for &link in viewers {
+                set_pinned(self, link, self.find_parent(link, 0).is_some());
+            }
+            self.run_until(time_s.min((self.get_next_chunk_time() - Instant::ZERO).as_secs_f64()));
+        }
+        viewers.iter().for_each(|&link| set_pinned(self, link, false));
     }
 
     /// Returns the parent of `link` on `stripe`.
@@ -189,38 +115,117 @@ impl<const MAX_LAYER_COUNT: usize> Run<MAX_LAYER_COUNT> {
         status.stripes.iter().find(|s| s.stripe == stripe).map(|s| get_link(s.parent))
     }
 
-    /// Returns the viewer that serves the most subscriptions.
-    pub fn find_busiest_relay(&self) -> LinkId {
-        let viewers = self.list_links(PeerRole::Viewer).into_iter();
-        viewers.max_by_key(|&link| self.get_status(link).child_count).unwrap()
-    }
-
     /// Returns the sum of `get_value` over the statuses of `links`.
     pub fn sum_statuses(&self, links: &[LinkId], get_value: impl Fn(Status) -> u64) -> u64 {
         links.iter().map(|&link| get_value(self.get_status(link))).sum()
     }
 
-    /// Asserts that each of `viewers` has played every chunk that was published in `interval_s`.
-    #[track_caller]
-    pub fn assert_no_skip(&self, viewers: &[LinkId], interval_s: Range<f64>) {
-        let counts: Vec<(u32, usize)> = (viewers.iter())
-            .map(|&link| (link.0, self.get_log(link).count_unplayed_chunks(&interval_s)))
-            .filter(|&(_, count)| count > 0)
-            .collect();
-        assert!(counts.is_empty(), "links and their unplayed chunks in {interval_s:?}: {counts:?}");
+    /// Requires that each of `viewers` has played every chunk that was published in `interval_s`.
+    pub fn check_no_skip(&self, checks: &mut Checks, viewers: &[LinkId], interval_s: Range<f64>) {
+        self.check_skips(checks, viewers, interval_s, 0);
+    }
+
+    /// The same for all but `max_count` chunks.
+    pub fn check_skips(
+        &self,
+        checks: &mut Checks,
+        viewers: &[LinkId],
+        interval_s: Range<f64>,
+        max_count: usize,
+    ) {
+        let counts = viewers.iter().map(|&link| {
+            let log = self.get_log(link);
+            (describe_skips(link, &log, &interval_s), log.count_unplayed_chunks(&interval_s))
+        });
+        checks.check_each(&format!("unplayed chunks in {interval_s:?}"), counts, ..=max_count);
+    }
+
+    /// Requires that no gap in the base layer of `viewers` in `interval_s` exceeds `max_gap_s`.
+    pub fn check_gaps(
+        &self,
+        checks: &mut Checks,
+        viewers: &[LinkId],
+        interval_s: Range<f64>,
+        max_gap_s: f64,
+    ) {
+        let gaps_s = viewers.iter().map(|&link| {
+            let gap_s = self.get_log(link).find_longest_gap_s(&interval_s);
+            (format!("link {} from {:.2} s", link.0, gap_s.start), gap_s.end - gap_s.start)
+        });
+        checks.check_each("longest gap in s", gaps_s, ..=max_gap_s);
+    }
+
+    fn get_next_chunk_time(&self) -> Instant {
+        let chunk = get_chunk_at(self.simulation.get_time() - Instant::ZERO);
+        Instant::ZERO + get_chunk_time(chunk + 1)
+    }
+
+    /// Rates are in kbit/s, as estimate/true.
+    fn print_state(&self, link: LinkId) {
+        let Some((state, status)) =
+            self.simulation.get_state(link).zip(self.simulation.get_status(link))
+        else {
+            return;
+        };
+        let base = status.stripes.iter().find(|stripe| stripe.stripe == 0);
+        println!(
+            "{:.1} s {:?} layers {}/{} base age {:?} ms, parent, depth and lag {:?}, up {}/{} \
+             granted {} down {}/{} skips {}",
+            (self.simulation.get_time() - Instant::ZERO).as_secs_f64(),
+            status.phase,
+            status.played_layer_count,
+            status.target_layer_count,
+            status.base_age_ms,
+            base.map(|base| (get_link(base.parent).0, base.depth, base.lag_ms)),
+            status.uplink_estimate_kbps,
+            state.uplink.as_kbps(),
+            status.granted_kbps,
+            status.downlink_estimate_kbps,
+            state.downlink.as_kbps(),
+            status.counters.skipped_chunk_count,
+        );
+    }
+}
+
+/// Requires that `is_satisfied` holds for each of `links`. The report shows true as 1.
+pub fn check_links(
+    checks: &mut Checks,
+    name: &str,
+    links: &[LinkId],
+    is_satisfied: impl Fn(LinkId) -> bool,
+) {
+    let results =
+        links.iter().map(|&link| (format!("link {}", link.0), u8::from(is_satisfied(link))));
+    checks.check_each(name, results, 1..);
+}
+
+/// Names the viewer, and the first chunk of `interval_s` that it skipped.
+pub fn describe_skips(link: LinkId, log: &PlayerLog, interval_s: &Range<f64>) -> String {
+    let first_skip = log.iter_lines(interval_s).find_map(|line| Some((line, line.outcome.err()?)));
+    match first_skip {
+        Some((line, reason)) => {
+            format!("link {} ({reason:?} from {:.1} s)", link.0, line.get_publication_s())
+        }
+        None => format!("link {}", link.0),
     }
 }
 
 /// Returns `scenarios/matchday.toml` rescaled to `viewer_count` viewers, on links that keep
 /// changing. They join in the first 5 s, and no other event follows.
-pub fn build_audience(viewer_count: u32, duration_s: f64) -> Scenario {
-    load_audience(include_str!("../../../../scenarios/matchday.toml"), viewer_count, duration_s)
+pub fn build_audience(seed: u64, viewer_count: u32, duration_s: f64) -> Scenario {
+    load_audience(
+        include_str!("../../../../scenarios/matchday.toml"),
+        seed,
+        viewer_count,
+        duration_s,
+    )
 }
 
 /// The same for the scenario in `text`.
-pub fn load_audience(text: &str, viewer_count: u32, duration_s: f64) -> Scenario {
+pub fn load_audience(text: &str, seed: u64, viewer_count: u32, duration_s: f64) -> Scenario {
     let mut scenario = Scenario::parse_text(text).unwrap();
     scenario.rescale_viewers(viewer_count).unwrap();
+    scenario.seed = seed;
     scenario.duration_s = duration_s;
     scenario.events = vec![build_join(0.0, 1.0, 5.0)];
     scenario
@@ -230,12 +235,7 @@ pub fn build_join(at_s: f64, fraction: f64, over_s: f64) -> scenario::Event {
     scenario::Event { at_s, kind: EventKind::Join { fraction, over_s } }
 }
 
-/// Tests run in parallel, so each small simulation gets one thread.
+/// Seeds run in parallel, so each simulation gets one thread.
 pub fn build_options() -> Options {
     Options { thread_count: 1, ..Options::default() }
-}
-
-fn get_link(address: SocketAddr) -> LinkId {
-    let IpAddr::V4(ip) = address.ip() else { panic!("{address} is not a simulated address") };
-    LinkId::from_ip(ip).unwrap()
 }

@@ -6,6 +6,9 @@ mod collapse;
 mod handover;
 mod harness;
 mod large_subtree;
+mod logged_peer;
 mod partition;
+#[path = "../support/seeds.rs"]
+mod seeds;
 mod shortage;
 mod slow_link;
