@@ -10,6 +10,17 @@ use crate::{Bitrate, Duration, Instant};
 const BUDGET_SHARE_DIVISOR: u64 = 16;
 /// A subscription with credit repays repairs with one part in this many of its rate.
 const REPAIR_SHARE_DIVISOR: u64 = 4;
+/// Any neighbour may take the base layer at this multiple of its rate, so that it can catch up.
+const BASE_RATE_FACTOR: u64 = 2;
+
+/// When a neighbour's transfers will be paid for.
+#[derive(Debug, Clone, Copy, Default)]
+struct Debt {
+    /// All transfers, at the neighbour's share of the uplink.
+    repaid_at: Instant,
+    /// Those of the base layer, at [`BASE_RATE_FACTOR`] times its rate.
+    base_repaid_at: Instant,
+}
 
 /// The relay's uplink at the time of a request.
 #[derive(Debug, Clone, Copy)]
@@ -41,8 +52,7 @@ pub struct Requester {
 /// value, and on the receiver's own debt, which keeps one neighbour from using up the former.
 #[derive(Debug, Default)]
 pub struct RequestAdmission {
-    /// When each neighbour's share of the uplink will have paid for its transfers.
-    repaid_at: SessionMap<Instant>,
+    debts: SessionMap<Debt>,
 }
 
 impl RequestAdmission {
@@ -83,10 +93,11 @@ impl RequestAdmission {
     }
 
     pub fn remove_requester(&mut self, id: SessionId) {
-        self.repaid_at.remove(id);
+        self.debts.remove(id);
     }
 
     /// Adds `transfer` to its receiver's debt, unless repaying that debt takes a horizon already.
+    /// The debt of enhancements never declines the base layer.
     fn charge_transfer(
         &mut self,
         now: Instant,
@@ -94,13 +105,22 @@ impl RequestAdmission {
         requester: &Requester,
         transfer: &Transfer,
     ) -> bool {
-        // Any neighbour may take the base layer's rate, which a bid would win from the children too.
         let share = uplink.spare.max(uplink.base_rate).max(uplink.budget / BUDGET_SHARE_DIVISOR);
         let rate = share + requester.paused_rate + requester.pushed_rate / REPAIR_SHARE_DIVISOR;
-        let repaid_at = self.repaid_at.get_mut(transfer.id);
-        let is_admitted = *repaid_at - now < uplink.horizon;
+        let (debt, is_base) = (self.debts.get_mut(transfer.id), transfer.segment.get_stripe() == 0);
+        let is_within_limit = |repaid_at: Instant| repaid_at - now < uplink.horizon;
+        let is_admitted =
+            is_within_limit(debt.repaid_at) || (is_base && is_within_limit(debt.base_repaid_at));
+        let charge_bytes = |repaid_at: &mut Instant, rate: Bitrate| {
+            // A transfer that only the other limit admits must not add up to an unbounded debt.
+            let start = (*repaid_at).clamp(now, now + uplink.horizon * 2);
+            *repaid_at = start + rate.get_transfer_time(transfer.get_wire_bytes());
+        };
         if is_admitted {
-            *repaid_at = now.max(*repaid_at) + rate.get_transfer_time(transfer.get_wire_bytes());
+            charge_bytes(&mut debt.repaid_at, rate);
+        }
+        if is_admitted && is_base {
+            charge_bytes(&mut debt.base_repaid_at, uplink.base_rate * BASE_RATE_FACTOR);
         }
         is_admitted
     }

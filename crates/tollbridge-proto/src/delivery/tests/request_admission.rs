@@ -68,7 +68,7 @@ fn slow_uplink_answers_only_its_children() {
 
 #[test]
 fn flood_gets_only_the_share_of_its_neighbour() {
-    let (rate, transfer) = (Bitrate::from_kbps(1_000), create_transfer(0, 0, 0));
+    let (rate, transfer) = (Bitrate::from_kbps(1_000), create_transfer(0, 1, 0));
     for (uplink, requester, expected_kbps) in [
         (FULL_UPLINK, Requester::default(), 325),
         (UplinkState { spare: rate, ..FULL_UPLINK }, Requester::default(), 1_000),
@@ -86,6 +86,19 @@ fn flood_gets_only_the_share_of_its_neighbour() {
             assert!((expected_kbps..expected_kbps * 103 / 100).contains(&kbps), "{kbps} kbit/s");
         }
     }
+}
+
+#[test]
+fn base_layer_gets_twice_its_rate_whatever_else_its_neighbour_requests() {
+    let (base, enhancement) = (create_transfer(0, 0, 0), create_transfer(0, 1, 0));
+    let (mut admission, mut enhancement_count) = (RequestAdmission::default(), 0);
+    let admit_both = |now| {
+        let mut admit = |transfer| admission.admit_request(now, &FULL_UPLINK, &Requester::default(), transfer, 0);
+        enhancement_count += usize::from(admit(&enhancement));
+        admit(&base)
+    };
+    assert!((650..670).contains(&measure_flood_kbps(admit_both, &base)));
+    assert!(enhancement_count < 10, "{enhancement_count} enhancement segments");
 }
 
 proptest! {
