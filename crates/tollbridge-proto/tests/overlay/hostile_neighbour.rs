@@ -3,13 +3,14 @@
 use proptest::prelude::*;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::{self, MAX_BLOCK_BYTES, Segment, get_chunk_time};
-use tollbridge_proto::wire::{Block, Message, StripeSet, TreePath};
+use tollbridge_proto::wire::{Advertisement, Bid, Block, Demand, Message, StripeSet, TreePath};
 use tollbridge_proto::{Bitrate, Counters, Duration, Instant, LAYER_COUNT, Phase, ViewerLimits};
 
 use crate::common::script::{Script, build_ideal_advertisement, run_script};
 use crate::common::swarm::{HOSTILE, NODE_COUNT, ORIGIN, STEP, get_address};
 
 const VIEWER: usize = ORIGIN + 1;
+const HONEST_SUPPLIERS: [usize; 2] = [ORIGIN, VIEWER + 1];
 /// Shorter than the time for which a viewer avoids a failed parent.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -49,16 +50,34 @@ fn memory_does_not_grow_under_a_lasting_attack() {
     assert!(growth_bytes < 100_000 * NODE_COUNT as i64, "the heap grew by {growth_bytes} bytes");
 }
 
+/// Takes the spare uplink of `relay` and claims unmet demand, so that leaving it is worth a move.
+fn raise_price(script: &mut Script, relay: usize) {
+    let create_bid = |stripe| Bid {
+        demand: Demand { stripe, value: 0 },
+        subtree_size: 1,
+        is_relay: false,
+        max_price: Some(u16::MAX),
+        first_chunk: None,
+    };
+    script.send_message(relay, &Message::Bids((1..LAYER_COUNT as u8).map(create_bid).collect()));
+    let mut advertisement = Advertisement::default();
+    advertisement.unmet = Some(Demand { stripe: 0, value: u16::MAX });
+    script.send_message(relay, &Message::Advertisement(advertisement));
+}
+
 /// Sends a viewer the ideal advertisement from twenty peers in turn, each of which calls
-/// `send_media` every 100 ms. Returns the viewer's counters.
-fn offer_false_parents(origin_upload: Bitrate, send_media: fn(&mut Script)) -> Counters {
+/// `send_media` every 100 ms. Both honest suppliers have `max_upload`. Returns the viewer's counters.
+fn offer_false_parents(max_upload: Bitrate, send_media: fn(&mut Script)) -> Counters {
     let mut script = run_script(&[]);
-    let limits = ViewerLimits { max_upload: Some(origin_upload), ..ViewerLimits::default() };
-    script.swarm.nodes[ORIGIN].peer.set_limits(script.swarm.now, limits);
+    let limits = ViewerLimits { max_upload: Some(max_upload), ..ViewerLimits::default() };
+    for relay in HONEST_SUPPLIERS {
+        script.swarm.nodes[relay].peer.set_limits(script.swarm.now, limits);
+    }
     for key_number in 10..30 {
         script.swarm.restart_hostile_node(key_number);
         for _ in 0..30 {
             script.send_message(VIEWER, &build_ideal_advertisement());
+            HONEST_SUPPLIERS.into_iter().for_each(|relay| raise_price(&mut script, relay));
             send_media(&mut script);
             run_for(&mut script, Duration::from_millis(100));
         }
@@ -67,14 +86,16 @@ fn offer_false_parents(origin_upload: Bitrate, send_media: fn(&mut Script)) -> C
 }
 
 fn assert_false_parents_cost_no_skip(send_media: fn(&mut Script)) {
-    // A nearly full origin is costly, so the false advertisement is worth a move.
-    let mut change_count = 0;
-    for origin_kbps in (430..=910).step_by(40) {
+    let count_parent_changes = |origin_kbps| {
         let counters = offer_false_parents(Bitrate::from_kbps(origin_kbps), send_media);
         assert_eq!(counters.skipped_chunk_count, 0, "with an origin of {origin_kbps} kbit/s");
-        change_count += counters.base_parent_change_count;
-    }
+        counters.base_parent_change_count
+    };
+    // The absence of skips proves nothing unless the viewer takes the false parents.
+    let change_count: u64 = [430, 500, 650, 900].into_iter().map(count_parent_changes).sum();
     assert!(change_count >= 20, "the viewer changed its base parent only {change_count} times");
+    let change_count: u64 = (470..=910).step_by(40).map(count_parent_changes).sum();
+    assert!(change_count >= 60, "{change_count} changes of the base parent at 12 further rates");
 }
 
 fn send_block(script: &mut Script, block: stream::Block<'_>) {

@@ -59,3 +59,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn free_price_stays_zero_and_still_shows_unmet_demand() {
+    let (mut price, rate) = (Price::FREE, Bitrate::from_kbps(300));
+    price.update(Duration::from_secs(10), Bitrate::ZERO, rate, [(5_000, rate)].into_iter());
+    assert_eq!((price.get_value(), price.has_unmet_demand()), (0, true));
+}

@@ -93,7 +93,9 @@ fn base_layer_gets_twice_its_rate_whatever_else_its_neighbour_requests() {
     let (base, enhancement) = (create_transfer(0, 0, 0), create_transfer(0, 1, 0));
     let (mut admission, mut enhancement_count) = (RequestAdmission::default(), 0);
     let admit_both = |now| {
-        let mut admit = |transfer| admission.admit_request(now, &FULL_UPLINK, &Requester::default(), transfer, 0);
+        let mut admit = |transfer| {
+            admission.admit_request(now, &FULL_UPLINK, &Requester::default(), transfer, 0)
+        };
         enhancement_count += usize::from(admit(&enhancement));
         admit(&base)
     };
