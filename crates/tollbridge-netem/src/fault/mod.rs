@@ -1,7 +1,7 @@
 //! Misbehaviour of a peer inside its valid sessions, as a rewrite of its outgoing plaintexts.
 //!
-//! The peer itself runs the honest protocol. No fault drops a packet, so its neighbours keep
-//! seeing a live peer on a lossless path.
+//! The peer itself runs the honest protocol, with a false budget at most. No fault drops a packet,
+//! so its neighbours keep seeing a live peer on a lossless path.
 
 mod replay;
 #[cfg(test)]
@@ -10,12 +10,12 @@ mod tests;
 use tollbridge_proto::link::{Report, Stamp};
 use tollbridge_proto::session::{HEADER_BYTES, TAG_BYTES};
 use tollbridge_proto::wire::{Advertisement, Block, Message, Query, StripeSet, TreePath};
-use tollbridge_proto::{CHUNK_DURATION, MAX_DATAGRAM_BYTES, PlaintextHook};
+use tollbridge_proto::{Bitrate, CHUNK_DURATION, MAX_DATAGRAM_BYTES, PlaintextHook};
 
 use self::replay::BlockHistory;
 
 const MAX_PLAINTEXT_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - TAG_BYTES;
-/// The uplink that [`Fault::FalseCapacity`] advertises.
+/// The uplink that [`Fault::FalseCapacity`] advertises and grants.
 const FALSE_BUDGET_KBPS: u32 = 100_000;
 /// The largest delay in a false report: 1 s in ticks of 250 µs.
 const MAX_FALSE_DELAY_TICKS: u16 = 4_000;
@@ -31,7 +31,7 @@ pub enum Fault {
     Withhold,
     /// Sends old segments in place of new ones, and declines no request.
     Replay,
-    /// Advertises and grants uplink that it lacks, at no price.
+    /// Advertises and grants uplink that it lacks, at no price, and overloads its own.
     FalseCapacity,
     /// Claims the largest value and subtree.
     FalseSubtree,
@@ -50,10 +50,14 @@ impl Fault {
             history: BlockHistory::default(),
             requested_stripes: StripeSet::EMPTY,
         };
-        Box::new(move |plaintext| {
-            injector.rewrite_plaintext(plaintext);
-            true
-        })
+        PlaintextHook {
+            rewrite: Box::new(move |plaintext| {
+                injector.rewrite_plaintext(plaintext);
+                true
+            }),
+            false_budget: (self == Self::FalseCapacity)
+                .then_some(Bitrate::from_kbps(FALSE_BUDGET_KBPS.into())),
+        }
     }
 }
 

@@ -11,8 +11,8 @@ use tollbridge_proto::link::Stamp;
 use tollbridge_proto::stream::{Segment, get_chunk_time};
 use tollbridge_proto::wire::Message;
 use tollbridge_proto::{
-    Duration, Event, Instant, Peer, PeerConfig, SigningState, SkipReason, Status, Transmit,
-    ViewerLimits,
+    Duration, Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, SkipReason, Status,
+    Transmit, ViewerLimits,
 };
 use tollbridge_sim::{SimulatedPeer, SimulatedSuite};
 
@@ -110,12 +110,13 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
         let mut peer = Peer::new(config, seed, now);
         let is_parent_pinned = Arc::new(AtomicBool::new(false));
         let is_pinned = Arc::clone(&is_parent_pinned);
-        peer.set_plaintext_hook(Some(Box::new(move |plaintext| {
+        let rewrite = Box::new(move |plaintext: &mut Vec<u8>| {
             if is_pinned.load(Ordering::Relaxed) {
                 remove_new_bids(plaintext);
             }
             true
-        })));
+        });
+        peer.set_plaintext_hook(Some(PlaintextHook { rewrite, false_budget: None }));
         let (log, blocked_sources) = (PlayerLog::default(), Cell::new(BlockedSources::None));
         Self { peer, started_at: now, now, log, blocked_sources, is_parent_pinned }
     }
@@ -166,6 +167,11 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
 
     fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
         self.peer.set_limits(now, limits);
+    }
+
+    /// Replaces the hook that pins the parent.
+    fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
+        self.peer.set_plaintext_hook(hook);
     }
 
     fn start_drain(&mut self, now: Instant) {
