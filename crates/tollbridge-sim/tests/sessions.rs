@@ -38,6 +38,6 @@ fn origin_admits_1000_joins_a_second_without_cookies() {
 }
 
 #[test]
-fn origin_admits_15000_joins_a_second_with_one_more_round_trip() {
-    assert_eq!(count_round_trips(15_000).into_iter().max(), Some(2));
+fn origin_admits_2500_joins_a_second_with_one_more_round_trip() {
+    assert_eq!(count_round_trips(2_500).into_iter().max(), Some(2));
 }

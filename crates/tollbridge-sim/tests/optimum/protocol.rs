@@ -1,16 +1,16 @@
 //! The played rate and the order of the prices against the optimum's, in audiences with NATs.
 //!
 //! The protocol does not meet [`TARGETS`], so their test is ignored. The other tests assert regression
-//! floors, a little below the protocol's lowest scores on seeds 1 to 3. Passing them does not show
+//! floors, below the protocol's lowest scores. Passing them does not show
 //! that the protocol is optimal. `--show-output` prints every score.
 
 use std::collections::BTreeMap;
-use std::num::NonZero;
 
 use crate::audiences::{
     Audience, BALANCED, SCARCE_OPEN_UPLINK, SCORED_SECONDS, SURPLUS_SYMMETRIC_UPLINK,
 };
 use crate::measurement::{Measurement, measure_scenario};
+use crate::seeds::{Checks, SEEDS, check_seeds};
 use crate::solver::{LAYER_WEIGHTS, Optimum, solve_optimum};
 
 /// The lower limit of each score.
@@ -25,20 +25,11 @@ struct Limits {
     /// Of the pairs of uplinks with different duals, the share whose prices have the same order. A
     /// tie counts half, so prices without information give 0.5.
     concordance: f64,
-    /// Pairs of a lower and a higher dual whose limit differs from `concordance`.
-    concordance_overrides: &'static [([u32; 2], f64)],
 }
 
-const TARGETS: Limits = Limits {
-    rate_ratio: 0.95,
-    value_ratio: 0.95,
-    base_layer_ratio: 0.9999,
-    concordance: 0.9,
-    concordance_overrides: &[],
-};
+const TARGETS: Limits =
+    Limits { rate_ratio: 0.95, value_ratio: 0.95, base_layer_ratio: 0.9999, concordance: 0.9 };
 const BASE_LAYER_FLOOR: f64 = 0.999;
-const MAX_SEED_COUNT: usize = 3;
-const CORES_PER_SEED: usize = 4;
 
 #[test]
 fn scores_stay_above_regression_floors_in_a_balanced_audience() {
@@ -68,78 +59,45 @@ fn scores_stay_above_regression_floors_with_surplus_symmetric_uplink() {
         rate_ratio: 0.76,
         value_ratio: 0.845,
         base_layer_ratio: BASE_LAYER_FLOOR,
-        // On some seeds both groups have price 0, so this floor detects only a reversed order.
-        concordance_overrides: &[([0, 2], 0.45)],
         ..TARGETS
     };
     assert_scores(&[SURPLUS_SYMMETRIC_UPLINK], &floors);
 }
 
 #[test]
-#[ignore = "the target is not met: rate within 5 % of the optimum, and price concordance of 0.9"]
+#[ignore = "unmet gate: the rate is over 5 % below the optimum unless all uplinks have one price"]
 fn protocol_meets_the_targets_in_every_audience() {
     assert_scores(&[BALANCED, SCARCE_OPEN_UPLINK, SURPLUS_SYMMETRIC_UPLINK], &TARGETS);
 }
 
 fn assert_scores(audiences: &[Audience], limits: &Limits) {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let seed_count = (core_count / CORES_PER_SEED).clamp(1, MAX_SEED_COUNT);
-    let mut shortfalls = Vec::new();
-    for audience in audiences {
-        for seed in 1..=seed_count as u64 {
-            for (name, value, minimum) in list_scores(audience, seed, limits) {
-                let line = format!(
-                    "{}, seed {seed}: {name} is {value:.4}, expected at least {minimum}",
-                    audience.name
-                );
-                println!("{line}");
-                shortfalls.extend((!(minimum..).contains(&value)).then_some(line));
-            }
-        }
-    }
-    assert!(shortfalls.is_empty(), "{}", shortfalls.join("\n"));
+    check_seeds(&SEEDS, |seed, checks| {
+        audiences.iter().for_each(|audience| check_scores(audience, seed, limits, checks));
+    });
 }
 
-/// Returns the name, value and lower limit of each score.
-fn list_scores(audience: &Audience, seed: u64, limits: &Limits) -> Vec<(String, f64, f64)> {
+fn check_scores(audience: &Audience, seed: u64, limits: &Limits, checks: &mut Checks) {
     let scenario = audience.build_scenario(seed);
     let measurement = measure_scenario(&scenario, SCORED_SECONDS);
     let optimum =
         solve_optimum(&measurement.nodes, &scenario.layer_kbps.map(f64::from), LAYER_WEIGHTS);
     let (played, best) = (measurement.rates, optimum.rates);
-    println!("seed {seed}: kbit/s by layer {:.0?}, optimum {:.0?}", played.0, best.0);
-    let mut scores = vec![
-        ("rate ratio".to_owned(), played.sum_rates() / best.sum_rates(), limits.rate_ratio),
-        (
-            "value ratio".to_owned(),
-            played.compute_value() / best.compute_value(),
-            limits.value_ratio,
-        ),
-        ("base-layer ratio".to_owned(), played.0[0] / best.0[0], limits.base_layer_ratio),
-    ];
+    let mut check_score = |name: &str, score: f64, minimum: f64| {
+        checks.check_value(&format!("{}: {name}", audience.name), score, minimum..);
+    };
+    check_score("rate ratio", played.sum_rates() / best.sum_rates(), limits.rate_ratio);
+    check_score("value ratio", played.compute_value() / best.compute_value(), limits.value_ratio);
+    check_score("base-layer ratio", played.0[0] / best.0[0], limits.base_layer_ratio);
+
     let prices_by_dual = group_prices_by_dual(&measurement, &optimum);
-    assert_eq!(
-        prices_by_dual.len(),
-        audience.dual_count,
-        "seed {seed}: {:?}",
-        prices_by_dual.keys()
-    );
-    assert!(prices_by_dual.keys().any(|&dual| dual > 0), "seed {seed}: uplink is not scarce");
+    assert_eq!(prices_by_dual.len(), audience.dual_count, "duals: {:?}", prices_by_dual.keys());
+    assert!(prices_by_dual.keys().any(|&dual| dual > 0), "uplink is not scarce");
     for (&dual, prices) in &prices_by_dual {
-        let mean_price = prices.iter().sum::<f64>() / prices.len() as f64;
-        println!(
-            "seed {seed}: {} uplinks of dual {dual} have mean price {mean_price:.0}",
-            prices.len()
-        );
         for (&lower_dual, lower_prices) in prices_by_dual.range(..dual) {
             let name = format!("concordance of duals {lower_dual} and {dual}");
-            let minimum = (limits.concordance_overrides.iter())
-                .find(|(duals, _)| *duals == [lower_dual, dual])
-                .map_or(limits.concordance, |&(_, minimum)| minimum);
-            scores.push((name, compute_concordance(lower_prices, prices), minimum));
+            check_score(&name, compute_concordance(lower_prices, prices), limits.concordance);
         }
     }
-    scores
 }
 
 /// A dual is 0 or the weight of a layer, so it is an integer.
