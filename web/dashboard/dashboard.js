@@ -25,6 +25,7 @@
  * @property {number} neighbour_count
  * @property {number} child_count
  * @property {number} publisher_count At an origin, the publishers that report to it.
+ * @property {{epoch: number | null, takeover_count: number} | null} feed
  * @property {Audience} audience
  * @property {{dropped_datagram_count: number}} counters
  */
@@ -211,6 +212,8 @@ function renderNode(status) {
   const fields = Object.entries({
     "Newest chunk":
       status.base_age_ms === null ? "none" : `${(status.base_age_ms / 1000).toFixed(1)} s ago`,
+    Epoch: String(status.feed?.epoch ?? "none"),
+    Takeovers: status.feed ? formatCount(status.feed.takeover_count) : "–",
     "Uplink granted": formatRate(status.granted_kbps),
     "Uplink budget": formatRate(status.budget_kbps),
     "Uplink queue": `${status.uplink_queue_ms} ms`,

@@ -1,6 +1,8 @@
 // Checks the dashboard in Chromium, on fixed audience summaries and on real processes.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
@@ -18,6 +20,7 @@ const STATUS = {
   neighbour_count: 4100,
   child_count: 1500,
   publisher_count: 1,
+  feed: { epoch: 71, takeover_count: 2 },
   counters: { dropped_datagram_count: 7 },
   audience: {
     layer_counts: [200, 1800, 0, 8000, 10_000, 20_000],
@@ -60,6 +63,7 @@ test("the dashboard derives its figures, and reports a stall and a lost node", a
   const topRow = await page.locator("#layer-rows tr:first-child > *").allTextContents();
   assert.deepEqual(topRow, ["4", "4.5 Mbit/s", "20,000", "50.0 %", ""]);
 
+  assert.match((await page.textContent("#node-fields")) ?? "", /Epoch71Takeovers2/);
   assert.ok(await page.isHidden("#coverage"));
 
   status = { ...STATUS, audience: { ...STATUS.audience, recent_skip_count: 20_000 } };
@@ -111,5 +115,22 @@ test("the dashboard shows viewers without a picture, and what its figures lack",
   await killNode(publisher);
   await page.getByText("only this origin's own share (1 of 2 origins)").waitFor();
   await page.locator("#traffic-value", { hasText: /^\d\d?(\.\d+)? kbit/ }).waitFor();
+  assert.deepEqual(errors, []);
+});
+
+test("neither dashboard is live while the feed has sound and no new picture", async (context) => {
+  const broadcast = await Broadcast.create(context);
+  const path = join(broadcast.directory, "frozen.mkv");
+  const filters = ["testsrc2=s=320x180:d=6", "sine=d=120"];
+  const inputs = filters.flatMap((filter) => ["-f", "lavfi", "-i", filter]);
+  execFileSync("ffmpeg", ["-v", "error", ...inputs, "-preset", "ultrafast", path]);
+  const { page, errors } = await openBrowserPage(context);
+  const origin = await broadcast.startOrigin();
+  const publisher = await broadcast.startPublisher(path);
+  for (const node of [publisher, origin]) {
+    await page.goto(node.url);
+    await page.locator('#state[data-severity="bad"]', { hasText: /picture is frozen/ }).waitFor();
+    assert.equal((await fetch(`${node.url}health`)).status, 503);
+  }
   assert.deepEqual(errors, []);
 });

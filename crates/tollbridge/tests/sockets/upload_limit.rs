@@ -1,4 +1,4 @@
-//! `--max-upload` caps media, repairs, probes and control together.
+//! `--max-upload` caps media, repairs, probes and control together, and `--upload-quota` ends relaying.
 
 use std::time::{Duration, Instant};
 
@@ -62,6 +62,21 @@ fn send_rate_stays_below_the_limit_in_every_window_while_neighbours_pull() {
         assert!(peak_kbps <= limit_kbps, "sent {peak_kbps:.0} kbit/s; the limit is {limit_kbps}");
         assert!(peak_kbps >= limit_kbps / 2.0, "a load of {peak_kbps:.0} kbit/s tests no limit");
     }
+}
+
+#[test]
+fn quota_that_an_earlier_run_used_up_stops_relaying_until_its_count_is_reset() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    std::fs::write(stream.get_path("limits.toml.count"), "used_bytes = 5_000_000_000").unwrap();
+    let _nodes = [stream.start_origin(0, "--max-upload 2Mbit"), stream.start_publisher("")];
+    let relay = stream.start_viewer("--max-layer 0 --limits-file limits.toml --upload-quota 5GB");
+    let _leaves = [(); 3].map(|()| stream.start_viewer("--no-relay"));
+    relay.wait_for_status("the relay has played for 6 s", |status| {
+        assert_eq!((status.budget_kbps, status.counters.sent.media), (0, 0));
+        status.counters.played_chunk_count >= 30
+    });
+    assert_eq!(relay.send_request("DELETE", "/limits/count", &[], "").status(), 200);
+    relay.wait_for_status("the relay offers uplink", |status| status.budget_kbps > 0);
 }
 
 fn set_limit(viewer: &NodeProcess, kbps: f64) {
