@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::JoinHandle;
 
 use super::DatagramBatch;
@@ -16,6 +16,8 @@ const QUEUE_LENGTH: usize = 32;
 #[derive(Debug)]
 pub struct SendThreads {
     queues: Vec<(BatchList, SyncSender<BatchList>)>,
+    /// Lists that have been sent. A new one would cost a page fault for every three datagrams.
+    empty_lists: Receiver<BatchList>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -44,13 +46,15 @@ impl SendThreads {
     {
         assert!(!senders.is_empty(), "`senders` is empty");
         let (mut queues, mut threads) = (Vec::new(), Vec::new());
+        let (recycler, empty_lists) = mpsc::channel();
         for mut send_batch in senders {
+            let recycler = recycler.clone();
             let (queue, lists) = mpsc::sync_channel::<BatchList>(QUEUE_LENGTH);
             queues.push((BatchList::default(), queue));
             threads.push(std::thread::Builder::new().name("send".into()).spawn(move || {
-                for list in lists {
+                for mut list in lists {
                     for QueuedBatch { destination, source_ip, range, datagram_bytes } in
-                        list.batches
+                        list.batches.drain(..)
                     {
                         let contents = &list.contents[range];
                         send_batch(
@@ -58,10 +62,12 @@ impl SendThreads {
                             source_ip,
                         );
                     }
+                    list.contents.clear();
+                    let _ = recycler.send(list);
                 }
             })?);
         }
-        Ok(Self { queues, threads })
+        Ok(Self { queues, empty_lists, threads })
     }
 
     /// Copies `batch`, which is sent after the next [`flush`](Self::flush).
@@ -81,10 +87,7 @@ impl SendThreads {
     /// Hands the queued batches to the threads.
     pub fn flush(&mut self) {
         for (list, queue) in self.queues.iter_mut().filter(|(list, _)| !list.batches.is_empty()) {
-            let next_list = BatchList {
-                contents: Vec::with_capacity(list.contents.len()),
-                batches: Vec::with_capacity(list.batches.len()),
-            };
+            let next_list = self.empty_lists.try_recv().unwrap_or_default();
             // A thread ends only by a panic, which has been reported. Its datagrams are lost.
             let _ = queue.send(std::mem::replace(list, next_list));
         }
