@@ -2,7 +2,7 @@
 //! address.
 
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tollbridge_proto::StreamDescriptor;
@@ -26,14 +26,14 @@ pub struct ChunkCounts {
 pub fn run_crowd(
     descriptor: &StreamDescriptor,
     viewer_count: u32,
-    measure: impl FnOnce(&ChunkCounts),
+    measure: impl FnOnce(&ChunkCounts) + Send,
 ) {
-    let (counts, is_done) = (ChunkCounts::default(), AtomicBool::new(false));
+    let counts = ChunkCounts::default();
     let started_at = Instant::now();
-    let run_thread = |first_index| {
+    let run_thread = |first_index, is_done: &dyn Fn() -> bool| {
         let mut indices = (first_index..viewer_count).step_by(THREAD_COUNT as usize).peekable();
         let (mut nodes, mut tallied_at) = (Vec::new(), started_at);
-        while !is_done.load(Ordering::Relaxed) {
+        while !is_done() {
             let now = Instant::now();
             let is_due = |index: &u32| started_at + JOIN_DURATION * *index / viewer_count <= now;
             while let Some(index) = indices.next_if(is_due) {
@@ -55,8 +55,12 @@ pub fn run_crowd(
         }
     };
     std::thread::scope(|scope| {
-        (0..THREAD_COUNT).for_each(|first_index| _ = scope.spawn(move || run_thread(first_index)));
-        measure(&counts);
-        is_done.store(true, Ordering::Relaxed);
+        let measurement = scope.spawn(|| measure(&counts));
+        let is_done = || measurement.is_finished();
+        std::thread::scope(|scope| {
+            for first_index in 0..THREAD_COUNT {
+                scope.spawn(move || run_thread(first_index, &is_done));
+            }
+        });
     });
 }

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use prometheus::{Counter, Gauge, Opts, Registry, Result, TextEncoder};
-use tollbridge_proto::{Counters, Role, Status};
+use tollbridge_proto::{Counters, Load, Role, Status};
 
 use super::control::{check_health, get_role_name};
 use crate::NodeHandle;
@@ -26,6 +26,7 @@ fn format_metrics(role: Role, status: &Status, is_healthy: bool) -> Result<Strin
     add_stream_metrics(&metrics, status)?;
     add_link_metrics(&metrics, status)?;
     add_counters(&metrics, &status.counters)?;
+    add_load_metrics(&metrics, &status.load)?;
     if role != Role::Viewer {
         add_audience_metrics(&metrics, status)?;
     }
@@ -91,6 +92,20 @@ fn add_counters(metrics: &Metrics, counters: &Counters) -> Result<()> {
     ]
     .into_iter()
     .try_for_each(|(name, help, count)| metrics.add_sample(name, help, &[], count as f64))
+}
+
+#[rustfmt::skip]
+fn add_load_metrics(metrics: &Metrics, load: &Load) -> Result<()> {
+    [
+        ("loop_busy_seconds_total", "Time in which the event loop was not waiting for work.", load.loop_busy_us as f64 / 1e6),
+        ("workers", "Threads that run key exchanges.", load.worker_count.into()),
+        ("worker_busy_seconds_total", "The sum of the workers' busy time.", load.worker_busy_us as f64 / 1e6),
+        ("shed_datagrams_total", "Datagrams dropped because the event loop was behind.", load.shed_datagram_count as f64),
+        ("key_exchanges_total", "Initiations that got a key exchange.", load.handshakes.key_exchange_count as f64),
+        ("refused_handshakes_total", "Initiations and probes that were told to return later.", load.handshakes.refused_count as f64),
+    ]
+    .into_iter()
+    .try_for_each(|(name, help, value)| metrics.add_sample(name, help, &[], value))
 }
 
 fn add_audience_metrics(metrics: &Metrics, status: &Status) -> Result<()> {

@@ -7,4 +7,6 @@ mod addresses;
 mod harness;
 mod health;
 mod host_names;
+#[cfg(target_os = "linux")]
+mod overload;
 mod upload_limit;
