@@ -15,8 +15,6 @@ pub const MAX_CONTINUOUS_STEP: Duration = Duration::from_secs(2);
 const RUNNING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Timelines whose ages differ by less are equally old. It exceeds the error of a reading.
 const AGE_TOLERANCE: Duration = Duration::from_secs(1);
-/// Up to this age, a publisher replaces its timeline if the viewers' clocks disagree with it.
-const PROVISIONAL_AGE: Duration = Duration::from_secs(2);
 /// A reading with a longer round trip is too vague to tell whether its timeline continues another.
 const MAX_SWITCH_ROUND_TRIP: Duration = Duration::from_millis(1_500);
 
@@ -36,6 +34,7 @@ pub struct StreamClock {
     feed_age: Option<(Instant, Duration)>,
     /// The stream time of the timeline's first chunk.
     start_time: Option<Duration>,
+    is_settled: bool,
     has_jumped: bool,
 }
 
@@ -50,6 +49,9 @@ pub struct ClockReport {
     pub feed_age: Duration,
     /// The time since the timeline's first chunk.
     pub age: Duration,
+    /// Whether the viewers have had time to object. Until then, a publisher replaces the timeline
+    /// if their clocks disagree with it.
+    pub is_settled: bool,
 }
 
 impl ClockReport {
@@ -58,11 +60,6 @@ impl ClockReport {
         self.timeline != other.timeline
             && self.feed_age < RUNNING_TIMEOUT
             && self.age > other.age + AGE_TOLERANCE
-    }
-
-    /// Returns whether the timeline is so new that its publisher may still replace it.
-    pub(crate) fn is_provisional(&self) -> bool {
-        self.age < PROVISIONAL_AGE
     }
 
     fn is_fresher_than(&self, other: &Self) -> bool {
@@ -95,7 +92,8 @@ impl StreamClock {
     pub fn get_report(&self, now: Instant) -> Option<ClockReport> {
         let (timeline, stream_time) = self.timeline.zip(self.get_time(now))?;
         let age = stream_time - self.start_time.unwrap_or(stream_time);
-        Some(ClockReport { timeline, stream_time, feed_age: self.get_feed_age(now), age })
+        let (feed_age, is_settled) = (self.get_feed_age(now), self.is_settled);
+        Some(ClockReport { timeline, stream_time, feed_age, age, is_settled })
     }
 
     /// Returns the time since the newest chunk arrived, here or at a peer that reported it.
@@ -112,20 +110,19 @@ impl StreamClock {
     /// Handles a `report` that an origin made between `sent_at` and `now`. Returns false if it was
     /// ignored in favour of a clock with a more recent chunk, or to avoid a jump.
     ///
-    /// Chunk numbers jump only to a senior timeline, or from one that no longer runs to one that is
-    /// no longer provisional.
+    /// Chunk numbers jump only to a settled timeline that is senior, or that replaces one which no
+    /// longer runs.
     pub fn record_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) -> bool {
         let is_accepted = self.get_report(now).is_none_or(|own| {
             if own.timeline == report.timeline {
                 return !own.is_fresher_than(report);
             }
             let round_trip = now - sent_at;
-            let is_lost = own.feed_age >= RUNNING_TIMEOUT && !report.is_provisional();
+            let may_jump =
+                report.is_settled && (report.is_senior_to(&own) || own.feed_age >= RUNNING_TIMEOUT);
             report.is_fresher_than(&own)
                 && round_trip < MAX_SWITCH_ROUND_TRIP
-                && (is_continuous(own.stream_time, report.stream_time + round_trip / 2)
-                    || report.is_senior_to(&own)
-                    || is_lost)
+                && (is_continuous(own.stream_time, report.stream_time + round_trip / 2) || may_jump)
         });
         if is_accepted {
             self.follow_report(now, sent_at, report);
@@ -152,7 +149,12 @@ impl StreamClock {
         }
     }
 
-    /// Replaces a provisional timeline by a senior `timeline`, which read `stream_time` between
+    /// Records that the timeline is final.
+    pub fn settle_timeline(&mut self) {
+        self.is_settled = true;
+    }
+
+    /// Replaces an unsettled timeline by a senior `timeline`, which read `stream_time` between
     /// `sent_at` and `now`.
     pub fn restore_timeline(
         &mut self,
@@ -161,8 +163,9 @@ impl StreamClock {
         timeline: Timeline,
         stream_time: Duration,
     ) {
-        let age = self.get_report(now).map_or(Duration::ZERO, |own| own.age) + PROVISIONAL_AGE;
-        let report = ClockReport { timeline, stream_time, feed_age: Duration::ZERO, age };
+        let age = self.get_report(now).map_or(Duration::ZERO, |own| own.age) + AGE_TOLERANCE * 2;
+        let report =
+            ClockReport { timeline, stream_time, feed_age: Duration::ZERO, age, is_settled: true };
         self.follow_report(now, sent_at, &report);
     }
 
@@ -171,8 +174,10 @@ impl StreamClock {
         let is_other = self.timeline.replace(report.timeline) != Some(report.timeline);
         let previous = self.get_time(now).filter(|_| is_other);
         if is_other {
-            (self.bounds, self.feed_age, self.start_time) = (None, None, None);
+            *self =
+                Self { timeline: self.timeline, has_jumped: self.has_jumped, ..Self::default() };
         }
+        self.is_settled |= report.is_settled;
         self.record_sample(now, sent_at, report.stream_time);
         self.feed_age = Some((now, self.get_feed_age(now).min(report.feed_age)));
         if report.feed_age != Duration::MAX {
@@ -283,6 +288,7 @@ mod tests {
             stream_time: Duration::from_secs(now_s + offset_s),
             feed_age: Duration::from_secs(feed_age_s),
             age: Duration::from_secs(now_s + offset_s),
+            is_settled: true,
         };
         clock.record_report(now, now, &report)
     }
@@ -316,6 +322,7 @@ mod tests {
             stream_time: Duration::from_secs(1_000 * u64::from(timeline)),
             feed_age: Duration::from_secs(feed_age_s),
             age: Duration::from_secs(age_s),
+            is_settled: age_s >= 2,
         }
     }
 

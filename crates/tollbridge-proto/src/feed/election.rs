@@ -378,10 +378,11 @@ impl SigningElection {
             Some(report) if self.get_live_epoch(now).is_none() => {
                 clock.record_report(now, asked_at, &report);
             }
+            Some(report) if report.is_settled => clock.settle_timeline(),
             _ => {}
         }
         if let Some(stream_time) = answer.audience_time
-            && clock.get_report(now).is_some_and(|own| own.is_provisional())
+            && clock.get_report(now).is_some_and(|own| !own.is_settled)
             && self.list_rivals(now).is_empty()
             && self.is_discovery_complete(now)
         {

@@ -10,6 +10,9 @@ use crate::{Duration, FeedSummary, Instant, StreamClock};
 /// Blocks that complete no base layer keep an epoch live for this long. A publisher whose uplink has
 /// slowed down needs most of it to notice, and a standby may share that uplink.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A new timeline is settled once an origin has carried this many of its chunks. Viewers need the
+/// 2 s to find that origin, and none has played a chunk before.
+const SETTLING_CHUNK_COUNT: u32 = 10;
 
 /// Follows one publisher until its epoch falls silent, a greater live epoch or a senior timeline
 /// appears, or its broadcast ends.
@@ -117,6 +120,11 @@ impl PublisherSelector {
         if let Some(followed) = self.followed.as_mut().filter(|own| own.newest_chunk < chunk) {
             (followed.newest_chunk, followed.fed_at, followed.block_at) = (chunk, now, now);
             clock.record_chunk(now);
+            if followed.is_on(clock)
+                && chunk.saturating_sub(followed.first_chunk) >= SETTLING_CHUNK_COUNT
+            {
+                clock.settle_timeline();
+            }
             if self.is_followed_ending(now) && !self.closing.is_closed {
                 self.closing.active_at = now;
                 self.closing.last_chunk = self.closing.last_chunk.max(Some(chunk));

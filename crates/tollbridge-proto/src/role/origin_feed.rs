@@ -139,7 +139,7 @@ impl OriginFeed {
             let epoch = answer.epoch.map(|(epoch, _)| epoch.number);
             tracing::info!(address = %contact.address, epoch, "following a publisher");
         }
-        answer.audience_time = (status.clock.filter(|report| report.is_provisional()))
+        answer.audience_time = (status.clock.filter(|report| !report.is_settled))
             .and_then(|report| self.audience_clock.get_correction(now, report.stream_time));
         let checked_chunk = status.checked_chunk.filter(|&chunk| {
             self.selector.is_expected(id, chunk) && core.store.get_window().contains(&chunk)

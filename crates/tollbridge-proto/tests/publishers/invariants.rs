@@ -145,12 +145,11 @@ fn check_ends_are_final(run: &Run) -> Verdict {
     Ok(())
 }
 
-/// No end stops a publisher that started after it, or a viewer that started after its last chunk.
+/// No end stops a process that started after its request and its last chunk.
 fn check_only_ends_stop(run: &Run) -> Verdict {
     for (index, node) in run.network.nodes.iter().filter(|(_, node)| node.has_ended) {
-        let is_viewer = run.network.topology.viewers.contains(index);
         let is_cause = |end: &End| {
-            let signed_at = run.network.last_chunk_times.get(&end.process).filter(|_| is_viewer);
+            let signed_at = run.network.last_chunk_times.get(&end.process);
             node.started_at <= signed_at.map_or(end.requested_at, |at| *at + END_MARGIN)
         };
         if !run.ends.iter().any(is_cause) {
@@ -172,10 +171,10 @@ fn check_running_timeline_survives(run: &Run) -> Verdict {
         run.network.publishers_by_epoch.iter().any(|(epoch, (index, started_at))| {
             run.network.publication_times[&epoch.timeline] == *first
                 && run.network.nodes[index].started_at == *started_at
+                && run.epochs_at_repair.contains(&epoch.number)
         });
-    let ran_until_repair = last_at(first) + Duration::from_secs(1) > run.repaired_at;
     let is_replaced = timelines().any(|times| last_at(times) > last_at(first));
-    if !has_gap && is_signer_alive && ran_until_repair && run.ends.is_empty() && is_replaced {
+    if !has_gap && is_signer_alive && run.ends.is_empty() && is_replaced {
         return Err("a new timeline replaced the running one".into());
     }
     Ok(())

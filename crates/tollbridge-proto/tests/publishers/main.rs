@@ -205,7 +205,7 @@ fn viewers_follow_a_new_clock_after_every_origin_and_publisher_restarts() {
         network.start_origins();
         let stream_time_s = DAY_S + network.get_time_s() as u64;
         network.start_publisher(PRIMARY, stream_time_s.saturating_add_signed(clock_error_s));
-        // Only viewers that run while the timeline is provisional can restore the clock.
+        // Only viewers that run before the timeline is settled can restore the clock.
         if is_paused {
             VIEWERS.for_each(|index| network.get_node(index).socket_buffer = Some(Vec::new()));
             network.run_for(3.0);

@@ -68,7 +68,8 @@ pub struct Run {
     pub ends: Vec<End>,
     /// The publishers whose sources have ended or were asked to, and when each process started.
     pub ending_processes: Vec<(usize, Instant)>,
-    pub repaired_at: Instant,
+    /// The epochs that were being signed when the faults were repaired.
+    pub epochs_at_repair: Vec<u64>,
     random: Rng,
 }
 
@@ -130,7 +131,7 @@ impl Run {
             network: Network::new(topology, schedule.seed),
             ends: Vec::new(),
             ending_processes: Vec::new(),
-            repaired_at: Instant::NEVER,
+            epochs_at_repair: Vec::new(),
             random: Rng::with_seed(!schedule.seed),
         };
         run.network.noise = [(0.0, 0), (0.0, 0), (0.01, 2)][run.random.usize(..3)];
@@ -152,7 +153,10 @@ impl Run {
     /// Ends every cut and pause, restarts what was killed, and gives every publisher a feed.
     pub fn repair_faults(&mut self) {
         self.apply_action(&Action::Heal);
-        (self.network.noise.0, self.repaired_at) = (0.0, self.network.now);
+        self.network.noise.0 = 0.0;
+        let publishers = self.network.nodes.range(..self.network.topology.origins.start);
+        self.epochs_at_repair =
+            publishers.filter_map(|(i, _)| self.network.get_status(*i).feed?.epoch).collect();
         for index in 0..self.network.topology.viewers.end {
             match self.network.nodes.get_mut(&index) {
                 Some(node) => node.source.has_chunk = true,

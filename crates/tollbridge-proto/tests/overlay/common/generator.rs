@@ -223,6 +223,7 @@ impl<'a> Generator<'a, '_> {
             timeline: Timeline(self.generate_number()? as u32),
             stream_time: self.generate_duration()?,
             feed_age: self.generate_duration()?,
+            is_settled: self.input.arbitrary()?,
             age: self.generate_duration()?,
         })
     }
