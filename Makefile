@@ -1,8 +1,9 @@
 # Every target installs what it needs on a Debian machine that has Rust.
 
-BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev
-RUN_PACKAGES := ffmpeg fonts-dejavu-core
-TEST_PACKAGES := chromium curl iproute2 jq nftables procps python3-venv shellcheck strace
+BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev \
+	libavcodec-dev libavfilter-dev libavformat-dev libavutil-dev libclang-dev
+RUN_PACKAGES := fonts-dejavu-core
+TEST_PACKAGES := chromium curl ffmpeg iproute2 jq nftables procps python3-venv shellcheck strace
 
 VENV := .venv/installed
 PROMTOOL := .venv/bin/promtool

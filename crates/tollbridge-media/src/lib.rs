@@ -6,6 +6,7 @@
 
 #[cfg(feature = "encoder")]
 pub mod encoder;
+pub mod ingest_protocol;
 mod ingest_status;
 mod muxer;
 pub mod payload;

@@ -1,11 +1,12 @@
 //! The settings of an encoder.
 
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::thread;
 
 use tollbridge_proto::LAYER_COUNT;
 
-use super::{EncoderError, Secret, Source, ladder};
+use super::{EncoderError, Secret, Source, ingest, ladder};
 
 /// The default cumulative payload rates.
 pub const DEFAULT_LAYER_KBPS: [u32; LAYER_COUNT] = [300, 700, 1400, 2600, 4500];
@@ -20,6 +21,10 @@ pub struct EncoderConfig {
     pub source: Source,
     /// The SRT passphrase or RTMP stream key. A listener that is not on loopback requires one.
     pub secret: Option<Secret>,
+    /// The number of the only MPEG-TS program to play. By default, the first with video plays.
+    pub program: Option<u16>,
+    /// The ingest executable. By default, `tollbridge-ingest` beside the running one.
+    pub ingest_program: PathBuf,
     /// Whether a source file restarts at its end.
     pub loop_file: bool,
     /// The largest picture height of the top layer. By default it follows from the core count.
@@ -38,6 +43,8 @@ impl EncoderConfig {
         Self {
             source,
             secret: None,
+            program: None,
+            ingest_program: ingest::get_default_program(),
             loop_file: false,
             max_height: None,
             max_cores: None,
@@ -54,6 +61,10 @@ impl EncoderConfig {
         ];
         if let Some(&(name, value, minimum)) = settings.iter().find(|entry| entry.1 < entry.2) {
             return Err(EncoderError::InvalidSetting { name, value, minimum });
+        }
+        if self.program.is_some() && matches!(self.source, Source::TestPattern | Source::Rtmp(_)) {
+            let problem = format!("{} is not MPEG-TS, so it has no program to select", self.source);
+            return Err(EncoderError::InvalidSource(problem));
         }
         validate_layer_kbps(self.layer_kbps)?;
         self.source.validate_access(self.secret.as_ref())

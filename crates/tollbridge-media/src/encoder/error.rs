@@ -53,15 +53,20 @@ pub enum EncoderError {
         /// The cause.
         source: io::Error,
     },
-    /// The ffmpeg program cannot be started.
-    #[error("cannot run ffmpeg, which must be on PATH in version 5.1 or later")]
-    StartFfmpeg(#[source] io::Error),
-    /// ffmpeg cannot decode the source.
+    /// The ingest executable cannot be started.
+    #[error("cannot run {}, which is built and installed with tollbridge", path.display())]
+    StartIngest {
+        /// The executable.
+        path: PathBuf,
+        /// The cause.
+        source: io::Error,
+    },
+    /// The source cannot be decoded.
     #[error("cannot decode {name}: {cause}")]
     UnreadableFeed {
         /// The source.
         name: String,
-        /// The diagnosis, from ffmpeg.
+        /// The diagnosis.
         cause: String,
     },
     /// libvpx returned an error.

@@ -1,6 +1,6 @@
 //! Turns a feed into one layered chunk per 200 ms of the caller's monotonic clock.
 //!
-//! An ffmpeg child process decodes the feed into a buffer. A worker thread takes 200 ms from that
+//! A child process decodes the feed into a buffer. A worker thread takes 200 ms from that
 //! buffer for each chunk number, so the feed's own clock never decides when a chunk is published.
 //! [`Encoder`] is that whole pipeline; [`ChunkEncoder`] is its codec stage, which reads no feed.
 
@@ -30,9 +30,12 @@ use tollbridge_proto::LAYER_COUNT;
 pub use chunk::{ChunkEncoder, ChunkPlan, EncodedChunk};
 pub use config::{DEFAULT_LAYER_KBPS, EncoderConfig};
 pub use error::EncoderError;
+#[cfg(feature = "fuzzing")]
+pub use ingest::parse_rtmp_connection;
 pub use raw::{Picture, RawChunk};
-pub use source::{Secret, Source};
+pub use source::{DatagramSource, Secret, Source};
 
+use crate::IngestStatus;
 use ingest::Ingest;
 use worker::{ChunkClock, Worker};
 
@@ -64,6 +67,8 @@ pub struct EncoderStatus {
     pub late_picture_count: u64,
     /// Pictures repeated, or left out of an enhancement layer, to hold a layer's rate.
     pub rate_limited_picture_count: u64,
+    /// The state of the input.
+    pub ingest: IngestStatus,
 }
 
 /// The state that the caller and the worker thread share.
@@ -74,9 +79,9 @@ struct Controls {
     status: EncoderStatus,
 }
 
-/// A running feed and its encoder. Dropping it closes the listener and ends the ffmpeg process.
+/// A running feed and its encoder. Dropping it closes the listener and ends the ingest process.
 ///
-/// ffmpeg is connected only through pipes, so it also exits when this process is killed.
+/// That process is connected only through pipes, so it also exits when this process is killed.
 pub struct Encoder {
     // Field order matters: the worker stops once `outputs` is dropped, and is joined after that.
     outputs: Receiver<Result<(Instant, Output), EncoderError>>,

@@ -87,9 +87,10 @@ impl Worker {
         };
         let has_feed = matches!(output, Output::Chunk(_));
         let is_picture_frozen = self.ingest.is_picture_frozen();
+        let ingest_status = self.ingest.get_status();
         let had_feed = {
             let status = &mut lock_mutex(&self.controls).status;
-            status.is_picture_frozen = is_picture_frozen;
+            (status.is_picture_frozen, status.ingest) = (is_picture_frozen, ingest_status);
             std::mem::replace(&mut status.has_feed, has_feed)
         };
         match (had_feed, has_feed) {

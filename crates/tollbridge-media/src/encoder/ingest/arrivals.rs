@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use super::packet::TrackKind;
+use crate::ingest_protocol::TrackKind;
 
 /// How long before its time a picture should arrive. It covers jitter and decoding.
 const TARGET_LEVEL_MS: i64 = 800;

@@ -8,8 +8,8 @@ use std::mem;
 use super::FeedRead;
 use super::arrivals::ArrivalWindow;
 use super::media_queue::MediaQueue;
-use super::packet::TrackKind;
-use super::timeline::FILE_TOLERANCE_MS;
+use super::monitor::ChunkSound;
+use crate::ingest_protocol::TrackKind;
 use crate::payload;
 
 const CHUNK_MS: i64 = payload::CHUNK_MS as i64;
@@ -28,6 +28,8 @@ const FROZEN_PICTURE_MS: i64 = 2000;
 const FILE_START_LEVEL_MS: i64 = 800;
 /// Above this level, a file is not read further.
 const FILE_MAX_LEVEL_MS: i64 = 1400;
+/// A longer pause of both tracks of a file is skipped.
+const MAX_FILE_PAUSE_MS: i64 = 60_000;
 
 pub(super) struct FeedBuffer {
     is_live: bool,
@@ -36,8 +38,10 @@ pub(super) struct FeedBuffer {
     position_ms: i64,
     /// The time up to which input has reached the decoders.
     input_end_ms: i64,
-    /// How long a file has had input but no first picture.
-    picture_wait_ms: i64,
+    /// When the demultiplexer last passed on a packet, on the arrival clock.
+    last_input_ms: i64,
+    /// The sound of the last read, unless that was an underrun.
+    last_sound: Option<ChunkSound>,
     /// Whether the next chunk will not continue the previous one.
     is_filling: bool,
     is_picture_frozen: bool,
@@ -54,7 +58,8 @@ impl FeedBuffer {
             arrivals: ArrivalWindow::default(),
             position_ms: 0,
             input_end_ms: 0,
-            picture_wait_ms: 0,
+            last_input_ms: 0,
+            last_sound: None,
             is_filling: true,
             is_picture_frozen: false,
             is_connected: false,
@@ -88,9 +93,28 @@ impl FeedBuffer {
         }
     }
 
-    /// Returns whether a writer that has reached `time_ms` should wait.
-    pub(super) fn is_full(&self, time_ms: i64) -> bool {
-        !self.is_live && time_ms - self.position_ms > FILE_MAX_LEVEL_MS
+    /// Records a live packet that the demultiplexer has held from `arrival_ms` until `now_ms`.
+    pub(super) fn record_held_input(
+        &mut self,
+        kind: TrackKind,
+        decode_ms: i64,
+        arrival_ms: i64,
+        now_ms: i64,
+    ) {
+        self.last_input_ms = now_ms;
+        // The last picture before a pause says nothing about the sender's clock after it.
+        if now_ms - arrival_ms <= STALL_TIMEOUT_MS {
+            self.record_input(kind, decode_ms, arrival_ms);
+        }
+    }
+
+    /// Returns the time up to which a file may be decoded.
+    pub(super) fn get_read_limit(&self) -> i64 {
+        self.position_ms + FILE_MAX_LEVEL_MS
+    }
+
+    pub(super) fn get_last_sound(&self) -> Option<ChunkSound> {
+        self.last_sound
     }
 
     /// Takes the next chunk. `now_ms` is the scheduled time of the read, on the arrival clock.
@@ -98,6 +122,9 @@ impl FeedBuffer {
         if self.is_live && self.is_filling {
             let first_ms = self.media.get_first_picture_time();
             self.position_ms = self.position_ms.max(first_ms.unwrap_or(i64::MIN));
+        }
+        if !self.is_live {
+            self.skip_long_pause();
         }
         let span_ms = match (self.has_ended, self.is_live) {
             // The frames that the decoders held since a stall are not worth a chunk after a skip.
@@ -110,6 +137,11 @@ impl FeedBuffer {
             Some((span_ms, self.media.build_chunk(self.position_ms, span_ms)?))
         });
         self.is_filling = read.is_none();
+        self.last_sound = read.as_ref().map(|(span_ms, chunk)| {
+            let peak = chunk.samples.iter().map(|sample| sample.unsigned_abs()).max();
+            let has_sound = self.media.has_sound(self.position_ms, *span_ms);
+            ChunkSound { time_ms: self.position_ms, peak: peak.filter(|_| has_sound) }
+        });
         let Some((span_ms, chunk)) = read else {
             return if self.has_ended { FeedRead::End } else { FeedRead::Underrun };
         };
@@ -122,7 +154,7 @@ impl FeedBuffer {
     /// Corrects the position, and returns the time to read, or `None` for an underrun.
     fn plan_live_read(&mut self, now_ms: i64) -> Option<i64> {
         let target = self.arrivals.get_target_position(now_ms)?;
-        let silence_ms = now_ms - self.arrivals.get_last_arrival()?;
+        let silence_ms = now_ms - self.arrivals.get_last_arrival()?.max(self.last_input_ms);
         let end_ms = self.media.get_end_time();
         let is_silent = !self.is_connected || silence_ms > STALL_TIMEOUT_MS;
         if is_silent && self.position_ms + CHUNK_MS / 2 > self.input_end_ms {
@@ -154,23 +186,24 @@ impl FeedBuffer {
     }
 
     fn plan_file_read(&mut self) -> Option<i64> {
+        // Nothing is published before the first picture, so a long wait for it is skipped.
+        let first_ms = self.media.get_first_picture_time()?;
+        if first_ms - self.position_ms > DECODE_TIMEOUT_MS {
+            self.position_ms = first_ms;
+        }
         let level_ms = if self.is_filling { FILE_START_LEVEL_MS } else { CHUNK_MS };
-        if self.input_end_ms - self.position_ms < level_ms {
-            return None;
-        }
-        if self.media.get_first_picture_time().is_none() {
-            // The decoder may be starting, or the first picture may be later in the file.
-            self.picture_wait_ms += CHUNK_MS;
-            self.position_ms += if self.picture_wait_ms > DECODE_TIMEOUT_MS { CHUNK_MS } else { 0 };
-            return None;
-        }
+        (self.input_end_ms - self.position_ms >= level_ms).then_some(CHUNK_MS)
+    }
+
+    fn skip_long_pause(&mut self) {
+        // A single frame that is far ahead has a wrong timestamp, and no input confirms it.
         let next_ms = self.media.find_next_time(self.position_ms);
+        let next_ms = next_ms.filter(|&next_ms| self.has_ended || next_ms <= self.input_end_ms);
         if let Some(next_ms) =
-            next_ms.filter(|next_ms| next_ms - self.position_ms > FILE_TOLERANCE_MS)
+            next_ms.filter(|next_ms| next_ms - self.position_ms > MAX_FILE_PAUSE_MS)
         {
             self.position_ms = next_ms;
         }
-        Some(CHUNK_MS)
     }
 
     /// Returns whether the last chunk repeated a picture that is over [`FROZEN_PICTURE_MS`] old.

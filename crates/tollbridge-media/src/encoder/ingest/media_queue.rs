@@ -13,6 +13,8 @@ const AUDIO_TOLERANCE_MS: i64 = 25;
 /// These two bound the memory of a feed that is not read, or whose timestamps do not advance.
 const MAX_PICTURE_COUNT: usize = 96;
 const MAX_SEGMENT_COUNT: usize = 2048;
+/// Contiguous sound is joined into segments of at least this length.
+const MIN_SEGMENT_MS: usize = 20;
 /// Pictures that are closer than this on average are output at 30 per second, others at 25.
 const FAST_PICTURE_INTERVAL_MS: i64 = 36;
 
@@ -34,11 +36,18 @@ pub(super) struct MediaQueue {
     pictures: VecDeque<(i64, Arc<Picture>)>,
     /// The sound in the order of decoding. Where segments overlap, the later one counts.
     segments: VecDeque<AudioSegment>,
-    end_ms: i64,
+    /// The times at which the last pushed picture and the last pushed sound end.
+    picture_end_ms: i64,
+    sound_end_ms: i64,
 }
 
 impl MediaQueue {
     pub(super) fn push_picture(&mut self, time_ms: i64, picture: Picture) {
+        // Pictures come in order, so a last one that this picture precedes had a wrong timestamp.
+        let mut times = self.pictures.iter().rev().map(|(time_ms, _)| *time_ms);
+        if times.next() > Some(time_ms) && times.next() < Some(time_ms) {
+            self.pictures.pop_back();
+        }
         // A decoder that replaces another may repeat its pictures, or overtake it.
         match self.pictures.binary_search_by_key(&time_ms, |(time_ms, _)| *time_ms) {
             Ok(index) => self.pictures[index].1 = Arc::new(picture),
@@ -47,24 +56,41 @@ impl MediaQueue {
         if self.pictures.len() > MAX_PICTURE_COUNT {
             self.pictures.pop_front();
         }
-        self.end_ms = self.end_ms.max(time_ms + 1);
+        self.picture_end_ms = time_ms + 1;
     }
 
     pub(super) fn push_audio(&mut self, time_ms: i64, samples: Vec<i16>) {
         let index = get_sample_index(time_ms);
-        let previous_end = (self.segments.back().map(AudioSegment::get_end_index))
-            .filter(|end_index| (end_index - index).abs() <= get_sample_index(AUDIO_TOLERANCE_MS));
-        self.end_ms = self.end_ms.max(time_ms + (samples.len() / SAMPLES_PER_MS) as i64);
-        self.segments
-            .push_back(AudioSegment { start_index: previous_end.unwrap_or(index), samples });
+        self.sound_end_ms = time_ms + (samples.len() / SAMPLES_PER_MS) as i64;
+        let previous = self.segments.back_mut().filter(|previous| {
+            (previous.get_end_index() - index).abs() <= get_sample_index(AUDIO_TOLERANCE_MS)
+        });
+        match previous {
+            // A frame of some codecs lasts less than a millisecond.
+            Some(previous) if previous.samples.len() < MIN_SEGMENT_MS * SAMPLES_PER_MS => {
+                previous.samples.extend(samples);
+            }
+            _ => {
+                let start_index = previous.map_or(index, |previous| previous.get_end_index());
+                self.segments.push_back(AudioSegment { start_index, samples });
+            }
+        }
         if self.segments.len() > MAX_SEGMENT_COUNT {
             self.segments.pop_front();
         }
     }
 
-    /// Returns the time at which the latest media that was ever pushed ends.
+    /// Returns the time at which the media that was last pushed ends.
     pub(super) fn get_end_time(&self) -> i64 {
-        self.end_ms
+        self.picture_end_ms.max(self.sound_end_ms)
+    }
+
+    /// Returns whether `span_ms` from `position_ms` has any sample.
+    pub(super) fn has_sound(&self, position_ms: i64, span_ms: i64) -> bool {
+        self.segments.iter().any(|segment| {
+            segment.start_index < get_sample_index(position_ms + span_ms)
+                && segment.get_end_index() > get_sample_index(position_ms)
+        })
     }
 
     pub(super) fn get_first_picture_time(&self) -> Option<i64> {
@@ -138,6 +164,18 @@ fn get_sample_index(time_ms: i64) -> i64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn picture_with_a_future_timestamp_is_never_shown() {
+        let mut queue = MediaQueue::default();
+        for time_ms in [0, 40, 5900, 120, 160] {
+            queue.push_picture(
+                time_ms,
+                Picture::new(18, vec![0; Picture::get_byte_count(18)]).unwrap(),
+            );
+        }
+        assert_eq!((queue.get_end_time(), queue.find_next_time(161)), (161, None));
+    }
 
     #[test]
     fn unread_media_uses_bounded_memory() {

@@ -1,44 +1,47 @@
 //! Receives a feed and decodes it into a buffer of pictures and sound.
 //!
-//! A listener's bytes are demultiplexed into [`packet`]s. The [`sink`] maps them to one
-//! [`timeline`] and passes each [`track`] to an ffmpeg process of its own, which fills the
-//! [`buffer`]. ffmpeg's own listeners are not used: its RTMP server accepts any stream key, and an
-//! SRT passphrase would be on its command line.
+//! The listeners run here, so that a sender stays connected whatever its feed does to a decoder.
+//! The [`sink`] passes a sender's bytes or frames to an ingest [`process`], which demultiplexes and
+//! decodes them with libav. Its output fills the [`buffer`], and the [`monitor`] judges the result.
+//! libavformat's own listeners are not used: its RTMP server accepts any stream key.
 
 mod arrivals;
 mod buffer;
-mod command;
-mod decoder;
 mod file;
 mod flv;
-mod matroska;
 mod media_queue;
-mod packet;
-mod picture_format;
+mod monitor;
+mod process;
+mod receiver;
 mod rtmp;
+mod rtp;
 mod sink;
 mod srt;
-mod timeline;
-mod track;
-mod transport_stream;
 mod udp;
 
 use std::fs::File;
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use super::{EncoderConfig, EncoderError, RawChunk, ScopedThread, Source, ladder, lock_mutex};
+use super::{
+    DatagramSource, EncoderConfig, EncoderError, RawChunk, ScopedThread, Source, ladder, lock_mutex,
+};
+use crate::IngestStatus;
 use buffer::FeedBuffer;
+use monitor::FeedMonitor;
+pub(super) use process::get_default_program;
+#[cfg(feature = "fuzzing")]
+pub use rtmp::fuzzing::parse_rtmp_connection;
+use srt::SrtSocket;
 
 /// How long a blocked ingest thread takes at most to notice a stop request.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A sender that is silent for this long has disconnected.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A new sender replaces one that has been silent for this long.
-const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
-/// The least time between two starts of ffmpeg after a failure.
+/// The least time between two starts of the ingest process, or two calls, after a failure.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 /// A closed listener still reads for this long, because sent data may be in transit.
 const CLOSE_DELAY: Duration = Duration::from_millis(300);
@@ -56,10 +59,14 @@ struct Feed {
     /// Whether the source has a clock of its own and cannot be paused.
     is_live: bool,
     start_time: Instant,
+    ingest_program: PathBuf,
+    /// The only MPEG-TS program to play.
+    program: Option<u16>,
     max_height: u32,
     /// Taller pictures are scaled to this height as they arrive.
     height_limit: AtomicU32,
     buffer: Mutex<FeedBuffer>,
+    monitor: Mutex<FeedMonitor>,
     fatal_error: Mutex<Option<EncoderError>>,
     /// When the source stops reading. The decoder still drains the input that it has.
     close_time: OnceLock<Instant>,
@@ -83,6 +90,16 @@ impl Feed {
     fn get_arrival_time(&self, time: Instant) -> i64 {
         time.saturating_duration_since(self.start_time).as_millis() as i64
     }
+
+    fn get_current_time(&self) -> i64 {
+        self.get_arrival_time(Instant::now())
+    }
+
+    /// `failure` completes a sentence about the ingest process.
+    fn report_restart(&self, failure: &str) {
+        tracing::error!("the ingest process {failure}; restarting it");
+        lock_mutex(&self.monitor).record_restart(self.get_current_time());
+    }
 }
 
 type IngestTask = Box<dyn FnOnce(&Arc<Feed>) -> Result<(), EncoderError> + Send>;
@@ -95,8 +112,7 @@ pub(super) struct Ingest {
 
 impl Ingest {
     pub(super) fn start(config: &EncoderConfig) -> Result<Self, EncoderError> {
-        // A listener would otherwise report a missing program only when the feed arrives.
-        command::check_ffmpeg().map_err(EncoderError::StartFfmpeg)?;
+        process::check_program(&config.ingest_program)?;
         let (source, task) = open_source(config).map_err(|source| match &config.source {
             Source::File(path) => EncoderError::OpenFile { path: path.clone(), source },
             listener => EncoderError::Listen { url: listener.to_string(), source },
@@ -109,9 +125,12 @@ impl Ingest {
             source,
             is_live,
             start_time: Instant::now(),
+            ingest_program: config.ingest_program.clone(),
+            program: config.program,
             max_height: ladder::round_height_down(config.get_max_height()),
             height_limit: AtomicU32::new(u32::MAX),
             buffer: Mutex::new(FeedBuffer::new(is_live)),
+            monitor: Mutex::default(),
             fatal_error: Mutex::default(),
             close_time: OnceLock::new(),
             is_aborted: AtomicBool::new(false),
@@ -137,6 +156,10 @@ impl Ingest {
         lock_mutex(&self.feed.buffer).is_picture_frozen()
     }
 
+    pub(super) fn get_status(&self) -> IngestStatus {
+        lock_mutex(&self.feed.monitor).get_status()
+    }
+
     /// Ends the feed after the input that has been sent so far.
     pub(super) fn close_source(&self) {
         self.feed.close_time.get_or_init(|| Instant::now() + CLOSE_DELAY);
@@ -145,12 +168,16 @@ impl Ingest {
     /// Takes the next 200 ms of the feed, without blocking. `read_time` is when this call was
     /// scheduled, so that a late reader does not look like an early feed.
     pub(super) fn read_chunk(&self, read_time: Instant) -> Result<FeedRead, EncoderError> {
-        match lock_mutex(&self.feed.fatal_error).take() {
-            Some(error) => Err(error),
-            None => {
-                Ok(lock_mutex(&self.feed.buffer).read_chunk(self.feed.get_arrival_time(read_time)))
-            }
+        if let Some(error) = lock_mutex(&self.feed.fatal_error).take() {
+            return Err(error);
         }
+        let now_ms = self.feed.get_arrival_time(read_time);
+        let (read, sound) = {
+            let mut buffer = lock_mutex(&self.feed.buffer);
+            (buffer.read_chunk(now_ms), buffer.get_last_sound())
+        };
+        lock_mutex(&self.feed.monitor).record_read(now_ms, sound);
+        Ok(read)
     }
 }
 
@@ -173,19 +200,38 @@ fn open_source(config: &EncoderConfig) -> io::Result<(Source, IngestTask)> {
             let source = Source::File(path.clone());
             (source, Box::new(move |feed| file::play_file(feed, Some(&path), is_looping)))
         }
-        Source::Srt(address) => {
-            let (listener, address) = srt::bind_listener(address, secret.as_ref())?;
-            (Source::Srt(address), Box::new(move |feed| srt::serve_callers(feed, &listener)))
+        Source::Srt { address, latency_ms } => {
+            let listener = SrtSocket::new(secret.as_ref(), latency_ms)?;
+            let source = Source::Srt { address: listener.listen_on(address)?, latency_ms };
+            (source, box_live_task(move |feed| srt::serve_callers(feed, &listener)))
+        }
+        Source::SrtCaller { authority, latency_ms, stream_id } => {
+            let call = srt::Call { authority, latency_ms, stream_id, passphrase: secret };
+            (config.source.clone(), box_live_task(move |feed| srt::call_sender(feed, &call)))
         }
         Source::Rtmp(address) => {
             let listener = rtmp::bind_listener(address)?;
             let source = Source::Rtmp(listener.local_addr()?);
-            (source, Box::new(move |feed| rtmp::serve_clients(feed, &listener, secret.as_ref())))
+            (
+                source,
+                box_live_task(move |feed| rtmp::serve_clients(feed, &listener, secret.as_ref())),
+            )
         }
-        Source::Udp { address, sender } => {
-            let socket = udp::bind_socket(address)?;
-            let source = Source::Udp { address: socket.local_addr()?, sender };
-            (source, Box::new(move |feed| udp::receive_datagrams(feed, &socket, sender)))
+        Source::Udp(source) => {
+            let socket = udp::bind_socket(&source)?;
+            let source = DatagramSource { address: socket.local_addr()?, ..source };
+            (
+                Source::Udp(source),
+                box_live_task(move |feed| udp::receive_datagrams(feed, &socket, &source)),
+            )
         }
+    })
+}
+
+/// No sender can make a live source fail.
+fn box_live_task(task: impl FnOnce(&Arc<Feed>) + Send + 'static) -> IngestTask {
+    Box::new(|feed| {
+        task(feed);
+        Ok(())
     })
 }

@@ -1,81 +1,71 @@
-//! Passes one sender's packets to one decoder per track, so that no track waits for another.
+//! Passes one sender's session to an ingest process, and replaces a process that fails.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{mem, thread};
 
-use super::packet::{Packet, TrackKind};
-use super::timeline::{FILE_TOLERANCE_MS, LIVE_TOLERANCE_MS, Timeline};
-use super::track::TrackDecoder;
-use super::transport_stream::TransportDemuxer;
-use super::{Feed, POLL_INTERVAL};
-use crate::encoder::{EncoderError, lock_mutex};
+use super::process::IngestProcess;
+use super::{Feed, POLL_INTERVAL, RESTART_INTERVAL};
+use crate::encoder::lock_mutex;
+use crate::ingest_protocol::{Frame, Input, Request, TrackKind};
 
 /// A sender whose feed gives no picture for this long is reported in the log.
 const FIRST_PICTURE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the processes of a feed whose formats change faster than decoders end.
-const MAX_DRAINING_COUNT: usize = 4;
+/// A process that takes longer than this to accept its input, or to end after it, is killed.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(3);
+/// It holds [`BACKLOG_TIMEOUT`] of a feed of 170 Mbit/s.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
-/// One session of a sender, or one pass through a transport stream file.
+/// Why a sender must be disconnected.
+#[derive(Debug, thiserror::Error)]
+#[error("the feed is refused: {0}")]
+pub(super) struct Refusal(String);
+
+/// One session of a sender. No call blocks, except dropping it.
 pub(super) struct FeedSink {
     feed: Arc<Feed>,
-    sender: Option<SocketAddr>,
-    demuxer: TransportDemuxer,
-    /// Created by the first packet.
-    timeline: Option<Timeline>,
-    tracks: [Option<TrackDecoder>; 2],
-    /// The decoders of earlier formats, until they have output what they hold.
-    draining_tracks: Vec<TrackDecoder>,
-    /// The decode time of the last packet.
-    time_ms: i64,
+    sender: SocketAddr,
+    input: Input,
+    /// `None` between a failure and `next_start_time`.
+    process: Option<IngestProcess>,
+    next_start_time: Instant,
     has_picture: bool,
-    /// Why the last video decoder had no output.
-    failure_cause: Option<String>,
     is_refused: bool,
     report_time: Instant,
 }
 
 impl FeedSink {
-    pub(super) fn new(feed: &Arc<Feed>, sender: SocketAddr) -> Self {
+    pub(super) fn new(feed: &Arc<Feed>, sender: SocketAddr, input: Input) -> Self {
         tracing::info!(%sender, "an encoder has connected");
-        let mut sink = Self::new_for_file(feed);
-        sink.sender = Some(sender);
-        sink
-    }
-
-    pub(super) fn new_for_file(feed: &Arc<Feed>) -> Self {
+        lock_mutex(&feed.monitor).start_session();
         Self {
             feed: Arc::clone(feed),
-            sender: None,
-            demuxer: TransportDemuxer::default(),
-            timeline: None,
-            tracks: [None, None],
-            draining_tracks: Vec::new(),
-            time_ms: 0,
+            sender,
+            input,
+            process: None,
+            next_start_time: Instant::now(),
             has_picture: false,
-            failure_cause: None,
             is_refused: false,
             report_time: Instant::now() + FIRST_PICTURE_TIMEOUT,
         }
     }
 
-    pub(super) fn get_sender(&self) -> Option<SocketAddr> {
-        self.sender
+    /// Writes the next bytes of a transport stream.
+    pub(super) fn write_bytes(&mut self, data: Vec<u8>) -> Result<(), Refusal> {
+        self.send_request(data.len(), |arrival_ms| Request::Bytes { arrival_ms, data })
     }
 
-    /// Writes the next bytes of a transport stream, without blocking.
-    pub(super) fn write_transport_stream(&mut self, bytes: &[u8]) -> Result<(), EncoderError> {
-        for packet in self.demuxer.read_packets(bytes) {
-            self.route_packet(packet);
-        }
-        self.supervise_decoders()
+    pub(super) fn write_frame(&mut self, frame: Frame) -> Result<(), Refusal> {
+        self.send_request(frame.data.len(), |arrival_ms| Request::Frame { arrival_ms, frame })
     }
 
-    /// Writes a packet, without blocking.
-    pub(super) fn write_packet(&mut self, packet: Packet) -> Result<(), EncoderError> {
-        self.route_packet(packet);
-        self.supervise_decoders()
+    pub(super) fn record_decode_error(&self, kind: TrackKind, cause: &str) {
+        lock_mutex(&self.feed.monitor).record_decode_error(
+            self.feed.get_current_time(),
+            kind,
+            cause,
+        );
     }
 
     /// Records that the caller closes the connection and logs the cause, so that the missing
@@ -84,69 +74,20 @@ impl FeedSink {
         self.is_refused = true;
     }
 
-    /// Blocks while the decoders or the buffer are full.
-    pub(super) fn wait_for_capacity(&mut self) -> Result<(), EncoderError> {
-        while !self.feed.is_stopping() {
-            let is_busy =
-                self.tracks.iter().flatten().any(|track| track.get_backlog() > POLL_INTERVAL);
-            if !is_busy && !lock_mutex(&self.feed.buffer).is_full(self.time_ms) {
-                break;
-            }
-            thread::sleep(POLL_INTERVAL);
-            self.supervise_decoders()?;
+    fn send_request(
+        &mut self,
+        byte_count: usize,
+        build_request: impl FnOnce(i64) -> Request,
+    ) -> Result<(), Refusal> {
+        let arrival_ms = self.feed.get_current_time();
+        lock_mutex(&self.feed.monitor).record_bytes(arrival_ms, byte_count as u64);
+        if let Err(refusal) = self.supervise_process() {
+            (self.is_refused, self.process) = (true, None);
+            return Err(refusal);
         }
-        Ok(())
-    }
-
-    /// Waits until the decoders have output all that they hold. Returns the cause if the session
-    /// had no picture.
-    pub(super) fn drain_decoders(&mut self) -> Result<Option<String>, EncoderError> {
-        for mut track in mem::take(&mut self.tracks).into_iter().flatten() {
-            track.close_input();
-            self.draining_tracks.push(track);
+        if let Some(process) = &self.process {
+            process.send_request(&build_request(arrival_ms));
         }
-        while !self.draining_tracks.is_empty() && !self.feed.is_aborted() {
-            self.supervise_decoders()?;
-            thread::sleep(POLL_INTERVAL / 5);
-        }
-        Ok(self.explain_missing_picture())
-    }
-
-    fn route_packet(&mut self, mut packet: Packet) {
-        let kind = packet.format.kind;
-        if let Some(timestamps) = &mut packet.timestamps {
-            let (now_ms, is_live) = (self.feed.get_arrival_time(Instant::now()), self.feed.is_live);
-            let mut buffer = lock_mutex(&self.feed.buffer);
-            let (arrival_ms, tolerance_ms) =
-                if is_live { (now_ms, LIVE_TOLERANCE_MS) } else { (0, FILE_TOLERANCE_MS) };
-            let timeline = (self.timeline)
-                .get_or_insert_with(|| Timeline::new(buffer.start_session(now_ms), tolerance_ms));
-            *timestamps = timeline.map_timestamps(kind, *timestamps, arrival_ms);
-            self.time_ms = timestamps.decode_ms;
-            buffer.record_input(kind, self.time_ms, now_ms);
-        }
-        let track = &mut self.tracks[kind as usize];
-        let is_replaced = |track: &mut TrackDecoder| *track.get_format() != packet.format;
-        if let Some(mut previous) = track.take_if(is_replaced) {
-            tracing::info!("the feed's {kind} format has changed");
-            previous.close_input();
-            self.draining_tracks.insert(0, previous);
-            self.draining_tracks.truncate(MAX_DRAINING_COUNT);
-        }
-        track
-            .get_or_insert_with(|| TrackDecoder::new(&self.feed, Arc::clone(&packet.format)))
-            .write_packet(packet);
-    }
-
-    fn supervise_decoders(&mut self) -> Result<(), EncoderError> {
-        for track in self.tracks.iter_mut().flatten().chain(&mut self.draining_tracks) {
-            track.supervise_process()?;
-            if !self.has_picture && track.get_format().kind == TrackKind::Video {
-                self.has_picture = track.has_output();
-                self.failure_cause = track.describe_failure().or(self.failure_cause.take());
-            }
-        }
-        self.draining_tracks.retain(|track| !track.has_ended());
         if Instant::now() > self.report_time {
             self.report_time = Instant::now() + FIRST_PICTURE_TIMEOUT;
             self.report_missing_picture();
@@ -154,29 +95,67 @@ impl FeedSink {
         Ok(())
     }
 
-    fn explain_missing_picture(&self) -> Option<String> {
-        let cause =
-            self.failure_cause.as_deref().unwrap_or("it has no video stream of a known type");
-        (!self.has_picture).then(|| cause.into())
+    fn supervise_process(&mut self) -> Result<(), Refusal> {
+        if let Some(process) = &mut self.process {
+            let (exit_status, outcome) = (process.poll_exit(), process.get_outcome());
+            let (backlog_bytes, backlog_age) = process.get_backlog();
+            self.has_picture |= outcome.has_picture;
+            let failure = match (outcome.refusal, exit_status) {
+                (Some(cause), _) => return Err(Refusal(cause)),
+                _ if backlog_bytes > MAX_BACKLOG_BYTES => {
+                    return Err(Refusal(format!(
+                        "over {} MiB of it wait for the decoder; the sender must pace it, as ffmpeg \
+                         does with -re",
+                        MAX_BACKLOG_BYTES >> 20
+                    )));
+                }
+                (_, Some(status)) => process.append_messages(format!("has ended with {status}")),
+                _ if backlog_age > BACKLOG_TIMEOUT => {
+                    format!("is {BACKLOG_TIMEOUT:?} behind the feed")
+                }
+                _ => return Ok(()),
+            };
+            self.process = None;
+            self.feed.report_restart(&failure);
+        }
+        if Instant::now() >= self.next_start_time {
+            self.next_start_time = Instant::now() + RESTART_INTERVAL;
+            match IngestProcess::spawn(&self.feed, self.input.clone(), None) {
+                Ok(process) => self.process = Some(process),
+                Err(error) => tracing::error!(error = &error as &dyn std::error::Error, "retrying"),
+            }
+        }
+        Ok(())
     }
 
     fn report_missing_picture(&self) {
-        if let Some(cause) = self.explain_missing_picture().filter(|_| !self.is_refused) {
-            let sender = self.sender.map(tracing::field::display);
-            tracing::error!(sender, "cannot decode the feed: {cause}");
+        let Some(process) = self.process.as_ref().filter(|_| !self.is_refused) else { return };
+        let outcome = process.get_outcome();
+        let cause = outcome.explain_missing_picture().filter(|_| !self.has_picture);
+        if let Some(cause) = outcome.refusal.or(cause.map(|cause| process.append_messages(cause))) {
+            tracing::error!(sender = %self.sender, "cannot decode the feed: {cause}");
         }
     }
 }
 
 impl Drop for FeedSink {
+    /// Waits until the decoders have output all that they hold.
     fn drop(&mut self) {
-        if let Err(error) = self.drain_decoders() {
-            tracing::error!("cannot decode the end of the feed: {error}");
+        if let Some(process) = &mut self.process {
+            process.close_input();
+            let deadline = Instant::now() + BACKLOG_TIMEOUT;
+            while process.poll_exit().is_none()
+                && Instant::now() < deadline
+                && !self.feed.is_aborted()
+            {
+                thread::sleep(POLL_INTERVAL / 10);
+            }
         }
-        lock_mutex(&self.feed.buffer).end_session();
-        if let Some(sender) = self.sender.filter(|_| !self.feed.is_stopping()) {
+        if !self.feed.is_stopping() {
             self.report_missing_picture();
-            tracing::warn!(%sender, "the encoder has disconnected");
+            tracing::warn!(sender = %self.sender, "the encoder has disconnected");
         }
+        self.process = None;
+        lock_mutex(&self.feed.buffer).end_session();
     }
 }

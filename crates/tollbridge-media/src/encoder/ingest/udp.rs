@@ -1,46 +1,145 @@
-//! Receives MPEG-TS in plain UDP datagrams.
+//! Receives MPEG-TS in unicast or multicast UDP datagrams, with or without RTP headers.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use super::sink::FeedSink;
-use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL, TAKEOVER_DELAY};
-use crate::encoder::EncoderError;
+use socket2::{Domain, Socket, Type};
 
-/// Holds the datagrams that arrive while ffmpeg starts. The kernel may cap it (`rmem_max`).
+use super::rtp::{self, ReorderBuffer};
+use super::sink::{FeedSink, Refusal};
+use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL};
+use crate::encoder::DatagramSource;
+use crate::ingest_protocol::Input;
+
+/// Holds the datagrams that arrive while a session ends. The kernel may cap it (`rmem_max`).
 const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
+/// A new sender replaces one that has been silent for this long.
+const TAKEOVER_DELAY: Duration = Duration::from_millis(500);
+/// The least time between two warnings about datagrams that are ignored.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(super) fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address)?;
+pub(super) fn bind_socket(source: &DatagramSource) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(source.address), Type::DGRAM, None)?;
+    // A standby or a monitor on the same host may receive the same group.
+    socket.set_reuse_address(source.address.ip().is_multicast())?;
+    socket.bind(&source.address.into())?;
     socket.set_read_timeout(Some(POLL_INTERVAL))?;
-    socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    Ok(socket)
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    match (source.address, source.sender) {
+        (SocketAddr::V4(group), Some(IpAddr::V4(sender))) if group.ip().is_multicast() => {
+            let interface = source.interface.map_or_else(|| find_interface(sender), Ok)?;
+            socket.join_ssm_v4(&sender, group.ip(), &interface)?;
+        }
+        (SocketAddr::V6(group), _) if group.ip().is_multicast() => {
+            socket.join_multicast_v6(group.ip(), group.scope_id())?;
+        }
+        _ => {}
+    }
+    Ok(socket.into())
 }
 
-pub(super) fn receive_datagrams(
-    feed: &Arc<Feed>,
-    socket: &UdpSocket,
-    allowed_sender: Option<IpAddr>,
-) -> Result<(), EncoderError> {
-    let mut datagram = vec![0; usize::from(u16::MAX)];
-    let mut sink: Option<FeedSink> = None;
-    let mut last_receive_time = Instant::now();
-    while !feed.is_stopping() {
-        let received = socket.recv_from(&mut datagram);
-        let silence = last_receive_time.elapsed();
-        sink.take_if(|_| silence > IDLE_TIMEOUT);
-        let Ok((length, sender)) = received else { continue };
-        if allowed_sender.is_some_and(|allowed| allowed != sender.ip()) {
-            continue;
+/// Returns the address of the interface that has the route to `sender`. It sends nothing.
+fn find_interface(sender: Ipv4Addr) -> io::Result<Ipv4Addr> {
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    socket.connect((sender, 1)).map_err(|error| {
+        io::Error::other(format!("no route to the sender ({error}); add &interface=LOCAL_ADDRESS"))
+    })?;
+    match socket.local_addr()?.ip() {
+        IpAddr::V4(address) => Ok(address),
+        IpAddr::V6(_) => unreachable!("the socket is bound to an IPv4 address"),
+    }
+}
+
+/// The datagrams from one address and port.
+struct Session {
+    sender: SocketAddr,
+    sink: FeedSink,
+    /// `Some` if the first datagram was RTP.
+    reorder_buffer: Option<ReorderBuffer>,
+    last_datagram: Vec<u8>,
+    last_receive_time: Instant,
+}
+
+impl Session {
+    fn write_datagram(&mut self, datagram: &[u8]) -> Result<(), Refusal> {
+        self.last_receive_time = Instant::now();
+        match (&mut self.reorder_buffer, rtp::parse_datagram(datagram)) {
+            (Some(buffer), Some(packet)) => buffer.push_packet(&packet, self.last_receive_time),
+            // RTCP or parity on the same port.
+            (Some(_), None) => {}
+            // A network may deliver a datagram twice.
+            (None, _) if self.last_datagram == datagram => {}
+            (None, _) => {
+                datagram.clone_into(&mut self.last_datagram);
+                self.sink.write_bytes(datagram.to_vec())?;
+            }
         }
-        sink.take_if(|sink| sink.get_sender() != Some(sender) && silence > TAKEOVER_DELAY);
-        let sink = sink.get_or_insert_with(|| FeedSink::new(feed, sender));
-        if sink.get_sender() == Some(sender) {
-            sink.write_transport_stream(&datagram[..length])?;
-            last_receive_time = Instant::now();
+        Ok(())
+    }
+
+    fn write_reordered_bytes(&mut self) -> Result<(), Refusal> {
+        let bytes = self.reorder_buffer.as_mut().map(|buffer| buffer.take_bytes(Instant::now()));
+        bytes.filter(|bytes| !bytes.is_empty()).map_or(Ok(()), |bytes| self.sink.write_bytes(bytes))
+    }
+}
+
+pub(super) fn receive_datagrams(feed: &Arc<Feed>, socket: &UdpSocket, source: &DatagramSource) {
+    let mut buffer = vec![0; usize::from(u16::MAX)];
+    let mut session: Option<Session> = None;
+    let (mut warning_time, mut resume_time) = (Instant::now(), Instant::now());
+    while !feed.is_stopping() {
+        let received = socket.recv_from(&mut buffer);
+        session.take_if(|session| session.last_receive_time.elapsed() > IDLE_TIMEOUT);
+        let mut result = Ok(());
+        if let Some((length, sender)) = received.ok().filter(|_| Instant::now() >= resume_time) {
+            let datagram = &buffer[..length];
+            match select_session(feed, source, &mut session, sender, datagram) {
+                Ok(session) => result = session.write_datagram(datagram),
+                Err(cause) if Instant::now() >= warning_time => {
+                    warning_time = Instant::now() + WARNING_INTERVAL;
+                    tracing::warn!(%sender, "ignoring datagrams: {cause}");
+                }
+                Err(_) => {}
+            }
+        }
+        if let Some(current) = &mut session
+            && let Err(refusal) = result.and_then(|()| current.write_reordered_bytes())
+        {
+            tracing::error!(sender = %current.sender, "{refusal}");
+            (session, resume_time) = (None, Instant::now() + IDLE_TIMEOUT);
         }
     }
-    Ok(())
+}
+
+/// Returns the session of `sender`, which may be a new one, or why `datagram` is ignored.
+fn select_session<'a>(
+    feed: &Arc<Feed>,
+    source: &DatagramSource,
+    session: &'a mut Option<Session>,
+    sender: SocketAddr,
+    datagram: &[u8],
+) -> Result<&'a mut Session, &'static str> {
+    if source.sender.is_some_and(|allowed| allowed != sender.ip()) {
+        return Err("this is not the sender that the source names");
+    }
+    let is_rtp = rtp::parse_datagram(datagram).is_some();
+    if source.requires_rtp
+        && !is_rtp
+        && session.as_ref().is_none_or(|current| current.sender != sender)
+    {
+        return Err("they are not MPEG-TS in RTP, as ffmpeg sends it with -f rtp_mpegts");
+    }
+    session.take_if(|current| {
+        current.sender != sender && current.last_receive_time.elapsed() > TAKEOVER_DELAY
+    });
+    let current = session.get_or_insert_with(|| Session {
+        sender,
+        sink: FeedSink::new(feed, sender, Input::TransportStream),
+        reorder_buffer: is_rtp.then(ReorderBuffer::default),
+        last_datagram: Vec::new(),
+        last_receive_time: Instant::now(),
+    });
+    (current.sender == sender).then_some(current).ok_or("another encoder is sending")
 }

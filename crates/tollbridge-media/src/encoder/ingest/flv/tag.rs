@@ -1,7 +1,7 @@
 //! The headers of audio and video tags (FLV 10.1, annex E.4, and Enhanced RTMP v2).
 
-use super::super::packet::TrackKind;
-use super::codec::Codec;
+use super::codec::{Codec, VP6, VP6_WITH_ALPHA};
+use crate::ingest_protocol::TrackKind;
 
 /// The high four bits of an audio tag with an enhanced header.
 const ENHANCED_SOUND_FORMAT: u8 = 9;
@@ -48,14 +48,24 @@ pub(super) fn parse_tag(kind: TrackKind, body: &[u8]) -> Option<Vec<TrackData<'_
     let codec = match kind {
         TrackKind::Video if high_bits & 7 == COMMAND_FRAME => return Some(Vec::new()),
         TrackKind::Video if high_bits < 8 => Codec::from_video_id(low_bits),
-        TrackKind::Audio if high_bits != ENHANCED_SOUND_FORMAT => Codec::from_audio_id(high_bits),
+        TrackKind::Audio if high_bits != ENHANCED_SOUND_FORMAT => {
+            Codec::from_audio_header(first_byte)
+        }
         _ => return parse_enhanced_tag(kind, low_bits, input),
     };
     let content = match codec {
-        Codec::Legacy(_) => Content::Frame { offset_ms: 0, data: body },
-        Codec::UnknownId(_) | Codec::FourCc(Codec::MP3) => {
-            Content::Frame { offset_ms: 0, data: input }
+        Codec::FlashVideo(VP6 | VP6_WITH_ALPHA) => {
+            let track = |content| TrackData { track_id: 0, codec, content };
+            let (cropping, data) = input.split_at_checked(1)?;
+            return Some(vec![
+                track(Content::Configuration(cropping)),
+                track(Content::Frame { offset_ms: 0, data }),
+            ]);
         }
+        Codec::FlashVideo(_)
+        | Codec::FlashAudio(_)
+        | Codec::UnknownId(_)
+        | Codec::FourCc(Codec::MP3) => Content::Frame { offset_ms: 0, data: input },
         Codec::FourCc(_) => {
             let packet_type = *input.split_off_first()?;
             let offset_ms = if kind == TrackKind::Video { read_offset(&mut input)? } else { 0 };

@@ -1,6 +1,5 @@
 use proptest::prelude::*;
 
-use super::super::packet::Container;
 use super::*;
 
 use TrackKind::{Audio, Video};
@@ -9,7 +8,7 @@ fn contains_bytes(header: &[u8], expected: &[u8]) -> bool {
     header.windows(expected.len()).any(|window| window == expected)
 }
 
-fn read_packets(kind: TrackKind, tags: &[(u32, &[u8])]) -> Vec<Packet> {
+fn read_packets(kind: TrackKind, tags: &[(u32, &[u8])]) -> Vec<Frame> {
     let mut demuxer = FlvDemuxer::default();
     tags.iter().filter_map(|(ms, body)| demuxer.read_tag(kind, *ms, body).unwrap()).collect()
 }
@@ -35,10 +34,10 @@ fn every_header_layout_yields_the_same_packet() {
     ];
     for (configuration, frame) in layouts {
         let [packet] = read_packets(Video, &[(0, configuration), (100, frame)]).try_into().unwrap();
-        assert_eq!(packet.timestamps, Some(Timestamps { decode_ms: 100, presentation_ms: 60 }));
+        assert_eq!(packet.timestamps, Timestamps { decode_ms: 100, presentation_ms: 60 });
         assert_eq!(packet.data, b"frame");
-        assert!(contains_bytes(&packet.format.header, b"V_MPEGH/ISO/HEVC"));
-        assert!(packet.format.header.ends_with(b"config"));
+        assert_eq!(packet.format.codec_name, "hevc");
+        assert_eq!(packet.format.configuration, b"config");
     }
 }
 
@@ -66,8 +65,8 @@ fn format_changes_with_the_codec_or_configuration_but_not_with_a_repetition() {
     let packets = read_packets(Audio, &bodies.map(|body| (0, body)));
     let changes: Vec<_> = packets.windows(2).map(|pair| pair[0].format != pair[1].format).collect();
     assert_eq!(changes, [false, true, true, true, true]);
-    assert!(contains_bytes(&packets[3].format.header, b"OpusHead"));
-    assert_eq!((packets[5].format.container, &packets[5].data[..]), (Container::Flv, bodies[8]));
+    assert!(contains_bytes(&packets[3].format.configuration, b"OpusHead"));
+    assert_eq!((&packets[5].format.codec_name[..], &packets[5].data[..]), ("pcm_alaw", &b"f"[..]));
 }
 
 #[test]
@@ -89,7 +88,7 @@ fn lowest_track_that_is_being_sent_is_selected() {
 fn timestamps_continue_across_the_32_bit_limit() {
     let tags = [u32::MAX - 9, 10, u32::MAX, 30].map(|time_ms| (time_ms, &b"\x2fa"[..]));
     let times_ms: Vec<_> = (read_packets(Audio, &tags).iter())
-        .map(|packet| packet.timestamps.unwrap().decode_ms - (1 << 32))
+        .map(|packet| packet.timestamps.decode_ms - (1 << 32))
         .collect();
     assert_eq!(times_ms, [-10, 10, -1, 30]);
 }

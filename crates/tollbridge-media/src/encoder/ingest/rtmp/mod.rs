@@ -2,11 +2,12 @@
 
 mod amf;
 mod chunk;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(super) mod fuzzing;
 mod session;
 mod socket;
 
 use std::io;
-use std::mem;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
@@ -14,10 +15,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::flv::{FlvDemuxer, FlvError};
-use super::packet::TrackKind;
 use super::sink::FeedSink;
 use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL};
-use crate::encoder::{EncoderError, Secret, lock_mutex};
+use crate::encoder::{Secret, lock_mutex};
+use crate::ingest_protocol::{Input, TrackKind};
 use chunk::{Message, message_type};
 use session::{Event, Session};
 use socket::ClientSocket;
@@ -29,6 +30,20 @@ fn build_protocol_error(problem: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, problem.into())
 }
 
+/// Returns whether `path` ends with `key`, apart from a final slash or query. A client that takes one
+/// URL splits it into the application and the stream name at a slash, which may be within the key.
+fn has_stream_key(path: &str, key: &Secret) -> bool {
+    let without_query = path.rsplit_once('?').map_or(path, |(start, _)| start);
+    [path, without_query]
+        .into_iter()
+        .flat_map(|path| [path, path.strip_suffix('/').unwrap_or(path)])
+        .any(|path| path.match_indices('/').any(|(index, _)| key.is_equal_to(&path[index + 1..])))
+}
+
+fn get_track_kind(message: &Message) -> TrackKind {
+    if message.type_id == message_type::AUDIO { TrackKind::Audio } else { TrackKind::Video }
+}
+
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let listener = TcpListener::bind(address)?;
     listener.set_nonblocking(true)?;
@@ -36,11 +51,7 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves each client on its own thread, so that one without the key cannot block the encoder.
-pub(super) fn serve_clients(
-    feed: &Arc<Feed>,
-    listener: &TcpListener,
-    stream_key: Option<&Secret>,
-) -> Result<(), EncoderError> {
+pub(super) fn serve_clients(feed: &Arc<Feed>, listener: &TcpListener, stream_key: Option<&Secret>) {
     let server = Server {
         feed,
         stream_key,
@@ -76,7 +87,6 @@ pub(super) fn serve_clients(
             }
         }
     });
-    Ok(())
 }
 
 struct Server<'a> {
@@ -119,9 +129,9 @@ impl Server<'_> {
     ) -> io::Result<()> {
         loop {
             match session.read_event()? {
-                Event::Publish { stream_key } => {
+                Event::Publish { path } => {
                     drop(publication.take());
-                    *publication = Some(self.start_publication(&stream_key, address)?);
+                    *publication = Some(self.start_publication(&path, address)?);
                     session.get_socket().set_publishing(true);
                     session.accept_publication()?;
                 }
@@ -139,8 +149,8 @@ impl Server<'_> {
         }
     }
 
-    fn start_publication(&self, key: &str, address: SocketAddr) -> io::Result<Publication<'_>> {
-        if self.stream_key.is_some_and(|expected| !expected.is_equal_to(key)) {
+    fn start_publication(&self, path: &str, address: SocketAddr) -> io::Result<Publication<'_>> {
+        if self.stream_key.is_some_and(|expected| !has_stream_key(path, expected)) {
             return Err(io::Error::other("the stream key is wrong"));
         }
         self.waiting_client_count.fetch_add(1, Ordering::Relaxed);
@@ -148,8 +158,8 @@ impl Server<'_> {
         self.waiting_client_count.fetch_sub(1, Ordering::Relaxed);
         let _slot = slot.ok_or_else(|| io::Error::other("another encoder is publishing"))?;
         *lock_mutex(&self.publisher) = Some(address);
-        let sink = FeedSink::new(self.feed, address);
-        Ok(Publication { demuxer: FlvDemuxer::default(), has_malformed_tag: false, sink, _slot })
+        let sink = FeedSink::new(self.feed, address, Input::Frames);
+        Ok(Publication { demuxer: FlvDemuxer::default(), sink, _slot })
     }
 
     /// Waits, because an encoder that reconnects may find its previous connection still open.
@@ -168,7 +178,6 @@ impl Server<'_> {
 
 struct Publication<'a> {
     demuxer: FlvDemuxer,
-    has_malformed_tag: bool,
     sink: FeedSink,
     /// Declared last, so that `sink` is dropped before the next client publishes.
     _slot: MutexGuard<'a, ()>,
@@ -176,18 +185,34 @@ struct Publication<'a> {
 
 impl Publication<'_> {
     fn write_message(&mut self, message: &Message) -> io::Result<()> {
-        let is_audio = message.type_id == message_type::AUDIO;
-        let kind = if is_audio { TrackKind::Audio } else { TrackKind::Video };
-        match self.demuxer.read_tag(kind, message.timestamp_ms, &message.payload) {
-            Ok(Some(packet)) => self.sink.write_packet(packet).map_err(io::Error::other)?,
+        match self.demuxer.read_tag(get_track_kind(message), message.timestamp_ms, &message.payload)
+        {
+            Ok(Some(frame)) => self.sink.write_frame(frame).map_err(io::Error::other)?,
             Ok(None) => {}
             Err(error @ FlvError::UnsupportedCodec { .. }) => return Err(io::Error::other(error)),
             Err(error @ FlvError::MalformedTag) => {
-                if !mem::replace(&mut self.has_malformed_tag, true) {
-                    tracing::warn!("{error}; skipping it and any further ones");
-                }
+                self.sink.record_decode_error(get_track_kind(message), &error.to_string());
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stream_key_is_found_wherever_the_client_splits_the_url() {
+        for key in ["q1Zk/9xYw3Lm0", "/q1Zk//9xYw3Lm0/", "q1Zk9?x=Yw3Lm0"] {
+            let secret = Secret::new(key.into());
+            for path in [format!("/live/{key}"), format!("/{key}/"), format!("/a/b/{key}?c=d")] {
+                assert!(has_stream_key(&path, &secret), "{path}");
+            }
+            let partial = format!("/live/{}", &key[2..]);
+            for path in [partial, format!("/live/x{key}"), format!("/{key}/x"), "//".into()] {
+                assert!(!has_stream_key(&path, &secret), "{path}");
+            }
+        }
     }
 }

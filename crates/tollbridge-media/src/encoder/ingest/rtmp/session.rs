@@ -24,7 +24,8 @@ const PING_RESPONSE: [u8; 2] = [0, 7];
 pub(super) enum Event {
     /// The client awaits [`Session::accept_publication`] or [`Session::send_refusal`].
     Publish {
-        stream_key: String,
+        /// `/APPLICATION/STREAM_NAME`.
+        path: String,
     },
     Unpublish,
     /// An audio or video message.
@@ -58,6 +59,8 @@ pub(super) struct Session<S> {
     reader: MessageReader<BufReader<AcknowledgingReader<S>>>,
     /// The audio and video messages of an aggregate that are not yet returned.
     pending_media: VecDeque<Message>,
+    /// The application that the `connect` command has named.
+    application: String,
     last_created_stream_id: u32,
     /// The message stream of the last `publish` command.
     publish_stream_id: u32,
@@ -88,6 +91,7 @@ impl<S: Read + Write> Session<S> {
         Ok(Self {
             reader: MessageReader::new(input),
             pending_media: VecDeque::new(),
+            application: String::new(),
             last_created_stream_id: 0,
             publish_stream_id: 0,
         })
@@ -159,7 +163,8 @@ impl<S: Read + Write> Session<S> {
             }
             "publish" => {
                 self.publish_stream_id = stream_id;
-                return Ok(Some(Event::Publish { stream_key: command.argument.into() }));
+                let path = format!("/{}/{}", self.application, command.argument);
+                return Ok(Some(Event::Publish { path }));
             }
             "closeStream" | "deleteStream" => return Ok(Some(Event::Unpublish)),
             "play" => return Err(build_protocol_error("this server does not offer playback")),
@@ -169,6 +174,7 @@ impl<S: Read + Write> Session<S> {
     }
 
     fn accept_connection(&mut self, command: &Command) -> io::Result<()> {
+        command.argument.clone_into(&mut self.application);
         let window = WINDOW_BYTES.to_be_bytes();
         self.send_control(message_type::WINDOW_SIZE, &[&window])?;
         self.send_control(

@@ -79,7 +79,7 @@ fn commands_of_an_encoder_are_answered_in_both_encodings() {
         build_command("deleteStream", 6.0, &[Value::Null, Value::Number(1.0)]),
         build_command("play", 7.0, &key),
     ]);
-    assert_eq!(session.read_event().unwrap(), Event::Publish { stream_key: "key".into() });
+    assert_eq!(session.read_event().unwrap(), Event::Publish { path: "/live/key".into() });
     session.accept_publication().unwrap();
     assert_eq!(session.read_event().unwrap(), Event::Unpublish);
     assert!(session.read_event().unwrap_err().to_string().contains("playback"));

@@ -93,9 +93,7 @@ fn play_parts(protocol: &str, parts: &[Part]) -> Vec<EncodedChunk> {
 }
 
 fn start_tall_encoder(source: &str) -> Encoder {
-    let source = source.parse().unwrap();
-    let config =
-        EncoderConfig { max_height: Some(540), max_cores: Some(2), ..EncoderConfig::new(source) };
+    let config = EncoderConfig { max_height: Some(540), ..build_config(source).unwrap() };
     Encoder::start(config, 1000, Instant::now()).unwrap()
 }
 

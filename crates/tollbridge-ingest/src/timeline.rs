@@ -4,12 +4,14 @@
 //! the other track. Any other large step is a jump of the sender's clock, and is removed. The second
 //! track that jumps adopts the offset of the first, which keeps lip sync.
 
-use super::packet::{Timestamps, TrackKind};
+use tollbridge_media::ingest_protocol::{Timestamps, TrackKind};
 
 /// How far a live track may step beyond the time that has passed.
-pub(super) const LIVE_TOLERANCE_MS: i64 = 500;
+const LIVE_TOLERANCE_MS: i64 = 500;
 /// The same for a file, in which no time passes between packets.
-pub(super) const FILE_TOLERANCE_MS: i64 = 2000;
+const FILE_TOLERANCE_MS: i64 = 2000;
+/// The same for a file's only track, whose pauses no other track can confirm.
+const SINGLE_TRACK_TOLERANCE_MS: i64 = 10_000;
 /// Senders that omit decode timestamps step back this far with reordered pictures.
 const MAX_REORDER_MS: i64 = 200;
 /// How far a multiplexer may send one track ahead of the other.
@@ -43,19 +45,21 @@ impl TrackState {
     }
 }
 
-pub(super) struct Timeline {
-    start_ms: i64,
-    tolerance_ms: i64,
+/// A timeline whose first packet is at 0.
+pub(crate) struct Timeline {
+    is_live: bool,
     tracks: [Option<TrackState>; 2],
+    /// The state of each track before its last packet.
+    previous_tracks: [Option<TrackState>; 2],
 }
 
 impl Timeline {
-    /// Creates a timeline whose first packet is at `start_ms`.
-    pub(super) fn new(start_ms: i64, tolerance_ms: i64) -> Self {
-        Self { start_ms, tolerance_ms, tracks: [None; 2] }
+    /// The packets of a feed that `is_live` have arrival times. Those of a file all arrive at 0.
+    pub(crate) fn new(is_live: bool) -> Self {
+        Self { is_live, tracks: [None; 2], previous_tracks: [None; 2] }
     }
 
-    pub(super) fn map_timestamps(
+    pub(crate) fn map_timestamps(
         &mut self,
         kind: TrackKind,
         timestamps: Timestamps,
@@ -65,11 +69,13 @@ impl Timeline {
         let is_valid =
             (-MAX_REORDER_MS..=MAX_PRESENTATION_DELAY_MS).contains(&(presentation_ms - decode_ms));
         let presentation_ms = if is_valid { presentation_ms } else { decode_ms };
+        self.forget_outlier(kind, decode_ms);
         let offset_ms =
             self.choose_offset(kind, Timestamps { decode_ms, presentation_ms }, arrival_ms);
         let (time_ms, presentation_ms) = (decode_ms + offset_ms, presentation_ms + offset_ms);
 
         let track = &mut self.tracks[kind as usize];
+        self.previous_tracks[kind as usize] = *track;
         let unspliced = track.filter(|track| track.offset_ms == offset_ms);
         let step_ms = track.map_or(0, |track| (time_ms - track.time_ms).max(0));
         *track = Some(TrackState {
@@ -85,17 +91,35 @@ impl Timeline {
         Timestamps { decode_ms: time_ms, presentation_ms }
     }
 
+    /// Forgets the track's last packet if `decode_ms` continues the one before, and not that one.
+    fn forget_outlier(&mut self, kind: TrackKind, decode_ms: i64) {
+        let (track, previous) =
+            (&mut self.tracks[kind as usize], self.previous_tracks[kind as usize]);
+        let get_step = |track: &TrackState| decode_ms + track.offset_ms - track.time_ms;
+        let is_near = |track: &TrackState| (0..=LIVE_TOLERANCE_MS).contains(&get_step(track));
+        let is_far =
+            |track: &TrackState| !(-MAX_REORDER_MS..=LIVE_TOLERANCE_MS).contains(&get_step(track));
+        if previous.as_ref().is_some_and(is_near) && track.as_ref().is_some_and(is_far) {
+            *track = previous;
+        }
+    }
+
     fn choose_offset(&self, kind: TrackKind, timestamps: Timestamps, arrival_ms: i64) -> i64 {
         let Timestamps { decode_ms, presentation_ms } = timestamps;
         let (own, other) = (self.tracks[kind as usize], self.tracks[1 - kind as usize]);
         let predictions = [own, other].into_iter().flatten();
         let Some(latest_ms) = predictions.map(|track| track.predict_time(arrival_ms)).max() else {
-            return self.start_ms - decode_ms;
+            return -decode_ms;
+        };
+        let tolerance_ms = match other {
+            _ if self.is_live => LIVE_TOLERANCE_MS,
+            Some(_) => FILE_TOLERANCE_MS,
+            None => SINGLE_TRACK_TOLERANCE_MS,
         };
         let is_continuous = |own: &TrackState| {
-            let decode_range = own.time_ms - MAX_REORDER_MS..=latest_ms + self.tolerance_ms;
+            let decode_range = own.time_ms - MAX_REORDER_MS..=latest_ms + tolerance_ms;
             // A change of the frame rate or the reordering depth steps the decode times only.
-            let presentation_range = 1..=arrival_ms - own.arrival_ms + self.tolerance_ms;
+            let presentation_range = 1..=arrival_ms - own.arrival_ms + tolerance_ms;
             // After a pause, a track must also be near the other, which may have jumped meanwhile.
             let is_stale = other.is_some_and(|other| {
                 other.offset_ms != own.offset_ms && other.time_ms - own.time_ms > MAX_SKEW_MS
@@ -140,7 +164,7 @@ mod tests {
     /// sender's timestamp for a true time, or `None` to omit the packet. Asserts that every packet
     /// is mapped to its true time.
     fn assert_true_times(skew_ms: i64, get_timestamp: impl Fn(TrackKind, i64) -> Option<i64>) {
-        let mut timeline = Timeline::new(0, LIVE_TOLERANCE_MS);
+        let mut timeline = Timeline::new(true);
         for arrival_ms in (0..20_000).step_by(40) {
             let tracks = [(TrackKind::Video, arrival_ms), (TrackKind::Audio, arrival_ms - skew_ms)];
             for (kind, time_ms) in tracks.into_iter().filter(|&(_, time_ms)| time_ms >= 0) {
@@ -178,7 +202,7 @@ mod tests {
     #[test]
     fn small_step_of_one_track_is_a_sync_correction() {
         for step_ms in [-800, -300, 300, 800] {
-            let mut timeline = Timeline::new(0, LIVE_TOLERANCE_MS);
+            let mut timeline = Timeline::new(true);
             for time_ms in (0..8000).step_by(40) {
                 let audio_ms = time_ms + if time_ms < 3000 { 0 } else { step_ms };
                 let tracks = [(TrackKind::Video, time_ms), (TrackKind::Audio, audio_ms)];
@@ -193,7 +217,7 @@ mod tests {
 
     #[test]
     fn change_of_the_reordering_delay_is_no_jump() {
-        let mut timeline = Timeline::new(0, LIVE_TOLERANCE_MS);
+        let mut timeline = Timeline::new(true);
         for time_ms in (0..9000).step_by(40) {
             let delay_ms = [0, 2000, 80][time_ms as usize / 3000];
             let timestamps = Timestamps { decode_ms: time_ms - delay_ms, presentation_ms: time_ms };
@@ -228,5 +252,35 @@ mod tests {
         assert_true_times(360, |kind, time_ms| {
             Some(if kind == TrackKind::Video && time_ms == 4000 { 77_777_777 } else { time_ms })
         });
+    }
+
+    /// Returns the times of a file's pictures, with audio packets of the same true times if `has_audio`.
+    fn map_file(timestamps_ms: &[i64], has_audio: bool) -> Vec<i64> {
+        let mut timeline = Timeline::new(false);
+        let mut map_time = |kind, decode_ms| {
+            let timestamps = Timestamps { decode_ms, presentation_ms: decode_ms };
+            timeline.map_timestamps(kind, timestamps, 0).decode_ms
+        };
+        let map_picture = |(index, &timestamp_ms): (i64, &i64)| {
+            if has_audio {
+                map_time(TrackKind::Audio, index * 40);
+            }
+            map_time(TrackKind::Video, timestamp_ms)
+        };
+        (0..).zip(timestamps_ms).map(map_picture).collect()
+    }
+
+    #[test]
+    fn single_timestamp_within_the_tolerance_moves_no_later_one() {
+        for (outlier_ms, has_audio) in [(480, true), (1580, true), (5950, false), (-5700, false)] {
+            let times_ms = map_file(&[0, 40, 80, outlier_ms, 160, 200], has_audio);
+            assert_eq!(times_ms[4..], [160, 200], "{outlier_ms} ms");
+        }
+    }
+
+    #[test]
+    fn file_without_sound_keeps_its_pauses_but_not_its_jumps() {
+        let times_ms = map_file(&[0, 40, 80, 6000, 6040, 6080, 900_000, 900_040], false);
+        assert_eq!(times_ms, [0, 40, 80, 6000, 6040, 6080, 6120, 6160]);
     }
 }

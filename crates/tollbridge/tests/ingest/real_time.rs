@@ -8,7 +8,9 @@ use std::{fs, iter};
 use tollbridge_media::encoder::{
     EncodedChunk, Encoder, EncoderConfig, EncoderError, Output, Secret, Source,
 };
+use tollbridge_media::ingest_protocol::PROGRAM_NAME;
 
+use crate::INGEST_PROGRAM;
 use crate::support::*;
 
 mod feed_changes;
@@ -27,14 +29,18 @@ fn build_pulse_input(size: &str, frame_rate: &str) -> String {
     )
 }
 
-fn start_encoder(source: &str, secret: Option<&str>) -> Result<Encoder, EncoderError> {
-    let config = EncoderConfig {
-        secret: secret.map(|text| Secret::new(text.into())),
+fn build_config(source: &str) -> Result<EncoderConfig, EncoderError> {
+    Ok(EncoderConfig {
+        ingest_program: INGEST_PROGRAM.into(),
         max_height: Some(HEIGHT),
         max_cores: Some(2),
         ..EncoderConfig::new(source.parse()?)
-    };
-    Encoder::start(config, 1000, Instant::now())
+    })
+}
+
+fn start_encoder(source: &str, secret: Option<&str>) -> Result<Encoder, EncoderError> {
+    let secret = secret.map(|text| Secret::new(text.into()));
+    Encoder::start(EncoderConfig { secret, ..build_config(source)? }, 1000, Instant::now())
 }
 
 /// Returns the next `chunk_count` chunks, or fewer at the end of the source.
@@ -111,15 +117,16 @@ impl Drop for Sender {
     }
 }
 
-/// Returns the id of the ffmpeg child of this process whose command line holds `argument`.
-fn find_decoder(argument: &str) -> Option<String> {
+/// Returns the id of the ingest process that is a child of this one.
+fn find_decoder() -> Option<String> {
     let parent_id = std::process::id().to_string();
-    let output = Command::new("pgrep").args(["-P", &parent_id, "-f", argument]).output().unwrap();
+    let output =
+        Command::new("pgrep").args(["-P", &parent_id, "-f", PROGRAM_NAME]).output().unwrap();
     String::from_utf8(output.stdout).unwrap().lines().next().map(str::to_owned)
 }
 
-fn kill_decoder(argument: &str) {
-    let process_id = find_decoder(argument).unwrap();
+fn kill_decoder() {
+    let process_id = find_decoder().unwrap();
     assert!(Command::new("kill").args(["-KILL", &process_id]).status().unwrap().success());
 }
 
@@ -156,10 +163,10 @@ fn test_pattern_follows_the_clock_and_the_controls() {
     let changed = chunks.iter().find(|encoded| encoded.layer_kbps == layer_kbps).unwrap();
     assert_eq!(changed.switch_mask, 0b11111);
 
-    kill_decoder("drawtext.*framecrc");
+    kill_decoder();
     assert_eq!(read_chunks(&mut encoder, 12).len(), 12);
     drop(encoder);
-    assert_eq!(find_decoder("drawtext.*framecrc"), None);
+    assert_eq!(find_decoder(), None);
 }
 
 #[test]
@@ -247,7 +254,7 @@ fn rtmp_enforces_the_key_and_survives_a_reconnection_and_a_killed_decoder() {
     let _sender =
         assert_reconnection(&mut encoder, &format!("-f flv rtmp://{address}/live/{SECRET}"));
 
-    kill_decoder("matroska.-i.pipe.*rawvideo");
+    kill_decoder();
     let chunks = read_chunks(&mut encoder, 31);
     assert_lip_sync(&chunks[15..]);
 }

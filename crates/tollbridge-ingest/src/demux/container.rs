@@ -1,0 +1,119 @@
+//! Reads a file in any container but MPEG-TS.
+
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use ffmpeg_next::codec::packet::side_data;
+use ffmpeg_next::format::stream::{Disposition, Stream};
+use ffmpeg_next::{Error, Packet};
+use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
+
+use super::get_track_kind;
+use super::selector::{Candidate, Selector};
+use crate::decode::{Geometry, Orientation, StreamFormat};
+use crate::libav::{self, convert_to_ms};
+use crate::output::Output;
+use crate::router::{InputPacket, Router};
+use crate::timeline::Timeline;
+
+/// A file that ends this long before the duration in its header is truncated.
+const DURATION_TOLERANCE_MS: i64 = 1500;
+
+pub(super) fn read_container(
+    job: &Job,
+    path: &Path,
+    start_ms: i64,
+    output: &Arc<Output>,
+) -> Result<(), String> {
+    let mut input = libav::open_file(path).map_err(|error| error.to_string())?;
+    let name = input.format().name().to_owned();
+    if let Some(program) = job.program {
+        return Err(format!(
+            "program {program} is selected, but its container is {name}, not mpegts"
+        ));
+    }
+    output.send_report(&Report::Container { name, program: None });
+    let timing = libav::get_container_timing(&input);
+    if start_ms > 0 && !timing.may_jump {
+        let time_us = (timing.start_ms + start_ms) * 1000;
+        // Without the seek, the router discards the earlier packets.
+        let _ = input.seek(time_us, ..time_us);
+    }
+    let mut router =
+        Router::new(job, timing.may_jump.then(|| Timeline::new(false)), start_ms, output);
+    let (mut selector, mut formats) = (Selector::default(), Vec::new());
+    let (mut end_ms, mut is_last_corrupt) = (None, false);
+    let error = loop {
+        let mut packet = Packet::empty();
+        if let Err(error) = packet.read(&mut input) {
+            break Some(error).filter(|error| *error != Error::Eof);
+        }
+        // Some containers declare a stream with its first packet.
+        if formats.len() != input.nb_streams() as usize {
+            formats = input.streams().map(|stream| build_format(&stream).map(Rc::new)).collect();
+            selector.set_candidates(list_candidates(&formats)?);
+        }
+        let Some(stream) = input.stream(packet.stream()) else { continue };
+        let convert_time = |time| convert_to_ms(time, stream.time_base()) - timing.start_ms;
+        packet.set_pts(packet.pts().map(convert_time));
+        packet.set_dts(packet.dts().map(convert_time));
+        packet.set_duration(convert_to_ms(packet.duration(), stream.time_base()));
+        end_ms =
+            end_ms.max(packet.pts().or(packet.dts()).map(|time_ms| time_ms + packet.duration()));
+        is_last_corrupt = packet.is_corrupt();
+        output.send_report(&Report::FileRead { byte_count: packet.size() as u64 });
+        let Some(format) = formats[packet.stream()].clone() else { continue };
+        for input in selector.select_packets(InputPacket { format, packet, arrival_ms: 0 }) {
+            if input.packet.is_corrupt() {
+                output.send_report(&Report::Loss { packet_count: 1 });
+            }
+            router.route_packet(input);
+        }
+    };
+    selector.take_waiting_packets().into_iter().for_each(|input| router.route_packet(input));
+    router.finish_tracks();
+    // Some containers count their duration from time 0, and not from their first packet.
+    let end_ms = end_ms.map(|end_ms| end_ms + timing.start_ms.max(0));
+    if let Some(cause) = explain_truncation(end_ms, timing.duration_ms, error, is_last_corrupt) {
+        output.send_report(&Report::Truncation { cause });
+    }
+    Ok(())
+}
+
+fn build_format(stream: &Stream) -> Option<StreamFormat> {
+    let kind = get_track_kind(&stream.parameters())?;
+    let matrix = stream.side_data().find(|data| data.kind() == side_data::Type::DisplayMatrix);
+    let orientation = matrix.map(|matrix| Orientation::from_display_matrix(matrix.data()));
+    let geometry = Geometry {
+        orientation: orientation.unwrap_or_default(),
+        sample_aspect_ratio: libav::get_sample_aspect_ratio(stream),
+    };
+    let format = StreamFormat::new(kind, stream.index() as u32, stream.parameters().clone());
+    let is_cover_art = stream.disposition().contains(Disposition::ATTACHED_PIC);
+    (!is_cover_art).then_some(StreamFormat { geometry, ..format })
+}
+
+fn list_candidates(formats: &[Option<Rc<StreamFormat>>]) -> Result<Vec<Candidate>, String> {
+    let candidates: Vec<_> = (formats.iter().flatten())
+        .map(|format| Candidate { program: 0, id: Some(format.id), kind: format.kind })
+        .collect();
+    let has_video = candidates.iter().any(|candidate| candidate.kind == TrackKind::Video);
+    has_video.then_some(candidates).ok_or_else(|| "it has no video stream".into())
+}
+
+fn explain_truncation(
+    end_ms: Option<i64>,
+    duration_ms: Option<i64>,
+    error: Option<Error>,
+    is_last_corrupt: bool,
+) -> Option<String> {
+    match (end_ms.zip(duration_ms), error) {
+        (Some((end_ms, duration_ms)), _) if duration_ms - end_ms > DURATION_TOLERANCE_MS => {
+            let [end_s, duration_s] = [end_ms, duration_ms].map(|time_ms| time_ms as f64 / 1e3);
+            Some(format!("it ends at {end_s:.1} s, and its header states {duration_s:.1} s"))
+        }
+        (_, Some(error)) => Some(error.to_string()),
+        _ => is_last_corrupt.then(|| "its last packet is incomplete".into()),
+    }
+}

@@ -1,0 +1,240 @@
+//! Demultiplexes a transport stream, with a new libavformat demuxer for each version of its tables.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ffmpeg_next::Packet;
+use ffmpeg_next::Stream;
+use ffmpeg_next::codec::Id;
+use ffmpeg_next::format::context::{Input, StreamIo};
+use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
+
+use super::get_track_kind;
+use super::packet_filter::PacketFilter;
+use super::selector::{Candidate, Selector};
+use super::tables::Program;
+use crate::decode::StreamFormat;
+use crate::libav;
+use crate::output::Output;
+use crate::router::{InputPacket, Router};
+use crate::timeline::Timeline;
+
+const TICKS_PER_MS: i64 = 90;
+const TIMESTAMP_BITS: u32 = 33;
+const DEMUXER_OPTIONS: [(&str, &str); 5] = [
+    // The decoder threads split the packets, and derive missing timestamps.
+    ("fflags", "+noparse+nofillin"),
+    ("correct_ts_overflow", "0"),
+    // While libavformat probes one stream's codec, it holds the packets of all streams.
+    ("max_probe_packets", "1"),
+    ("probesize", "65536"),
+    // A large picture is passed on in parts, the first of which completes its predecessor.
+    ("max_packet_size", "60000"),
+];
+/// How long a live feed may lack the selected program before that is reported.
+const PROGRAM_TIMEOUT_MS: i64 = 2000;
+
+/// The parts of the input, each after its arrival time.
+type Parts = Box<dyn Iterator<Item = (i64, Vec<u8>)> + Send>;
+
+/// The filtered input, which the demuxer reads and the caller of the demuxer inspects.
+#[derive(Clone)]
+struct SharedInput(Arc<Mutex<(Parts, PacketFilter)>>);
+
+impl SharedInput {
+    fn lock_state(&self) -> MutexGuard<'_, (Parts, PacketFilter)> {
+        self.0.lock().expect("a panic aborts the process")
+    }
+
+    /// Reads until there are tables. Fails if they lack `program`.
+    fn wait_for_tables(&self, program: Option<u16>) -> Result<(), String> {
+        let (parts, filter) = &mut *self.lock_state();
+        let mut first_table_ms = None;
+        for (arrival_ms, bytes) in parts {
+            filter.push_input(arrival_ms, &bytes);
+            filter.read_output(&mut []);
+            if filter.have_tables_changed() {
+                return Ok(());
+            }
+            let numbers = filter.list_program_numbers();
+            if program.is_some_and(|program| !numbers.is_empty() && !numbers.contains(&program))
+                && arrival_ms - *first_table_ms.get_or_insert(arrival_ms) > PROGRAM_TIMEOUT_MS
+            {
+                break;
+            }
+        }
+        match (program, filter.list_program_numbers()) {
+            (Some(program), numbers) if !numbers.is_empty() && !numbers.contains(&program) => {
+                Err(format!("it has no program {program}, only {numbers:?}"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Read for SharedInput {
+    /// Returns 0 at the end of the input, and where the tables change.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let (parts, filter) = &mut *self.lock_state();
+        loop {
+            let length = filter.read_output(buffer);
+            if length > 0 || filter.have_tables_changed() {
+                return Ok(length);
+            }
+            let Some((arrival_ms, bytes)) = parts.next() else { return Ok(0) };
+            filter.push_input(arrival_ms, &bytes);
+        }
+    }
+}
+
+pub(super) fn read_transport_stream(
+    job: &Job,
+    parts: Parts,
+    start_ms: i64,
+    output: &Arc<Output>,
+) -> Result<(), String> {
+    let input =
+        SharedInput(Arc::new(Mutex::new((Box::new(parts.fuse()), PacketFilter::new(job.program)))));
+    input.wait_for_tables(job.program)?;
+    let mut reader = TransportReader {
+        input,
+        selector: Selector::default(),
+        router: Router::new(job, Some(Timeline::new(output.is_live())), start_ms, output),
+        last_ticks: 0,
+        reported_program: None,
+        output,
+    };
+    while reader.input.lock_state().1.have_tables_changed() {
+        reader
+            .read_until_table_change()
+            .map_err(|error| format!("its tables are invalid: {error}"))?;
+    }
+    let TransportReader { input, mut selector, mut router, .. } = reader;
+    selector.take_waiting_packets().into_iter().for_each(|packet| router.route_packet(packet));
+    router.finish_tracks();
+    if !output.is_live() && input.lock_state().1.has_partial_packet() {
+        output.send_report(&Report::Truncation { cause: "it ends within a packet".into() });
+    }
+    Ok(())
+}
+
+struct TransportReader<'a> {
+    input: SharedInput,
+    selector: Selector,
+    router: Router,
+    /// The last timestamp, unwrapped.
+    last_ticks: i64,
+    reported_program: Option<u16>,
+    output: &'a Output,
+}
+
+impl TransportReader<'_> {
+    fn read_until_table_change(&mut self) -> Result<(), ffmpeg_next::Error> {
+        let programs = self.input.lock_state().1.restart_output();
+        let io = StreamIo::from_read(self.input.clone())?;
+        let mut demuxer = libav::open_transport_stream(io, libav::build_options(&DEMUXER_OPTIONS))?;
+        // The format of each stream that has had a packet, by PID. That packet can change its codec.
+        let mut formats = BTreeMap::new();
+        loop {
+            let mut packet = Packet::empty();
+            match packet.read(&mut demuxer) {
+                Ok(()) => {}
+                Err(ffmpeg_next::Error::InvalidData) => continue,
+                Err(ffmpeg_next::Error::Eof) => return Ok(()),
+                Err(error) => return Err(error),
+            }
+            let Some(stream) = demuxer.stream(packet.stream()) else { continue };
+            let format = formats.entry(stream.id()).or_insert_with(|| {
+                self.selector.set_candidates(list_candidates(&programs, &demuxer));
+                build_format(&programs, &stream).map(Rc::new)
+            });
+            if let Some(format) = format.clone() {
+                self.handle_packet(format, packet);
+            }
+        }
+    }
+
+    fn handle_packet(&mut self, format: Rc<StreamFormat>, mut packet: Packet) {
+        let (arrival_ms, lost_count) = {
+            let filter = &mut self.input.lock_state().1;
+            (
+                filter.take_arrival_time(packet.position() as usize),
+                filter.take_loss_count(format.id as u16),
+            )
+        };
+        let mut convert_ticks =
+            |ticks| unwrap_ticks(ticks, &mut self.last_ticks).div_euclid(TICKS_PER_MS);
+        packet.set_dts(packet.dts().map(&mut convert_ticks));
+        packet.set_pts(packet.pts().map(&mut convert_ticks));
+        let selected = self.selector.select_packets(InputPacket { format, packet, arrival_ms });
+        let program = self.selector.get_program();
+        if program.is_some() && program != self.reported_program {
+            self.reported_program = program;
+            self.output.send_report(&Report::Container { name: "mpegts".into(), program });
+        }
+        if lost_count > 0 && !selected.is_empty() {
+            self.output.send_report(&Report::Loss { packet_count: lost_count });
+        }
+        selected.into_iter().for_each(|packet| self.router.route_packet(packet));
+    }
+}
+
+fn list_candidates(programs: &[Program], demuxer: &Input) -> Vec<Candidate> {
+    let kinds: BTreeMap<_, _> = (demuxer.streams())
+        .filter_map(|stream| build_format(programs, &stream))
+        .map(|format| (format.id, format.kind))
+        .collect();
+    let list_streams = |Program { number, streams }: &Program| match streams {
+        None => vec![Candidate { program: *number, id: None, kind: TrackKind::Video }],
+        Some(streams) => (streams.iter().map(|&(pid, _)| u32::from(pid)))
+            .filter_map(|id| {
+                Some(Candidate { program: *number, id: Some(id), kind: *kinds.get(&id)? })
+            })
+            .collect(),
+    };
+    programs.iter().flat_map(list_streams).collect()
+}
+
+/// Returns `None` unless `stream` is video or audio.
+fn build_format(programs: &[Program], stream: &Stream) -> Option<StreamFormat> {
+    let mut declarations = programs.iter().flat_map(|program| &program.streams).flatten();
+    let &(pid, stream_type) = declarations.find(|entry| i32::from(entry.0) == stream.id())?;
+    let mut parameters = stream.parameters().clone();
+    // libavformat leaves these to a probe, for which one packet is not enough.
+    let id = match stream_type {
+        0x11 => Id::AAC_LATM,
+        0x82 | 0x85 | 0x88 => Id::DTS,
+        0x84 | 0x87 => Id::EAC3,
+        0x83 => Id::TRUEHD,
+        // That probe can mistake metadata, or a private type other than those of AC-3, DTS, Blu-ray,
+        // AVS, Dirac and VC-1, for sound.
+        0x15 | 0x89 | 0x8b..=0xa0 | 0xa3..=0xd0 | 0xd5..=0xe9 | 0xeb.. => return None,
+        _ => parameters.id(),
+    };
+    parameters.set_id(id);
+    parameters.set_medium(id.medium());
+    let format = StreamFormat::new(get_track_kind(&parameters)?, pid.into(), parameters);
+    Some(StreamFormat { is_framed: false, ..format })
+}
+
+/// Advances `last_ticks` to the nearest value whose low 33 bits are `ticks`, and returns it.
+fn unwrap_ticks(ticks: i64, last_ticks: &mut i64) -> i64 {
+    let shift = i64::BITS - TIMESTAMP_BITS;
+    *last_ticks += (ticks - *last_ticks) << shift >> shift;
+    *last_ticks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timestamps_continue_across_the_wrap() {
+        let (limit, mut last_ticks) = (1 << TIMESTAMP_BITS, 0);
+        let ticks =
+            [limit - 100, 20, limit - 20, 60].map(|ticks| unwrap_ticks(ticks, &mut last_ticks));
+        assert_eq!(ticks, [-100, 20, -20, 60]);
+    }
+}

@@ -1,0 +1,272 @@
+//! Counts a feed's input and its damage, logs both, and decides whether the feed has a fault.
+//!
+//! Times named `now_ms` are on the arrival clock, and the others on the feed's timeline.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use crate::ingest_protocol::TrackKind;
+use crate::payload::CHUNK_MS;
+use crate::{FeedFault, IngestStatus};
+
+const CHUNKS_PER_SECOND: u32 = 1000 / CHUNK_MS as u32;
+/// The rate is the mean of this many whole seconds.
+const RATE_WINDOW_S: i64 = 2;
+/// A feed is damaged while this many of the last [`DAMAGE_WINDOW_S`] seconds had loss or errors.
+const MIN_DAMAGED_SECOND_COUNT: usize = 3;
+const DAMAGE_WINDOW_S: i64 = 10;
+/// The least time between two warnings about one kind of damage.
+const WARNING_INTERVAL_MS: i64 = 10_000;
+/// An audio track is lost after 3 s without samples, and silent after 10 s of at most -72 dBFS.
+const LOST_CHUNK_COUNT: u32 = 3 * CHUNKS_PER_SECOND;
+const SILENT_CHUNK_COUNT: u32 = 10 * CHUNKS_PER_SECOND;
+const MAX_SILENT_PEAK: u16 = 8;
+/// The level of digital silence, just below that of the smallest sample.
+const MIN_LEVEL_DBFS: f64 = -96.0;
+
+/// The sound of a chunk that has been read.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ChunkSound {
+    pub(super) time_ms: i64,
+    /// The largest magnitude of a sample, or `None` if the feed had no sample for the chunk.
+    pub(super) peak: Option<u16>,
+}
+
+/// The state that starts anew with each sender.
+#[derive(Default)]
+struct Session {
+    /// The time of the first audio packet.
+    sound_start_ms: Option<i64>,
+    has_been_audible: bool,
+    /// The consecutive chunks that lack the samples of an audio track, and that are silent.
+    lost_chunk_count: u32,
+    silent_chunk_count: u32,
+    /// The seconds of the arrival clock that had loss or errors.
+    damaged_seconds: VecDeque<i64>,
+}
+
+#[derive(Default)]
+pub(super) struct FeedMonitor {
+    status: IngestStatus,
+    session: Session,
+    /// The bytes of input in each of the last seconds.
+    second_byte_counts: VecDeque<(i64, u64)>,
+    /// The peaks of the chunks of the last second.
+    peaks: VecDeque<u16>,
+    /// When video errors, audio errors and loss were last logged.
+    warning_times_ms: [Option<i64>; 3],
+}
+
+impl FeedMonitor {
+    pub(super) fn start_session(&mut self) {
+        self.session = Session::default();
+        let IngestStatus { container, program, video, audio, .. } = &mut self.status;
+        (*container, *program, *video, *audio) = (None, None, None, None);
+    }
+
+    pub(super) fn set_container(&mut self, name: String, program: Option<u16>) {
+        if (self.status.container.as_ref(), self.status.program) != (Some(&name), program) {
+            tracing::info!(program, "the feed's container is {name}");
+            (self.status.container, self.status.program) = (Some(name), program);
+        }
+    }
+
+    pub(super) fn set_track(&mut self, kind: TrackKind, description: String) {
+        let track = match kind {
+            TrackKind::Video => &mut self.status.video,
+            TrackKind::Audio => &mut self.status.audio,
+        };
+        if track.as_ref() != Some(&description) {
+            tracing::info!("the feed's {kind} is {description}");
+            *track = Some(description);
+        }
+    }
+
+    /// Records that the feed has an audio packet for `time_ms`.
+    pub(super) fn expect_sound(&mut self, time_ms: i64) {
+        self.session.sound_start_ms.get_or_insert(time_ms);
+    }
+
+    pub(super) fn record_bytes(&mut self, now_ms: i64, byte_count: u64) {
+        self.status.received_byte_count += byte_count;
+        let second = now_ms / 1000;
+        match self.second_byte_counts.back_mut() {
+            Some((last_second, count)) if *last_second >= second => *count += byte_count,
+            _ => self.second_byte_counts.push_back((second, byte_count)),
+        }
+        self.second_byte_counts.retain(|entry| second - entry.0 <= RATE_WINDOW_S);
+    }
+
+    pub(super) fn record_loss(&mut self, now_ms: i64, packet_count: u64) {
+        self.status.lost_packet_count += packet_count;
+        if self.record_damage(now_ms, 2) {
+            tracing::warn!(total = self.status.lost_packet_count, "the feed has lost packets");
+        }
+    }
+
+    pub(super) fn record_decode_error(&mut self, now_ms: i64, kind: TrackKind, cause: &str) {
+        let count = match kind {
+            TrackKind::Video => &mut self.status.video_error_count,
+            TrackKind::Audio => &mut self.status.audio_error_count,
+        };
+        *count += 1;
+        let total = *count;
+        if self.record_damage(now_ms, kind as usize) {
+            tracing::warn!(total, "the {kind} has a decode error: {cause}");
+        }
+    }
+
+    pub(super) fn record_restart(&mut self, now_ms: i64) {
+        self.status.restart_count += 1;
+        self.mark_damaged_second(now_ms);
+    }
+
+    /// Updates the rate, the level and the fault after a read, which is `None` for an underrun.
+    pub(super) fn record_read(&mut self, now_ms: i64, sound: Option<ChunkSound>) {
+        let second = now_ms / 1000;
+        let recent = self
+            .second_byte_counts
+            .iter()
+            .filter(|entry| (1..=RATE_WINDOW_S).contains(&(second - entry.0)));
+        self.status.rate_kbps =
+            recent.map(|entry| entry.1).sum::<u64>() / (125 * RATE_WINDOW_S as u64);
+        self.session.damaged_seconds.retain(|damaged| second - damaged < DAMAGE_WINDOW_S);
+        match sound {
+            Some(sound) => self.record_sound(sound),
+            None => self.peaks.clear(),
+        }
+        self.status.audio_level_dbfs = (self.peaks.iter().max())
+            .map(|&peak| (20.0 * (f64::from(peak) / 32768.0).log10()).max(MIN_LEVEL_DBFS));
+        let fault = sound.and_then(|_| self.find_fault());
+        match (mem::replace(&mut self.status.fault, fault), fault) {
+            (previous, Some(fault)) if previous != Some(fault) => tracing::warn!("{fault}"),
+            (Some(_), None) if sound.is_some() => tracing::info!("the feed is intact again"),
+            _ => {}
+        }
+    }
+
+    pub(super) fn get_status(&self) -> IngestStatus {
+        self.status.clone()
+    }
+
+    fn record_sound(&mut self, ChunkSound { time_ms, peak }: ChunkSound) {
+        self.peaks.push_back(peak.unwrap_or(0));
+        if self.peaks.len() > CHUNKS_PER_SECOND as usize {
+            self.peaks.pop_front();
+        }
+        let session = &mut self.session;
+        let is_lost =
+            peak.is_none() && session.sound_start_ms.is_some_and(|start_ms| start_ms <= time_ms);
+        let is_audible = peak > Some(MAX_SILENT_PEAK);
+        session.lost_chunk_count = if is_lost { session.lost_chunk_count + 1 } else { 0 };
+        session.silent_chunk_count = if is_audible { 0 } else { session.silent_chunk_count + 1 };
+        session.has_been_audible |= is_audible;
+        if session.silent_chunk_count == SILENT_CHUNK_COUNT && !session.has_been_audible {
+            let cause =
+                if session.sound_start_ms.is_some() { "a silent audio track" } else { "no audio" };
+            tracing::warn!("the feed has {cause}; broadcasting silence");
+        }
+    }
+
+    fn find_fault(&self) -> Option<FeedFault> {
+        let session = &self.session;
+        if session.lost_chunk_count >= LOST_CHUNK_COUNT {
+            Some(FeedFault::SoundLost)
+        } else if session.silent_chunk_count >= SILENT_CHUNK_COUNT && session.has_been_audible {
+            Some(FeedFault::SoundSilent)
+        } else {
+            (session.damaged_seconds.len() >= MIN_DAMAGED_SECOND_COUNT)
+                .then_some(FeedFault::Damaged)
+        }
+    }
+
+    /// Returns whether the warning with `index` in `warning_times_ms` is due.
+    fn record_damage(&mut self, now_ms: i64, index: usize) -> bool {
+        self.mark_damaged_second(now_ms);
+        let last_ms = &mut self.warning_times_ms[index];
+        let is_due = last_ms.is_none_or(|last_ms| now_ms - last_ms >= WARNING_INTERVAL_MS);
+        if is_due {
+            *last_ms = Some(now_ms);
+        }
+        is_due
+    }
+
+    fn mark_damaged_second(&mut self, now_ms: i64) {
+        if self.session.damaged_seconds.back() < Some(&(now_ms / 1000)) {
+            self.session.damaged_seconds.push_back(now_ms / 1000);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AUDIBLE: Option<u16> = Some(16_384);
+
+    /// Reads 30 s. `run_step` records the input of a time, and returns the peak of its chunk. Returns
+    /// the times at which the fault changes.
+    fn list_faults(
+        run_step: impl Fn(&mut FeedMonitor, i64) -> Option<u16>,
+    ) -> Vec<(i64, Option<FeedFault>)> {
+        let (mut monitor, mut faults) = (FeedMonitor::default(), Vec::new());
+        for time_ms in (0..30_000).step_by(CHUNK_MS as usize) {
+            let peak = run_step(&mut monitor, time_ms);
+            monitor.record_read(time_ms, Some(ChunkSound { time_ms, peak }));
+            faults.push((time_ms, monitor.get_status().fault));
+        }
+        faults.dedup_by_key(|entry| entry.1);
+        faults.split_off(1)
+    }
+
+    #[test]
+    fn audio_track_without_samples_is_a_fault_from_its_first_packet_on() {
+        let faults = list_faults(|monitor, time_ms| {
+            monitor.expect_sound(12_000);
+            AUDIBLE.filter(|_| time_ms >= 20_000)
+        });
+        assert_eq!(faults, [(14_800, Some(FeedFault::SoundLost)), (20_000, None)]);
+    }
+
+    #[test]
+    fn silence_is_a_fault_only_after_audible_sound_from_the_same_sender() {
+        for peak in [None, Some(0)] {
+            assert_eq!(list_faults(|_, _| peak), []);
+        }
+        let faults = list_faults(|monitor, time_ms| {
+            if time_ms == 20_000 {
+                monitor.start_session();
+            }
+            if time_ms < 5000 { AUDIBLE } else { Some(1) }
+        });
+        assert_eq!(faults, [(14_800, Some(FeedFault::SoundSilent)), (20_000, None)]);
+    }
+
+    #[test]
+    fn recurring_damage_is_a_fault_but_one_burst_is_not() {
+        let faults = list_faults(|monitor, time_ms| {
+            match time_ms {
+                1000..2000 | 12_000 => monitor.record_loss(time_ms, 7),
+                14_000 => monitor.record_decode_error(time_ms, TrackKind::Video, "corrupt"),
+                16_000 => monitor.record_restart(time_ms),
+                _ => {}
+            }
+            AUDIBLE
+        });
+        assert_eq!(faults, [(16_000, Some(FeedFault::Damaged)), (22_000, None)]);
+    }
+
+    #[test]
+    fn rate_and_level_follow_the_input_and_end_with_it() {
+        let mut monitor = FeedMonitor::default();
+        for time_ms in (0..5000).step_by(CHUNK_MS as usize) {
+            monitor.record_bytes(time_ms, 25_000);
+            monitor.record_read(time_ms, Some(ChunkSound { time_ms, peak: AUDIBLE }));
+        }
+        let status = monitor.get_status();
+        assert_eq!((status.rate_kbps, status.audio_level_dbfs.map(f64::round)), (1000, Some(-6.0)));
+        monitor.record_read(7000, None);
+        let status = monitor.get_status();
+        assert_eq!((status.rate_kbps, status.audio_level_dbfs), (0, None));
+    }
+}
