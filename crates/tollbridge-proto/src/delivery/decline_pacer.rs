@@ -12,8 +12,8 @@ const UPLINK_SHARE_DIVISOR: u64 = 20;
 const MIN_INTERVAL: Duration = Duration::from_micros(500);
 /// The greatest interval, which applies on a slow or unmeasured uplink.
 const MAX_INTERVAL: Duration = Duration::from_millis(50);
-/// The packets of this duration may leave at once after an idle period.
-const BURST_DURATION: Duration = Duration::from_millis(200);
+/// The packets of this duration may leave at once after an idle period, so only a lasting excess waits.
+const BURST_DURATION: Duration = Duration::from_secs(2);
 /// A decline that would wait longer is not sent: its request times out first.
 const MAX_DELAY: Duration = Duration::from_millis(300);
 

@@ -175,8 +175,9 @@ impl UploadScheduler {
         let Some(last_expired_chunk) = first_chunk.checked_sub(1) else { return };
         for id in self.oldest_chunks.take_due_sessions(last_expired_chunk) {
             self.cancel_transfers(id, |entry| entry.chunk < first_chunk);
-            if let Some(chunk) = self.entries_by_receiver.get_mut(id).iter().map(|e| e.chunk).min()
-            {
+            let entries = self.entries_by_receiver.get_mut(id);
+            entries.shrink_to_fit();
+            if let Some(chunk) = entries.iter().map(|entry| entry.chunk).min() {
                 self.oldest_chunks.schedule_session(id, chunk);
             }
         }

@@ -8,15 +8,17 @@ use crate::{Bitrate, Duration, Instant};
 const START: Instant = Instant::from_test_millis(0);
 const CAPACITY: Bitrate = Bitrate::from_kbps(1_000);
 
-/// Declines `session_count` neighbours every 5 ms for 10 s. Returns the packets per second.
+/// Declines `session_count` neighbours every 5 ms for 12 s. Returns the packets per second after
+/// the first 2 s.
 fn measure_packet_rate(capacity: Bitrate, session_count: u16) -> usize {
     let mut pacer = DeclinePacer::default();
-    let requests = (0..10_000).step_by(5).flat_map(|millis| {
+    let requests = (0..12_000).step_by(5).flat_map(|millis| {
         (0..session_count)
             .map(move |i| (Instant::from_test_millis(millis), SessionId::from_index(i)))
     });
     let packets = requests.filter_map(|(now, id)| pacer.schedule_decline(now, id, capacity));
-    packets.filter(|packet| packet.is_new).count() / 10
+    let measured = Instant::from_test_millis(2_000)..Instant::from_test_millis(12_000);
+    packets.filter(|packet| packet.is_new && measured.contains(&packet.deadline)).count() / 10
 }
 
 #[test]
