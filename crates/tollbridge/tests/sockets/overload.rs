@@ -27,12 +27,12 @@ const FLOOD_SESSION_COUNT: u16 = 300;
 /// The flood's sessions exist only inside [`FloodedSocket`], under this documentation address.
 const FLOOD_IP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 /// What the reply to one of the flood's packets costs the event loop.
-const FLOOD_REPLY_TIME: Duration = Duration::from_micros(50);
+const FLOOD_REPLY_TIME: Duration = Duration::from_micros(500);
 /// Each round of the storm sends these distinct initiations ten times in one second.
 const STORM_INITIATION_COUNT: usize = 2_000;
 
-/// A real socket on which, once it floods, every read also yields a costly packet of each of many
-/// sessions. However fast the origin is, its control traffic never ends.
+/// A real socket on which, once it floods, a costly packet of each of many sessions precedes every
+/// read and every real datagram. However fast the origin is, its control traffic never ends.
 struct FloodedSocket {
     socket: UdpSocket,
     /// By port.
@@ -76,15 +76,22 @@ impl DatagramSocket for FloodedSocket {
     ) -> io::Result<()> {
         if let Some((source, mut initiation)) = self.handshake_packets.pop_front() {
             handle_datagram(now, source, &mut initiation);
-        } else {
-            for (port, (sessions, id)) in (0..).zip(&mut self.sessions) {
-                let mut packet = self.plaintext.clone();
-                if sessions.seal(now, *id, &mut packet, 0).is_some() {
-                    handle_datagram(now, (FLOOD_IP, port).into(), &mut packet);
-                }
-            }
+            return self.socket.receive(now, handle_datagram);
         }
-        self.socket.receive(now, handle_datagram)
+        let mut deliver_flood =
+            |handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8])| {
+                for (port, (sessions, id)) in (0..).zip(&mut self.sessions) {
+                    let mut packet = self.plaintext.clone();
+                    if sessions.seal(now, *id, &mut packet, 0).is_some() {
+                        handle_datagram(now, (FLOOD_IP, port).into(), &mut packet);
+                    }
+                }
+            };
+        deliver_flood(handle_datagram);
+        self.socket.receive(now, &mut |arrival, source, datagram| {
+            deliver_flood(handle_datagram);
+            handle_datagram(arrival, source, datagram);
+        })
     }
 
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>) {
