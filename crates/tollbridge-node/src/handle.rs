@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{mpsc, oneshot, watch};
+use tollbridge_media::IngestStatus;
 use tollbridge_proto::session::Contact;
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
@@ -44,7 +45,7 @@ struct Shared {
     final_status: OnceLock<(Status, ViewerLimits)>,
     is_end_requested: AtomicBool,
     priority: AtomicU8,
-    is_picture_frozen: AtomicBool,
+    ingest_status: watch::Sender<Option<IngestStatus>>,
 }
 
 impl NodeHandle {
@@ -63,7 +64,7 @@ impl NodeHandle {
             final_status: OnceLock::new(),
             is_end_requested: AtomicBool::new(false),
             priority: AtomicU8::new(DEFAULT_PRIORITY),
-            is_picture_frozen: AtomicBool::new(false),
+            ingest_status: watch::Sender::new(None),
         }))
     }
 
@@ -174,13 +175,13 @@ impl NodeHandle {
         self.0.priority.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn set_picture_frozen(&self, is_frozen: bool) {
-        self.0.is_picture_frozen.store(is_frozen, Ordering::Relaxed);
+    pub(crate) fn set_ingest_status(&self, status: Option<IngestStatus>) {
+        self.0.ingest_status.send_replace(status);
     }
 
-    /// Returns whether a publisher's source repeats its last picture.
-    pub(crate) fn is_picture_frozen(&self) -> bool {
-        self.0.is_picture_frozen.load(Ordering::Relaxed)
+    /// Returns the state of a publisher's input, if its source has one.
+    pub(crate) fn get_ingest_status(&self) -> Option<IngestStatus> {
+        self.0.ingest_status.borrow().clone()
     }
 
     /// Locks the log against the event loop: release it at once.

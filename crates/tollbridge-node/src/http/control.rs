@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Serialize;
+use tollbridge_media::{FeedFault, IngestStatus};
 use tollbridge_proto::{FeedSummary, LAYER_COUNT, Phase, Role, SkipReason, Status};
 
 use crate::NodeHandle;
@@ -19,6 +20,8 @@ pub(super) struct StatusBody {
     playout_delay_ms: u64,
     skip_reason: Option<SkipReason>,
     limits: LimitSet,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ingest: Option<IngestStatus>,
     #[serde(flatten)]
     status: Status,
 }
@@ -31,25 +34,24 @@ pub(super) async fn get_status(State(node): State<NodeHandle>) -> Json<StatusBod
         playout_delay_ms: node.get_playout_delay().as_millis(),
         skip_reason: node.borrow_playout_log().get_skip_reason(),
         limits: limits.into(),
+        ingest: node.get_ingest_status(),
         status,
     })
 }
 
 pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, String) {
-    match check_health(&node.get_status().await, node.is_picture_frozen()) {
+    let fault = node.get_ingest_status().and_then(|ingest| ingest.fault);
+    match check_health(&node.get_status().await, fault) {
         Ok(()) => (StatusCode::OK, "ok\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }
 }
 
 /// Returns why the node does not carry a moving picture, unless it does, stands by with one, or the
-/// broadcast has ended.
-pub(super) fn check_health(status: &Status, is_picture_frozen: bool) -> Result<(), String> {
+/// broadcast has ended. Only a publisher knows the `fault` of a faulty input.
+pub(super) fn check_health(status: &Status, fault: Option<FeedFault>) -> Result<(), String> {
     if let (Phase::Live | Phase::Standby, Some(feed)) = (status.phase, &status.feed) {
-        check_feed(&FeedSummary {
-            is_picture_frozen: is_picture_frozen || feed.is_picture_frozen,
-            ..*feed
-        })?;
+        check_feed(feed, fault)?;
     }
     match (status.phase, status.base_age_ms) {
         (Phase::Ended | Phase::Standby, _) => Ok(()),
@@ -65,14 +67,15 @@ pub(super) fn check_health(status: &Status, is_picture_frozen: bool) -> Result<(
     }
 }
 
-fn check_feed(feed: &FeedSummary) -> Result<(), String> {
+fn check_feed(feed: &FeedSummary, fault: Option<FeedFault>) -> Result<(), String> {
     match feed.delivered_layer_count {
         _ if feed.is_picture_frozen => {
             Err("the picture is frozen: the feed continues without new pictures".into())
         }
-        _ if feed.is_input_faulty => {
-            Err("the publisher's input has lost its sound or is damaged".into())
-        }
+        _ if feed.is_input_faulty => Err(fault.map_or_else(
+            || "the publisher's input has lost its sound or is damaged".into(),
+            |fault| fault.to_string(),
+        )),
         LAYER_COUNT.. => Ok(()),
         count => {
             Err(format!("the publisher's uplink carries only {count} of {LAYER_COUNT} layers"))
@@ -106,7 +109,7 @@ mod tests {
             {
                 let status =
                     Status { phase, base_age_ms: Some(0), feed: Some(feed), ..Status::default() };
-                let reason = check_health(&status, false).err();
+                let reason = check_health(&status, None).err();
                 assert_eq!(reason.is_some(), expected.is_some(), "{phase:?}: {feed:?}");
                 assert!(reason.zip(expected).is_none_or(|(reason, text)| reason.contains(text)));
             }
@@ -125,7 +128,7 @@ mod tests {
             (Phase::Ended, Some(60_000), Ok(())),
         ] {
             let status = Status { phase, base_age_ms, ..Status::default() };
-            assert_eq!(check_health(&status, false), expected.map_err(String::from), "{phase:?}");
+            assert_eq!(check_health(&status, None), expected.map_err(String::from), "{phase:?}");
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::NodeHandle;
 
 pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Response {
     let status = node.get_status().await;
-    let is_healthy = check_health(&status, node.is_picture_frozen()).is_ok();
+    let is_healthy = check_health(&status, None).is_ok();
     match format_metrics(node.get_role(), &status, is_healthy) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
@@ -24,6 +24,7 @@ fn format_metrics(role: Role, status: &Status, is_healthy: bool) -> Result<Strin
     metrics.add_sample("build_info", "The node's role and version.", &labels, 1.0)?;
     metrics.add_sample("healthy", "1 while /health succeeds.", &[], is_healthy.into())?;
     add_stream_metrics(&metrics, status)?;
+    add_feed_metrics(&metrics, status)?;
     add_link_metrics(&metrics, status)?;
     add_counters(&metrics, &status.counters)?;
     add_load_metrics(&metrics, &status.load)?;
@@ -55,6 +56,21 @@ fn add_stream_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
         metrics.add_sample(name, help, &[], count as f64)?;
     }
     Ok(())
+}
+
+#[rustfmt::skip]
+fn add_feed_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
+    let phase = serde_json::json!(status.phase);
+    metrics.add_sample("phase", "1 for the node's phase.", &[("phase", phase.as_str().unwrap_or_default())], 1.0)?;
+    let Some(feed) = status.feed else { return Ok(()) };
+    [
+        ("feed_epoch", "The live epoch, or 0.", feed.epoch.unwrap_or(0) as f64),
+        ("feed_takeovers_total", "Takeovers by this publisher, or changes of epoch at this origin.", feed.takeover_count as f64),
+        ("feed_layers", "Layers that the publisher's uplink delivers.", feed.delivered_layer_count as f64),
+        ("feed_priority", "The publisher's priority.", feed.priority.into()),
+    ]
+    .into_iter()
+    .try_for_each(|(name, help, value)| metrics.add_sample(name, help, &[], value))
 }
 
 #[rustfmt::skip]

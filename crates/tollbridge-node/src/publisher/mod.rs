@@ -12,6 +12,7 @@ use std::error::Error;
 use std::io;
 
 use pollster::block_on;
+use tollbridge_media::IngestStatus;
 use tollbridge_proto::stream::{ChunkHeader, Layout, SigningKey};
 use tollbridge_proto::{Duration, LAYER_COUNT};
 
@@ -49,6 +50,11 @@ pub trait ChunkSource: Send {
     /// health check then fails, and a healthy standby takes over.
     fn is_picture_frozen(&self) -> bool {
         false
+    }
+
+    /// Returns the state of the input, if the source has one. A fault counts like a frozen picture.
+    fn get_ingest_status(&self) -> Option<IngestStatus> {
+        None
     }
 }
 

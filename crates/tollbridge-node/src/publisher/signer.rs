@@ -114,13 +114,14 @@ impl<'a> Signer<'a> {
             true => SourceOutput::End,
             false => self.source.wait_for_output()?,
         };
-        self.node.set_picture_frozen(self.source.is_picture_frozen());
+        let ingest_status = self.source.get_ingest_status();
         let source = SourceState {
             has_chunk: matches!(output, SourceOutput::Chunk(..)),
             is_picture_frozen: self.source.is_picture_frozen(),
-            is_input_faulty: false,
+            is_input_faulty: ingest_status.as_ref().is_some_and(|status| status.fault.is_some()),
             priority: self.node.get_priority(),
         };
+        self.node.set_ingest_status(ingest_status);
         // The next request shows that the node has stopped.
         let _ = block_on(self.node.access_peer(move |peer, now| peer.record_source(now, source)));
         let schedule = self.publisher.schedule;
@@ -239,12 +240,13 @@ impl<'a> Signer<'a> {
 
     /// Waits until an origin has the end, if the broadcast ends with this publisher.
     fn finish_broadcast(&self) -> Result<(), PublishError> {
-        let deadline = read_clock() + END_TIMEOUT;
+        let (deadline, mut is_pending) = (read_clock() + END_TIMEOUT, false);
         loop {
             match block_on(self.node.get_signing_state()).map(|(now, state)| (now, state.end)) {
                 Ok((_, EndState::Confirmed)) => break,
                 Ok((now, EndState::Pending)) if now < deadline => {
-                    sleep_until(now + PENDING_POLL_INTERVAL)
+                    is_pending = true;
+                    sleep_until(now + PENDING_POLL_INTERVAL);
                 }
                 Ok((_, EndState::None))
                     if block_on(self.node.get_status()).phase != Phase::Unreachable =>
@@ -254,8 +256,8 @@ impl<'a> Signer<'a> {
                     );
                     return Ok(());
                 }
-                Err(NodeStopped) => return Ok(()),
-                Ok(_) => return Err(PublishError::Unreachable),
+                Err(NodeStopped) if !is_pending => return Ok(()),
+                _ => return Err(PublishError::Unreachable),
             }
         }
         // Origins may still request the last blocks, and those that lack the end learn it now.

@@ -371,6 +371,7 @@ impl SigningElection {
         answer: &FeedAnswer,
         clock: &mut StreamClock,
     ) {
+        let own = clock.get_report(now);
         match answer.clock {
             Some(report) if Some(report.timeline) != clock.get_timeline() => {
                 clock.adopt_preferred_timeline(now, asked_at, asked_at, &report);
@@ -382,7 +383,7 @@ impl SigningElection {
             _ => {}
         }
         if let Some(stream_time) = answer.audience_time
-            && clock.get_report(now).is_some_and(|own| !own.is_settled)
+            && own.is_some_and(|own| !own.is_settled && Some(own.timeline) == clock.get_timeline())
             && self.list_rivals(now).is_empty()
             && self.is_discovery_complete(now)
         {

@@ -10,7 +10,6 @@ mod candidacy;
 mod delivery_monitor;
 mod election;
 mod end;
-#[allow(dead_code)]
 mod epoch_filter;
 mod monitor;
 mod origin_table;
@@ -24,7 +23,6 @@ pub use candidacy::{DEFAULT_PRIORITY, Rank, RequestError, SourceState};
 pub use delivery_monitor::DeliveryMonitor;
 pub use election::{EndState, SigningElection, SigningPermission, SigningState};
 pub use end::EndReport;
-#[allow(unused_imports)]
 pub use epoch_filter::EpochFilter;
 pub use monitor::FeedMonitor;
 pub use selector::PublisherSelector;

@@ -10,9 +10,9 @@ use crate::{Duration, FeedSummary, Instant, StreamClock};
 /// Blocks that complete no base layer keep an epoch live for this long. A publisher whose uplink has
 /// slowed down needs most of it to notice, and a standby may share that uplink.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// A new timeline is settled once an origin has carried this many of its chunks. Viewers need the
-/// 2 s to find that origin, and none has played a chunk before.
-const SETTLING_CHUNK_COUNT: u32 = 10;
+/// A new timeline is settled once an origin has carried this many of its chunks. Viewers ping an
+/// origin more often, and with the default playout delay none has played a chunk before.
+const SETTLING_CHUNK_COUNT: u32 = 14;
 
 /// Follows one publisher until its epoch falls silent, a greater live epoch or a senior timeline
 /// appears, or its broadcast ends.

@@ -155,6 +155,53 @@ fn split_publishers_converge_after_the_heal() {
 }
 
 #[test]
+fn priority_fails_back_and_the_operator_overrides_it() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = stream.start_origin(0, "");
+    let slate = stream.start_publisher("--seed 1 --priority 0");
+    let viewer = stream.start_viewer("--max-layer 0");
+    let mut player = Player::read_digests(&viewer);
+    let mut line = player.read_until("a chunk plays", |line| line.skip.is_none());
+    let main = stream.start_publisher("--seed 2");
+    wait_for_phase(&main, Phase::Standby);
+    assert_eq!(main.send_request("POST", "/end", &[], "").status(), 409);
+    line = read_takeover(&mut player, line, 2);
+
+    assert_eq!(slate.send_request("POST", "/takeover", &[], "").status(), 200);
+    assert_eq!(slate.get_status().phase, Phase::Live);
+    read_takeover(&mut player, line, 1);
+    for (node, expected_lines) in [
+        (&main, ["tollbridge_phase{phase=\"standby\"} 1", "tollbridge_feed_takeovers_total 1"]),
+        (&origin, ["tollbridge_feed_priority 0", "tollbridge_feed_takeovers_total 2"]),
+    ] {
+        let metrics = node.get_text("/metrics").1;
+        assert!(expected_lines.iter().all(|line| metrics.contains(line)), "{metrics}");
+    }
+}
+
+#[test]
+fn end_is_accepted_only_by_an_origin_and_applies_after_an_outage() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let _origin = stream.start_origin(0, "");
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let mut first = start_publisher_behind_proxy(&stream, 0, &is_cut, 1);
+    wait_for_phase(&first, Phase::Live);
+    let mut second = stream.start_publisher("--seed 2");
+    let mut viewer = stream.start_viewer("--max-layer 0");
+    wait_for_phase(&second, Phase::Standby);
+    wait_for_phase(&viewer, Phase::Live);
+
+    is_cut.store(true, Ordering::Relaxed);
+    assert_eq!(first.send_request("POST", "/end", &[], "").status(), 504);
+    wait_for_phase(&second, Phase::Live);
+    is_cut.store(false, Ordering::Relaxed);
+    assert_eq!(first.send_request("POST", "/end", &[], "").status(), 202);
+    for node in [&mut first, &mut second, &mut viewer] {
+        assert!(node.wait_for_exit().success());
+    }
+}
+
+#[test]
 fn restarted_publisher_takes_the_clock_from_the_origin() {
     let stream = Stream::create(&["127.0.0.1"], "");
     write_state(&stream, "hour.state", 3_600_000_000);
