@@ -14,14 +14,15 @@ mod placement;
 mod plan;
 pub mod records;
 pub mod scenario;
+pub mod trace;
 
 pub use address::{LinkId, PEER_PORT};
 pub use driver::{
     Action, ActionKind, Driver, EmptySelectionError, Host, Ranking, TrueState, convert_seconds,
 };
 pub use fault::{Fault, falsify_report};
-pub use link::{Link, LinkCounters, LinkSettings, UNLIMITED_RATE};
+pub use link::{Link, LinkCounters, LinkMode, LinkSettings, UNLIMITED_RATE};
 pub use nat::{MAPPING_TIMEOUT, Nat};
 pub use placement::Placement;
-pub use plan::{CoreNetwork, LinkProfile, SeedPurpose, derive_seed};
+pub use plan::{CoreNetwork, LinkProfile, SeedPurpose, TraceChoice, derive_seed};
 pub use scenario::Scenario;

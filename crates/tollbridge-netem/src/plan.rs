@@ -2,12 +2,13 @@
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
-use tollbridge_proto::{Bitrate, Duration};
+use tollbridge_proto::{Bitrate, Duration, Instant};
 
 use crate::address::LinkId;
 use crate::link::{LinkSettings, UNLIMITED_RATE};
 use crate::records::NatKind;
-use crate::scenario::Scenario;
+use crate::scenario::{Direction, Range, Scenario};
+use crate::trace::{Trace, TraceCursor, TracePair};
 
 const ORIGIN_QUEUE_TIME: Duration = Duration::from_millis(50);
 const ORIGIN_DELAY: Duration = Duration::from_millis(1);
@@ -35,6 +36,10 @@ pub enum SeedPurpose {
     Peer,
     /// A peer's clock error.
     Clock,
+    /// The noise of a peer's arrival timestamps.
+    Timestamps,
+    /// A link's trace and its offset.
+    Trace,
 }
 
 /// Returns a seed that depends on `seed`, `purpose` and `index`.
@@ -72,15 +77,27 @@ impl LinkProfile {
         let class = &scenario.classes[class_index];
         let mut rng =
             Rng::with_seed(derive_seed(scenario.seed, SeedPurpose::Profile, link.0.into()));
+        let trace = TraceChoice::derive_for_link(scenario, link);
+        let draw_rate = |rng: &mut Rng, direction: Direction, kbps: Range| {
+            // The draw keeps the link's other values the same with and without traces.
+            let kbps = kbps.draw_log_uniform(rng);
+            let get_mean_kbps = |choice: &TraceChoice<'_>| {
+                choice.pair.get_traces()[direction as usize].get_mean_rate().as_kbps() as f64
+            };
+            convert_kbps(trace.as_ref().map_or(kbps, get_mean_kbps))
+        };
         let uplink = LinkSettings {
-            nominal_rate: convert_kbps(class.uplink_kbps.draw_log_uniform(&mut rng)),
-            queue_time: convert_millis(class.queue_ms),
+            nominal_rate: draw_rate(&mut rng, Direction::Up, class.uplink_kbps),
+            queue_time: convert_millis(class.queue_ms.unwrap_or_default()),
+            buffer_bytes: class.buffer_bytes,
             burst_bytes: class.burst_bytes,
             delay: convert_millis(class.delay_ms.draw_uniform(&mut rng)),
             jitter: convert_millis(class.jitter_ms),
             loss: class.loss,
+            loss_burst_packets: class.loss_burst_packets,
+            reorder: class.reorder,
         };
-        let nominal_rate = convert_kbps(class.downlink_kbps.draw_log_uniform(&mut rng));
+        let nominal_rate = draw_rate(&mut rng, Direction::Down, class.downlink_kbps);
         let nat_shares = [class.nat.open, class.nat.cone, class.nat.symmetric];
         let nat_index = find_share_index(nat_shares.into_iter(), rng.f64());
         Self {
@@ -103,13 +120,40 @@ impl LinkProfile {
         let uplink = LinkSettings {
             nominal_rate: uplink_rate,
             queue_time: ORIGIN_QUEUE_TIME,
-            burst_bytes: 0,
             delay: ORIGIN_DELAY,
-            jitter: Duration::ZERO,
-            loss: 0.0,
+            ..LinkSettings::default()
         };
         let downlink = LinkSettings { nominal_rate: UNLIMITED_RATE, ..uplink };
         Self { class_index: None, nat_kind: NatKind::Open, relay: true, uplink, downlink }
+    }
+}
+
+/// The traces that one link follows.
+#[derive(Debug, Clone, Copy)]
+pub struct TraceChoice<'a> {
+    /// One of the `traces` of the link's class.
+    pub pair: &'a TracePair,
+    /// The time in both traces at the publication of chunk 0.
+    pub offset: Duration,
+}
+
+impl<'a> TraceChoice<'a> {
+    /// Returns the choice of `link`, if its class has traces.
+    pub fn derive_for_link(scenario: &'a Scenario, link: LinkId) -> Option<Self> {
+        if link == LinkId::PUBLISHER || link.0 < scenario.origins.count {
+            return None;
+        }
+        let mut rng = Rng::with_seed(derive_seed(scenario.seed, SeedPurpose::Trace, link.0.into()));
+        let pair = rng.choice(&scenario.classes[get_class_index(scenario, link)].traces)?;
+        let [uplink_period, downlink_period] = pair.get_traces().each_ref().map(Trace::get_period);
+        let offset_micros = rng.u64(..uplink_period.max(downlink_period).as_micros());
+        Some(Self { pair, offset: Duration::from_micros(offset_micros) })
+    }
+
+    /// Returns the cursors of the uplink and the downlink, for a clock that starts with the run.
+    pub fn create_cursors(self) -> [TraceCursor; 2] {
+        let create_cursor = |trace: &Trace| trace.create_cursor(Instant::ZERO, self.offset);
+        self.pair.get_traces().each_ref().map(create_cursor)
     }
 }
 

@@ -15,11 +15,13 @@ const STANDARD: Variants = Variants {
     has_distant_viewers: false,
     has_misbehaving_peers: false,
     has_near_base_scarcity: false,
+    has_real_links: false,
 };
 const ALL_VARIANTS: Variants = Variants {
     has_distant_viewers: true,
     has_misbehaving_peers: true,
     has_near_base_scarcity: true,
+    has_real_links: false,
 };
 
 fn generate_samples(variants: Variants) -> Vec<Scenario> {
@@ -95,7 +97,7 @@ fn classes_follow_their_distribution() {
     let getters: [fn(&LinkClass) -> f64; 6] = [
         |class| class.uplink_kbps.maximum,
         |class| class.loss,
-        |class| class.queue_ms,
+        |class| class.queue_ms.unwrap(),
         |class| class.change_factor.map_or(1.0, |factor| factor.minimum),
         |class| class.nat.open,
         |class| class.nat.symmetric,

@@ -12,10 +12,7 @@ fn build_settings(kbps: u64) -> LinkSettings {
     LinkSettings {
         nominal_rate: Bitrate::from_kbps(kbps),
         queue_time: Duration::from_millis(200),
-        burst_bytes: 0,
-        delay: Duration::ZERO,
-        jitter: Duration::ZERO,
-        loss: 0.0,
+        ..LinkSettings::default()
     }
 }
 

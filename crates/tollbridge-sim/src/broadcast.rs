@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tollbridge_netem::records::{LayerDigest, LayoutRow, PeerRole, PublishedRow, RunRecords};
-use tollbridge_netem::{Action, LinkId, Scenario, SeedPurpose, derive_seed};
+use tollbridge_netem::{Action, LinkId, LinkProfile, Scenario, SeedPurpose, derive_seed};
 use tollbridge_proto::audience::{AudienceSummary, LayerRateController};
 use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
 use tollbridge_proto::stream::{
@@ -16,21 +16,22 @@ use tollbridge_proto::{
 };
 
 use crate::cpu::OriginCpu;
-use crate::{Options, SimulatedSuite, SimulationError};
+use crate::engine::RuntimeSetup;
+use crate::{Options, ReadTiming, SimulatedSuite, SimulationError};
 
 /// What a process gets at its start.
 pub struct PeerSetup {
     pub config: PeerConfig,
     pub seed: [u8; 32],
     pub clock_seed: u64,
-    /// `None` if the process takes no processor time.
-    pub cpu: Option<OriginCpu>,
+    pub runtime: RuntimeSetup,
 }
 
 pub struct Broadcast {
     seed: u64,
     mechanisms: Mechanisms,
     origin_cpu: Option<OriginCpu>,
+    read_timing: ReadTiming,
     descriptor: StreamDescriptor,
     signing_key: SigningKey,
     source: SyntheticSource<SimulatedSuite>,
@@ -75,8 +76,12 @@ impl Broadcast {
         Ok(Self {
             seed,
             mechanisms: options.mechanisms,
-            origin_cpu: (options.origin_costs)
-                .map(|costs| OriginCpu { costs, factor: scenario.origins.cpu_factor }),
+            origin_cpu: (options.origin_costs).map(|costs| OriginCpu {
+                costs,
+                factor: scenario.origins.cpu_factor,
+                worker_count: scenario.origins.handshake_workers,
+            }),
+            read_timing: options.read_timing,
             descriptor,
             signing_key,
             source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor),
@@ -89,13 +94,13 @@ impl Broadcast {
     }
 
     /// Returns the setup of the peer that `action` starts. An origin keeps its key across restarts.
-    pub fn build_peer_setup(&self, action: &Action) -> PeerSetup {
+    pub fn build_peer_setup(&self, action: &Action, profile: &LinkProfile) -> PeerSetup {
         let (role, key_number) = match action.state.role {
             PeerRole::Origin => (Role::Origin, action.state.link.0),
             PeerRole::Viewer => (Role::Viewer, action.state.peer),
         };
         let mut setup = self.build_setup(role, key_number, action.state.peer);
-        setup.config.limits.relay = action.row.relay;
+        setup.config.limits.relay = profile.relay;
         setup
     }
 
@@ -158,7 +163,14 @@ impl Broadcast {
             config,
             seed: derive_secret(self.seed, Secret::RandomSeed, peer_number),
             clock_seed: derive_seed(self.seed, SeedPurpose::Clock, peer_number.into()),
-            cpu: self.origin_cpu.filter(|_| role == Role::Origin),
+            runtime: match (role, self.origin_cpu) {
+                (Role::Origin, Some(cpu)) => RuntimeSetup::EventLoop(cpu),
+                (Role::Viewer, _) if self.read_timing != ReadTiming::default() => {
+                    let seed = derive_seed(self.seed, SeedPurpose::Timestamps, peer_number.into());
+                    RuntimeSetup::LateReader { timing: self.read_timing, seed }
+                }
+                _ => RuntimeSetup::Immediate,
+            },
         }
     }
 }

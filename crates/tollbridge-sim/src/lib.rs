@@ -30,6 +30,7 @@ mod simulation;
 mod suite;
 
 pub use cpu::CpuCosts;
+pub use engine::ReadTiming;
 pub use peer::SimulatedPeer;
 pub use simulation::{Options, Simulation, SimulationError};
 pub use suite::SimulatedSuite;

@@ -14,9 +14,6 @@ use crate::SimulatedSuite;
 /// the same name. A benchmark implements it to run another protocol on the same links.
 #[expect(missing_docs, reason = "`Peer` documents each method")]
 pub trait SimulatedPeer: Send + 'static {
-    /// Whether [`CpuCosts`](crate::CpuCosts) describe the origins. Otherwise they take no time.
-    const HAS_CPU_COSTS: bool = false;
-
     fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self;
     fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]);
     fn handle_timeout(&mut self, now: Instant);
@@ -39,8 +36,6 @@ pub trait SimulatedPeer: Send + 'static {
 }
 
 impl SimulatedPeer for Peer<SimulatedSuite> {
-    const HAS_CPU_COSTS: bool = true;
-
     fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self {
         Self::new(config, seed, now)
     }

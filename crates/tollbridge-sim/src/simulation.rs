@@ -6,7 +6,8 @@ use std::num::NonZero;
 use tollbridge_netem::records::{RunRecords, Runner};
 use tollbridge_netem::scenario::{KeyError, Operation};
 use tollbridge_netem::{
-    ActionKind, Driver, EmptySelectionError, Host, LinkId, Ranking, Scenario, TrueState,
+    ActionKind, Driver, EmptySelectionError, Host, LinkId, LinkProfile, Ranking, Scenario,
+    TrueState,
 };
 use tollbridge_proto::stream::{ChunkError, Epoch, LayoutError, get_chunk_time};
 use tollbridge_proto::{
@@ -15,7 +16,7 @@ use tollbridge_proto::{
 
 use crate::broadcast::Broadcast;
 use crate::engine::{Command, Engine, TICK};
-use crate::{CpuCosts, SimulatedPeer, SimulatedSuite};
+use crate::{CpuCosts, ReadTiming, SimulatedPeer, SimulatedSuite};
 
 /// The `busiest` selector counts the bytes of this much time.
 const BUSIEST_WINDOW: Duration = Duration::from_secs(5);
@@ -32,6 +33,8 @@ pub struct Options {
     pub adapt_layer_rates: bool,
     /// What an origin's work costs. With `None`, it takes no time.
     pub origin_costs: Option<CpuCosts>,
+    /// How the viewers read their sockets.
+    pub read_timing: ReadTiming,
 }
 
 impl Default for Options {
@@ -40,7 +43,8 @@ impl Default for Options {
             thread_count: std::thread::available_parallelism().map_or(1, NonZero::get),
             mechanisms: Mechanisms::default(),
             adapt_layer_rates: false,
-            origin_costs: None,
+            origin_costs: Some(CpuCosts::default()),
+            read_timing: ReadTiming::default(),
         }
     }
 }
@@ -296,7 +300,8 @@ impl<P: SimulatedPeer> Simulation<P> {
             self.records.timeline.push(action.row.clone());
             let (time, link) = (action.time, action.state.link);
             let command = if action.kind == ActionKind::Start {
-                let setup = self.broadcast.build_peer_setup(&action);
+                let profile = LinkProfile::derive_for_link(&self.scenario, link);
+                let setup = self.broadcast.build_peer_setup(&action, &profile);
                 Command::Start(Box::new(setup), Some(Box::new(action)))
             } else {
                 Command::Apply(Box::new(action))

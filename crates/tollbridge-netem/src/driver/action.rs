@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use tollbridge_proto::{Bitrate, Instant};
 
 use crate::records::{PeerRole, PeerState, TimelineRow};
-use crate::{Fault, LinkId};
+use crate::{Fault, LinkId, LinkMode};
 
 /// One change to one peer. Each action is one row of the timeline.
 #[derive(Debug, Clone, PartialEq)]
@@ -34,7 +34,7 @@ pub enum ActionKind {
     Pause,
     /// Continue the process (SIGCONT).
     Resume,
-    /// Change the uplink and downlink capacities.
+    /// Change the uplink and downlink capacities, or their modes.
     SetCapacity,
     /// Change the side. Packets pass only between peers on the same side, and to and from the
     /// publisher.
@@ -62,10 +62,12 @@ pub struct TrueState {
     pub side: u32,
     /// Its public address. A NAT replaces the port.
     pub address: SocketAddrV4,
-    /// The uplink capacity.
+    /// The uplink capacity. Of a link that follows a trace, it is the mean of the current second.
     pub uplink: Bitrate,
     /// The downlink capacity.
     pub downlink: Bitrate,
+    /// How the uplink and the downlink provide those capacities.
+    pub modes: [LinkMode; 2],
 }
 
 impl TrueState {

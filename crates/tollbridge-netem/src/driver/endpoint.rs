@@ -4,18 +4,14 @@ use fastrand::Rng;
 use smol_str::SmolStr;
 use tollbridge_proto::{Duration, Instant};
 
+use super::recorded_link::RecordedLink;
 use super::{Action, ActionKind, TrueState};
 use crate::plan::convert_kbps;
 use crate::records::{PeerRole, PeerState, TimelineRow};
-use crate::scenario::Range;
-use crate::{Fault, LinkId, LinkProfile, Scenario, SeedPurpose, derive_seed};
-
-/// Indexes the pairs of values that a link has for its two directions.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Direction {
-    Up = 0,
-    Down = 1,
-}
+use crate::scenario::{Direction, Range};
+use crate::{
+    Fault, LinkId, LinkMode, LinkProfile, Scenario, SeedPurpose, TraceChoice, derive_seed,
+};
 
 /// A temporary change. Effects may overlap, and apply in the order of their start.
 #[derive(Debug, Clone, Copy)]
@@ -25,6 +21,7 @@ pub enum Effect {
     Side(u32),
     ScaleFactors([f64; 2]),
     PinnedKbps([Option<f64>; 2]),
+    CrossTraffic(Direction),
 }
 
 #[derive(Debug)]
@@ -34,6 +31,7 @@ pub struct Endpoint {
     pub is_alive: bool,
     pub rebind_count: u32,
     pub profile: LinkProfile,
+    pub recorded_link: Option<RecordedLink>,
     class_name: SmolStr,
     change_interval_s: Option<Range>,
     change_factor: Option<Range>,
@@ -47,15 +45,18 @@ impl Endpoint {
     pub fn new(scenario: &Scenario, link: LinkId) -> Self {
         let profile = LinkProfile::derive_for_link(scenario, link);
         let class = profile.class_index.map(|index| &scenario.classes[index]);
+        let changing_class = class.filter(|class| class.traces.is_empty());
+        let trace = TraceChoice::derive_for_link(scenario, link);
         let mut endpoint = Self {
             link,
             peer: link.0,
             is_alive: true,
             rebind_count: 0,
             profile,
+            recorded_link: trace.map(|trace| RecordedLink::new(trace.create_cursors())),
             class_name: class.map_or("origin", |class| &class.name).into(),
-            change_interval_s: class.and_then(|class| class.change_interval_s),
-            change_factor: class.and_then(|class| class.change_factor),
+            change_interval_s: changing_class.and_then(|class| class.change_interval_s),
+            change_factor: changing_class.and_then(|class| class.change_factor),
             factors: [1.0; 2],
             rng: Rng::with_seed(derive_seed(scenario.seed, SeedPurpose::Capacity, link.0.into())),
             effects: Vec::new(),
@@ -91,15 +92,26 @@ impl Endpoint {
 
     pub fn get_state(&self) -> TrueState {
         let nominal_rates = [self.profile.uplink.nominal_rate, self.profile.downlink.nominal_rate];
-        let mut kbps = [0, 1].map(|i| nominal_rates[i].as_kbps() as f64 * self.factors[i]);
+        let trace_rates = self.recorded_link.as_ref().and_then(RecordedLink::get_rates);
+        let rates = trace_rates.unwrap_or(nominal_rates);
+        let mut kbps = [0, 1].map(|i| rates[i].as_kbps() as f64 * self.factors[i]);
+        let mut trace_factors = [trace_rates.map(|_| 1.0); 2];
+        let mut has_cross_traffic = [false; 2];
         let (mut is_paused, mut fault, mut side) = (false, None, 0);
         for &(_, effect) in &self.effects {
             match effect {
                 Effect::Pause => is_paused = true,
                 Effect::Fault(value) => fault = Some(value),
                 Effect::Side(value) => side = value,
-                Effect::ScaleFactors(factors) => kbps = [0, 1].map(|i| kbps[i] * factors[i]),
-                Effect::PinnedKbps(pins) => kbps = [0, 1].map(|i| pins[i].unwrap_or(kbps[i])),
+                Effect::ScaleFactors(factors) => {
+                    kbps = [0, 1].map(|i| kbps[i] * factors[i]);
+                    trace_factors = [0, 1].map(|i| Some(trace_factors[i]? * factors[i]));
+                }
+                Effect::PinnedKbps(pins) => {
+                    kbps = [0, 1].map(|i| pins[i].unwrap_or(kbps[i]));
+                    trace_factors = [0, 1].map(|i| trace_factors[i].filter(|_| pins[i].is_none()));
+                }
+                Effect::CrossTraffic(direction) => has_cross_traffic[direction as usize] = true,
             }
         }
         let process = match (self.is_alive, is_paused, fault) {
@@ -119,22 +131,25 @@ impl Endpoint {
             address: self.link.get_address(self.rebind_count),
             uplink: convert_kbps(kbps[0]),
             downlink: convert_kbps(kbps[1]),
+            modes: [0, 1].map(|i| LinkMode::new(trace_factors[i], has_cross_traffic[i])),
         }
     }
 
     pub fn build_action(&self, time: Instant, kind: ActionKind) -> Action {
         let state = self.get_state();
+        // Relaying yields to a bulk upload, and a bulk download is entitled to half the link.
+        let [has_upload, has_download] = state.modes.map(LinkMode::has_cross_traffic);
         let row = TimelineRow {
             time_s: (time - Instant::ZERO).as_secs_f64(),
             peer: state.peer,
             role: state.role,
             class: self.class_name.clone(),
             nat: self.profile.nat_kind,
-            relay: self.profile.relay,
+            relay: self.profile.relay && !has_upload,
             state: state.process,
             side: state.side,
             uplink_kbps: state.uplink.as_kbps() as f64,
-            downlink_kbps: state.downlink.as_kbps() as f64,
+            downlink_kbps: state.downlink.as_kbps().div_ceil(1 + u64::from(has_download)) as f64,
         };
         Action { time, kind, state, row }
     }
@@ -145,7 +160,10 @@ pub fn list_changes(old: &TrueState, new: &TrueState) -> impl Iterator<Item = Ac
     let changes = [
         (old.is_running() && !new.is_running(), ActionKind::Pause),
         (!old.is_running() && new.is_running(), ActionKind::Resume),
-        ((old.uplink, old.downlink) != (new.uplink, new.downlink), ActionKind::SetCapacity),
+        (
+            (old.uplink, old.downlink, old.modes) != (new.uplink, new.downlink, new.modes),
+            ActionKind::SetCapacity,
+        ),
         (old.side != new.side, ActionKind::SetSide),
         (old.address != new.address, ActionKind::Rebind),
         (old.fault != new.fault, ActionKind::SetFault),

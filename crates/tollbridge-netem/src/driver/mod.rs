@@ -3,6 +3,7 @@
 mod action;
 mod endpoint;
 mod events;
+mod recorded_link;
 mod selection;
 
 use std::collections::BTreeMap;
@@ -11,10 +12,10 @@ use fastrand::Rng;
 use tollbridge_proto::{Duration, Instant};
 
 pub use action::{Action, ActionKind, TrueState};
-use endpoint::{Direction, Effect, Endpoint, list_changes};
+use endpoint::{Effect, Endpoint, list_changes};
 pub use selection::Ranking;
 
-use crate::scenario::{EventKind, Operation};
+use crate::scenario::{Direction, EventKind, Operation};
 use crate::{LinkId, Placement, Scenario};
 
 /// One machine's place in a run. [`Placement`] says which links it runs.
@@ -69,6 +70,7 @@ enum Task {
     Join(LinkId),
     Restart(LinkId),
     Redraw(LinkId, Direction),
+    FollowTrace(LinkId),
     ExpireEffects(LinkId),
     StartEvent { event_index: usize },
     Churn { event_index: usize, rng: Rng },
@@ -140,6 +142,7 @@ impl Driver {
                 Task::Join(link) => self.start_endpoint(time, link),
                 Task::Restart(link) => self.restart_peer(time, link),
                 Task::Redraw(link, direction) => self.redraw_capacity(time, link, direction),
+                Task::FollowTrace(link) => self.follow_trace(time, link),
                 Task::ExpireEffects(link) => {
                     self.update_endpoint(time, link, |endpoint| endpoint.expire_effects(time));
                 }
@@ -204,6 +207,10 @@ impl Driver {
                 self.schedule_task(time + interval, Task::Redraw(link, direction));
             }
         }
+        if let Some(recorded_link) = &mut endpoint.recorded_link {
+            let end = self.schedule_trace_interval(time, link);
+            recorded_link.start_interval(time, end, self.is_steady(time));
+        }
         self.endpoints.insert(link, endpoint);
         self.emit_action(time, link, ActionKind::Start);
     }
@@ -224,6 +231,25 @@ impl Driver {
         if !self.is_steady(time) {
             self.update_endpoint(time, link, |endpoint| endpoint.redraw_factor(direction));
         }
+    }
+
+    fn follow_trace(&mut self, time: Instant, link: LinkId) {
+        if !self.endpoints.contains_key(&link) {
+            return;
+        }
+        let (end, is_steady) = (self.schedule_trace_interval(time, link), self.is_steady(time));
+        self.update_endpoint(time, link, |endpoint| {
+            if let Some(recorded_link) = &mut endpoint.recorded_link {
+                recorded_link.start_interval(time, end, is_steady);
+            }
+        });
+    }
+
+    /// Schedules the end of the interval of `link`'s trace that begins at `time`, and returns it.
+    fn schedule_trace_interval(&mut self, time: Instant, link: LinkId) -> Instant {
+        let end = recorded_link::get_interval_end(&self.scenario, time);
+        self.schedule_task(end, Task::FollowTrace(link));
+        end
     }
 
     /// Emits an action only for a real change: a steady period is one without timeline rows.
@@ -262,6 +288,9 @@ impl Driver {
             Operation::Pause { duration_s } => (duration_s, Effect::Pause),
             Operation::Partition { duration_s, .. } => (duration_s, Effect::Side(side)),
             Operation::Misbehave { duration_s, fault } => (duration_s, Effect::Fault(fault)),
+            Operation::CrossTraffic { duration_s, direction } => {
+                (duration_s, Effect::CrossTraffic(direction))
+            }
             Operation::ScaleLink { duration_s, uplink_factor, downlink_factor } => {
                 (duration_s, Effect::ScaleFactors([uplink_factor, downlink_factor]))
             }

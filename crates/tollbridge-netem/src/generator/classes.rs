@@ -127,7 +127,11 @@ impl Technology {
             delay_ms: self.delay_ms.into(),
             jitter_ms: (self.max_jitter_ms * random.draw_uniform([0.3, 1.0])).ceil(),
             loss: round_decimals(self.max_loss * random.draw_uniform([0.2, 1.0]), 5),
-            queue_ms: random.draw_integer(self.queue_ms.clone()).into(),
+            queue_ms: Some(random.draw_integer(self.queue_ms.clone()).into()),
+            buffer_bytes: None,
+            loss_burst_packets: 1.0,
+            reorder: 0.0,
+            traces: Vec::new(),
             burst_bytes: match self.burst_bytes {
                 [] => 0,
                 depths => random.choose_item(depths),

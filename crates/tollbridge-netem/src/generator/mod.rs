@@ -6,17 +6,26 @@
 mod classes;
 mod events;
 mod random;
+mod real_links;
+mod traces;
 mod variants;
 
 use tollbridge_proto::LAYER_COUNT;
+use tollbridge_proto::session::MAX_WORKER_COUNT;
 
 use crate::Scenario;
 use crate::scenario::Origins;
 use random::{Random, round_decimals};
+pub use traces::generate_traces;
 pub use variants::Variants;
 
 const VIEWER_COUNT: u32 = 40_000;
-const ORIGINS: Origins = Origins { count: 10, uplink_kbps: 1_000_000.0, cpu_factor: 1.0 };
+const ORIGINS: Origins = Origins {
+    count: 10,
+    uplink_kbps: 1_000_000.0,
+    cpu_factor: 1.0,
+    handshake_workers: MAX_WORKER_COUNT,
+};
 const PLAYOUT_DELAY_MS: u64 = 3000;
 const DEFAULT_LAYER_KBPS: [u32; LAYER_COUNT] = [300, 700, 1400, 2600, 4500];
 const DEFAULT_LAYER_PROBABILITY: f64 = 0.4;

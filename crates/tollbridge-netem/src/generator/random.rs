@@ -24,6 +24,15 @@ impl Random {
         minimum + (maximum - minimum) * self.draw_unit()
     }
 
+    pub fn draw_log_uniform(&mut self, range: [f64; 2]) -> f64 {
+        self.draw_uniform(range.map(f64::ln)).exp()
+    }
+
+    /// Returns a value of the exponential distribution with mean 1.
+    pub fn draw_exponential(&mut self) -> f64 {
+        -(1.0 - self.draw_unit()).ln()
+    }
+
     /// Rejection sampling makes every value of `range` equally likely.
     pub fn draw_integer(&mut self, range: RangeInclusive<u32>) -> u32 {
         let value_count = range.end() - range.start() + 1;

@@ -3,6 +3,7 @@
 use super::classes::{TECHNOLOGY_COUNT, normalize_shares};
 use super::events::{LAST_CHANGE_S, build_selector};
 use super::random::{Random, round_decimals};
+use super::real_links::add_real_links;
 use crate::records::convert_to_payload_kbps;
 use crate::scenario::{
     Amount, Event, EventKind, LinkClass, MISBEHAVIOUR_MODES, Operation, Range, Select,
@@ -30,6 +31,8 @@ pub struct Variants {
     pub has_misbehaving_peers: bool,
     /// Lowers the uplink supply to little more than everyone's base layer.
     pub has_near_base_scarcity: bool,
+    /// Adds cellular traces, buffers of fixed size, burst loss, reordering and cross traffic.
+    pub has_real_links: bool,
 }
 
 impl Variants {
@@ -42,6 +45,9 @@ impl Variants {
         }
         if self.has_near_base_scarcity {
             reduce_supply(scenario, &mut Random::new(&[seed, 3]));
+        }
+        if self.has_real_links {
+            add_real_links(scenario, &mut Random::new(&[seed, 4]));
         }
     }
 }

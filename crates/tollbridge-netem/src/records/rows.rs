@@ -239,13 +239,17 @@ pub struct OriginLoadRow {
     pub peer: u32,
     /// Busy time of the event loop's thread over the interval, from 0 to 1.
     pub loop_cpu_share: f32,
+    /// The same for the mean of the send threads. Only the simulator measures it.
+    pub sender_cpu_share: f32,
     /// The same for the mean of the handshake workers.
     pub worker_cpu_share: f32,
     /// Datagrams that reached the socket.
     pub datagram_count: u64,
     /// Of those, the ones that were dropped at its full buffer.
     pub socket_drop_count: u64,
-    /// The longest time that a datagram waited in the socket.
+    /// The ones that the origin read, and dropped for their age or for lack of room.
+    pub inbox_drop_count: u64,
+    /// The longest time that a datagram waited before it was handled.
     pub max_wait_ms: u64,
     /// Key exchanges.
     pub handshake_count: u64,

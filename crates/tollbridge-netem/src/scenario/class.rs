@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::validation::{
     FACTOR_BOUNDS, KeyError, MAX_KBPS, MAX_SECONDS, check_between, check_condition, check_unit_sum,
 };
+use super::{get_one, is_one};
+use crate::trace::TracePair;
 
 /// A kind of access link, and its share of the audience.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -15,18 +17,31 @@ pub struct LinkClass {
     pub name: String,
     /// The share of viewers.
     pub share: f64,
-    /// Nominal downlink rate, drawn log-uniformly per viewer.
+    /// Nominal downlink rate, drawn log-uniformly per viewer. Required without `traces`.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub downlink_kbps: Range,
-    /// Nominal uplink rate, drawn log-uniformly per viewer.
+    /// Nominal uplink rate, drawn log-uniformly per viewer. Required without `traces`.
+    #[serde(default, skip_serializing_if = "is_default")]
     pub uplink_kbps: Range,
+    /// Each viewer follows one of these, in place of the rates and the `change_` keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub traces: Vec<TracePair>,
     /// One-way delay of each direction, drawn uniformly per viewer.
     pub delay_ms: Range,
     /// The largest extra delay of a packet.
     pub jitter_ms: f64,
     /// Probability that a packet is lost, in each direction.
     pub loss: f64,
-    /// Size of the drop-tail queue at the nominal rate.
-    pub queue_ms: f64,
+    /// Mean length of a run of lost packets. With 1, losses are independent.
+    #[serde(default = "get_one", skip_serializing_if = "is_one")]
+    pub loss_burst_packets: f64,
+    /// Probability that a packet is held for up to 10 ms, during which later ones pass it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reorder: f64,
+    /// Size of the drop-tail queue at the nominal rate. Required without `buffer_bytes`.
+    pub queue_ms: Option<f64>,
+    /// Size of the queue at any rate, in place of `queue_ms`.
+    pub buffer_bytes: Option<u32>,
     /// Depth of the token bucket; 0 serializes every packet.
     #[serde(default)]
     pub burst_bytes: u32,
@@ -55,7 +70,7 @@ pub struct NatShares {
 }
 
 /// A closed interval, written `[minimum, maximum]`.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<f64>", into = "[f64; 2]")]
 pub struct Range {
     /// The lower bound.
@@ -109,12 +124,29 @@ impl LinkClass {
     pub(super) fn validate_values(&self) -> Result<(), KeyError> {
         check_condition("name", !self.name.is_empty(), || "must not be empty".to_owned())?;
         check_between("share", self.share, 0.0, 1.0)?;
-        self.downlink_kbps.check_bounds("downlink_kbps", 1.0, MAX_KBPS)?;
-        self.uplink_kbps.check_bounds("uplink_kbps", 1.0, MAX_KBPS)?;
+        for (key, kbps) in
+            [("downlink_kbps", self.downlink_kbps), ("uplink_kbps", self.uplink_kbps)]
+        {
+            if is_default(&kbps) {
+                check_condition(key, !self.traces.is_empty(), || {
+                    "is required without traces, and must be positive".to_owned()
+                })?;
+            } else {
+                kbps.check_bounds(key, 1.0, MAX_KBPS)?;
+            }
+        }
         self.delay_ms.check_bounds("delay_ms", 0.0, 10_000.0)?;
         check_between("jitter_ms", self.jitter_ms, 0.0, 10_000.0)?;
         check_between("loss", self.loss, 0.0, 1.0)?;
-        check_between("queue_ms", self.queue_ms, 0.0, 60_000.0)?;
+        check_between("loss_burst_packets", self.loss_burst_packets, 1.0, 10_000.0)?;
+        check_between("reorder", self.reorder, 0.0, 1.0)?;
+        check_condition(
+            "queue_ms",
+            self.queue_ms.is_some() || self.buffer_bytes.is_some(),
+            || "is required without buffer_bytes".to_owned(),
+        )?;
+        check_between("queue_ms", self.queue_ms.unwrap_or(0.0), 0.0, 60_000.0)?;
+        check_between("buffer_bytes", self.buffer_bytes.unwrap_or(1).into(), 1.0, 1e9)?;
         if let Some(interval) = self.change_interval_s {
             interval.check_bounds("change_interval_s", 0.01, MAX_SECONDS)?;
             check_condition("change_factor", self.change_factor.is_some(), || {
@@ -134,6 +166,10 @@ impl LinkClass {
 
 fn get_open_shares() -> NatShares {
     NatShares { open: 1.0, ..NatShares::default() }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 fn get_true() -> bool {

@@ -89,6 +89,18 @@ pub enum Operation {
     Rebind,
     /// Misbehaves inside valid sessions.
     Misbehave { duration_s: f64, fault: Fault },
+    /// Shares one queue with a loss-based bulk flow.
+    CrossTraffic { duration_s: f64, direction: Direction },
+}
+
+/// A direction of an access link. It indexes the pairs of values that a link has for both.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// From the peer.
+    Up = 0,
+    /// To the peer.
+    Down = 1,
 }
 
 /// Picks peers from those that run.
@@ -210,11 +222,15 @@ impl EventKeys {
             "misbehave" => {
                 Operation::Misbehave { duration_s: self.take_duration()?, fault: self.take_mode()? }
             }
+            "cross_traffic" => Operation::CrossTraffic {
+                duration_s: self.take_duration()?,
+                direction: self.take_required("direction")?,
+            },
             _ => {
                 return Err(format!(
                     "key `action`: unknown value `{action}`, expected join, churn, leave, crash, \
                      restart, pause, partition, scale_link, set_link, steady, rebind, corrupt, \
-                     misbehave or crash_host"
+                     misbehave, cross_traffic or crash_host"
                 ));
             }
         })
@@ -266,6 +282,12 @@ impl Event {
                 check_condition("select", is_valid, || {
                     "must pick viewers for `rebind`: an origin's address is fixed".to_owned()
                 })?;
+                let is_valid = selector.select != Select::Origins
+                    || !matches!(operation, Operation::CrossTraffic { .. });
+                check_condition("select", is_valid, || {
+                    "must pick viewers for `cross_traffic`: an origin has its link to itself"
+                        .to_owned()
+                })?;
                 operation.validate_values(scenario)
             }
         }
@@ -295,6 +317,7 @@ impl Operation {
             Self::Leave | Self::Crash | Self::Rebind => Ok(()),
             Self::Restart { duration_s }
             | Self::Pause { duration_s }
+            | Self::CrossTraffic { duration_s, .. }
             | Self::Misbehave { duration_s, .. } => check_duration(duration_s),
             Self::Partition { duration_s, origin_count } => {
                 let max_count = scenario.origins.count.into();

@@ -12,10 +12,13 @@ use std::path::{Path, PathBuf};
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
+use tollbridge_proto::session::MAX_WORKER_COUNT;
 use tollbridge_proto::{CHUNK_DURATION, Instant, LAYER_COUNT};
 
 pub use class::{LinkClass, NatShares, Range};
-pub use event::{Amount, Event, EventKind, MISBEHAVIOUR_MODES, Operation, Select, Selector};
+pub use event::{
+    Amount, Direction, Event, EventKind, MISBEHAVIOUR_MODES, Operation, Select, Selector,
+};
 pub use validation::KeyError;
 use validation::{
     FACTOR_BOUNDS, MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition,
@@ -77,6 +80,19 @@ pub struct Origins {
     /// the simulator applies it.
     #[serde(default = "get_one", skip_serializing_if = "is_one")]
     pub cpu_factor: f64,
+    /// The threads of each that run key exchanges. Only the simulator applies it.
+    #[serde(default = "get_max_worker_count", skip_serializing_if = "is_max_worker_count")]
+    pub handshake_workers: u32,
+}
+
+impl Origins {
+    fn validate_values(&self) -> Result<(), KeyError> {
+        check_between("origins.count", self.count.into(), 1.0, 255.0)?;
+        check_between("origins.uplink_kbps", self.uplink_kbps, 1.0, MAX_KBPS)?;
+        check_between("origins.cpu_factor", self.cpu_factor, FACTOR_BOUNDS.0, FACTOR_BOUNDS.1)?;
+        let worker_count = self.handshake_workers.into();
+        check_between("origins.handshake_workers", worker_count, 1.0, MAX_WORKER_COUNT.into())
+    }
 }
 
 /// Why a scenario's text was refused.
@@ -122,11 +138,16 @@ impl Scenario {
     pub fn load_file(path: &Path) -> Result<Self, LoadError> {
         let text = read_bounded_text(path)
             .map_err(|cause| LoadError::Read { path: path.to_owned(), cause })?;
-        Self::parse_text(&text).map_err(|cause| LoadError::Parse { path: path.to_owned(), cause })
+        Self::parse_in_directory(&text, path.parent().unwrap_or(Path::new("")))
+            .map_err(|cause| LoadError::Parse { path: path.to_owned(), cause })
     }
 
-    /// Parses and validates the TOML in `text`.
+    /// Parses and validates the TOML in `text`. Its paths are relative to the working directory.
     pub fn parse_text(text: &str) -> Result<Self, ParseError> {
+        Self::parse_in_directory(text, Path::new(""))
+    }
+
+    fn parse_in_directory(text: &str, directory: &Path) -> Result<Self, ParseError> {
         let convert_error = |key_prefix: &str, error: &toml::de::Error| {
             let offset = error.span().map_or(0, |span| span.start);
             let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
@@ -134,9 +155,17 @@ impl Scenario {
         };
         let document =
             toml::Deserializer::parse(text).map_err(|error| convert_error("", &error))?;
-        let scenario: Self = serde_path_to_error::deserialize(document)
+        let mut scenario: Self = serde_path_to_error::deserialize(document)
             .map_err(|error| convert_error(&format_key_prefix(error.path()), error.inner()))?;
         scenario.validate_values()?;
+        for (index, class) in scenario.classes.iter_mut().enumerate() {
+            class.traces.iter_mut().try_for_each(|pair| pair.load_traces(directory)).map_err(
+                |cause| {
+                    let cause = format!("cannot be loaded: {cause}");
+                    KeyError { key: "traces".to_owned(), cause }.prepend_table("class", index)
+                },
+            )?;
+        }
         Ok(scenario)
     }
 
@@ -193,10 +222,7 @@ impl Scenario {
         check_between("viewers", self.viewers.into(), 1.0, MAX_VIEWER_COUNT.into())?;
         self.validate_stream()?;
         self.core_delay_ms.check_bounds("core_delay_ms", 0.0, 10_000.0)?;
-        check_between("origins.count", self.origins.count.into(), 1.0, 255.0)?;
-        check_between("origins.uplink_kbps", self.origins.uplink_kbps, 1.0, MAX_KBPS)?;
-        let (min_factor, max_factor) = FACTOR_BOUNDS;
-        check_between("origins.cpu_factor", self.origins.cpu_factor, min_factor, max_factor)?;
+        self.origins.validate_values()?;
         for (index, class) in self.classes.iter().enumerate() {
             let is_unique = self.classes[..index].iter().all(|other| other.name != class.name);
             check_condition("name", is_unique, || format!("repeats {:?}", class.name))
@@ -233,7 +259,7 @@ impl Scenario {
     }
 }
 
-fn read_bounded_text(path: &Path) -> io::Result<String> {
+pub(crate) fn read_bounded_text(path: &Path) -> io::Result<String> {
     let text = io::read_to_string(File::open(path)?.take(MAX_FILE_BYTES + 1))?;
     if text.len() as u64 > MAX_FILE_BYTES {
         return Err(io::Error::other(format!("larger than {MAX_FILE_BYTES} bytes")));
@@ -259,6 +285,14 @@ fn get_one() -> f64 {
 
 fn is_one(value: &f64) -> bool {
     *value == 1.0
+}
+
+fn get_max_worker_count() -> u32 {
+    MAX_WORKER_COUNT
+}
+
+fn is_max_worker_count(count: &u32) -> bool {
+    *count == MAX_WORKER_COUNT
 }
 
 fn get_default_playout_delay_ms() -> u64 {

@@ -49,6 +49,7 @@ fn describe_operation(operation: Operation) -> (&'static str, f64) {
         Operation::Partition { duration_s, .. } => ("partition", duration_s),
         Operation::ScaleLink { duration_s, .. } => ("scale_link", duration_s),
         Operation::SetLink { duration_s, .. } => ("set_link", duration_s),
+        Operation::CrossTraffic { duration_s, .. } => ("cross_traffic", duration_s),
         Operation::Misbehave { duration_s, fault: Fault::Corrupt } => ("corrupt", duration_s),
         Operation::Misbehave { duration_s, .. } => ("misbehave", duration_s),
     }

@@ -60,6 +60,10 @@ fn write_operation<M: SerializeMap>(table: &mut M, operation: &Operation) -> Res
             table.serialize_entry("downlink_kbps", downlink_kbps)?;
             duration_s
         }
+        Operation::CrossTraffic { duration_s, direction } => {
+            table.serialize_entry("direction", direction)?;
+            duration_s
+        }
         Operation::Misbehave { duration_s, fault } => {
             let mode = MISBEHAVIOUR_MODES.iter().find(|(_, other)| other == fault);
             table.serialize_entry("mode", &mode.map(|(name, _)| name))?;

@@ -104,6 +104,7 @@ impl Class {
             delay: Duration::from_millis(self.delay_ms),
             jitter: Duration::from_millis(self.jitter_ms),
             loss: self.loss,
+            ..LinkSettings::default()
         };
         (draw_link(self.uplink_kbps), draw_link(self.downlink_kbps))
     }

@@ -11,14 +11,20 @@ const MIN_TRANSPORT_BYTE: u8 = 0x80;
 /// and how the defaults were measured.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct CpuCosts {
-    /// Reading, authenticating and decoding one datagram.
+    /// Reading one datagram from the socket.
+    pub read_us: f64,
+    /// Authenticating and decoding it, or refusing its handshake.
     pub receive_us: f64,
-    /// One system call that sends a run of datagrams to one destination.
+    /// One system call that sends a run of datagrams to one destination, on a send thread.
     pub send_call_us: f64,
-    /// Building, sealing and sending one datagram of such a run.
+    /// Added to that call for each of its datagrams.
     pub send_datagram_us: f64,
-    /// The public-key operations of one handshake.
+    /// Building, sealing and queueing one datagram.
+    pub seal_us: f64,
+    /// The public-key operations of one handshake, on a worker.
     pub key_exchange_us: f64,
+    /// The rest of a handshake, on the event loop.
+    pub handshake_us: f64,
     /// One message of a kind that is not listed here.
     pub message_us: f64,
     /// One query for offers.
@@ -36,10 +42,13 @@ pub struct CpuCosts {
 impl Default for CpuCosts {
     fn default() -> Self {
         Self {
-            receive_us: 5.0,
+            read_us: 2.0,
+            receive_us: 3.0,
             send_call_us: 5.0,
-            send_datagram_us: 2.0,
+            send_datagram_us: 1.0,
+            seal_us: 1.0,
             key_exchange_us: 335.0,
+            handshake_us: 20.0,
             message_us: 1.0,
             query_us: 10.0,
             bids_us: 5.0,

@@ -1,115 +1,107 @@
 //! The event loop of `tollbridge-node`, behind a finite socket buffer, on a thread of finite speed.
+//!
+//! The stages follow `Node::run_once`. This loop wakes for every datagram and timer, so an origin
+//! with time to spare behaves like one whose work takes none.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use tollbridge_netem::LinkId;
 use tollbridge_netem::records::OriginLoadRow;
+use tollbridge_proto::inbox::{
+    INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, QueuedInput, get_send_slice,
+};
 use tollbridge_proto::link::Link;
-use tollbridge_proto::{Duration, Instant, Transmit};
+use tollbridge_proto::session::MAX_INITIATION_AGE;
+use tollbridge_proto::{Duration, Instant, Peer, Transmit};
 
+use super::OriginCpu;
 use super::costs::{CpuCosts, OriginSize};
+use super::socket::SocketBuffer;
 use super::thread::Thread;
-use crate::SimulatedPeer;
+use super::workers::{JOBS_PER_HANDSHAKE, Workers};
+use crate::SimulatedSuite;
 use crate::engine::Clock;
-use crate::suite::count_key_exchanges;
 
-/// The loop runs without delay until it owes this much work for viewers. One packet of a small run
-/// stands for many that are spread over time, so its cost must not hold up the next one.
-const MAX_UNPAID_WORK_S: f64 = 0.002;
-/// The limit of the time that this work takes, so that the smallest run still shows overload.
-const MAX_UNPAID_TIME_S: f64 = 0.1;
-/// Linux doubles the 4 MiB that the node requests, and charges about 832 bytes for a small datagram.
-const SOCKET_DATAGRAM_COUNT: f64 = 10_000.0;
-/// One iteration receives this many datagrams, and then sends for this long.
-const MAX_RECEIVE_COUNT: f64 = 256.0;
-const MAX_SEND_TIME_US: f64 = 500.0;
+/// The datagrams that one iteration reads from the socket.
+const MAX_READ_COUNT: f64 = 256.0;
+/// An iteration may send for this long, however little input it has had.
+const MIN_SEND_SLICE: Duration = Duration::from_micros(500);
 
-/// The processor of an origin.
-#[derive(Debug, Clone, Copy)]
-pub struct OriginCpu {
-    pub costs: CpuCosts,
-    /// The scenario's `origins.cpu_factor`.
-    pub factor: f64,
-}
+/// An origin has as many send threads as handshake workers, up to this number.
+const MAX_SEND_THREAD_COUNT: u32 = 2;
 
+type Origin = Peer<SimulatedSuite>;
+
+/// A part of an iteration. Each `end` is a value of [`EventLoop::get_elapsed`].
 #[derive(Debug, Clone, Copy)]
 enum Stage {
-    Receive,
-    Send,
+    Wake,
+    ReadSocket { read_count: f64, is_in_order: bool },
+    HandleInbox { end: Duration },
+    Send { end: Duration },
 }
 
-#[derive(Debug)]
-struct Datagram {
-    arrival: Instant,
-    source: SocketAddr,
-    bytes: Vec<u8>,
-}
-
-/// Runs one origin's state machine. All times are true times.
-#[derive(Debug)]
+/// Runs one origin's state machine. Its arguments are true times.
 pub struct EventLoop {
     cpu: OriginCpu,
     clock: Clock,
     thread: Thread,
-    max_unpaid_time: Duration,
+    workers: Workers,
+    /// The send threads, as one thread with the speed of all. The loop waits while they are behind.
+    senders: Thread,
+    socket: SocketBuffer,
+    inbox: Inbox,
     stage: Stage,
-    /// What the stages have used of their limits. An excess is carried to the next iteration.
-    receive_count: f64,
-    send_time_us: f64,
+    /// The work of this iteration so far.
+    elapsed_us: f64,
     /// The destination of the run of datagrams that one system call sends.
     destination: Option<SocketAddr>,
-    socket: VecDeque<Datagram>,
-    /// The sum of the weights of the datagrams in `socket`.
-    socket_weight: f64,
-    /// The latest time passed to the peer.
+    /// The latest time passed to the peer, on its own clock.
     peer_time: Instant,
     peer_timeout: Instant,
     next_tick: Instant,
     size: OriginSize,
-    /// The counts since `load_start`.
+    /// The counts since `load_start`, and the inbox's total of drops at that time.
     load: OriginLoadRow,
-    load_start: Instant,
+    load_start: (Instant, u64),
 }
 
 impl EventLoop {
-    pub fn new(now: Instant, cpu: OriginCpu, clock: Clock) -> Self {
+    pub fn new(now: Instant, cpu: OriginCpu, clock: Clock, peer: &mut Origin) -> Self {
+        peer.set_worker_count(cpu.worker_count);
+        peer.scale_handshake_budget(cpu.factor * f64::from(cpu.worker_count));
         Self {
             cpu,
             clock,
-            thread: Thread::default(),
-            max_unpaid_time: Duration::from_secs_f64(
-                (MAX_UNPAID_WORK_S / cpu.factor).min(MAX_UNPAID_TIME_S),
-            ),
-            stage: Stage::Receive,
-            receive_count: 0.0,
-            send_time_us: 0.0,
+            thread: Thread::new(cpu.factor),
+            workers: Workers::new(&cpu),
+            senders: Thread::new(cpu.factor),
+            socket: SocketBuffer::default(),
+            inbox: Inbox::new((INBOX_CAPACITY as f64 * cpu.factor) as usize),
+            stage: Stage::Wake,
+            elapsed_us: 0.0,
             destination: None,
-            socket: VecDeque::new(),
-            socket_weight: 0.0,
-            peer_time: now,
+            peer_time: clock.convert_to_local(now),
             peer_timeout: Instant::NEVER,
             next_tick: now,
             size: OriginSize::default(),
             load: OriginLoadRow::default(),
-            load_start: now,
+            load_start: (now, 0),
         }
     }
 
     /// Queues a datagram in the socket, or drops it if the socket is full.
-    pub fn push_datagram(&mut self, arrival: Instant, source: SocketAddr, bytes: &[u8]) {
+    pub fn push_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) {
+        let arrival = self.clock.convert_to_local(now);
+        let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
+        let is_queued = self.socket.push_datagram(input, self.cpu.get_weight(source));
         self.load.datagram_count += 1;
-        if self.socket_weight < SOCKET_DATAGRAM_COUNT {
-            self.socket_weight += self.get_weight(source);
-            self.socket.push_back(Datagram { arrival, source, bytes: bytes.to_vec() });
-        } else {
-            self.load.socket_drop_count += 1;
-        }
+        self.load.socket_drop_count += u64::from(!is_queued);
     }
 
-    /// Records that the peer was called at `now` from outside the loop.
-    pub fn advance_peer_time(&mut self, now: Instant) {
-        self.peer_time = now;
+    /// Returns the time to pass to the peer at `now`. No later datagram gets an earlier one.
+    pub fn advance_peer_time(&mut self, now: Instant) -> Instant {
+        self.peer_time = self.clock.convert_to_local(now);
+        self.peer_time
     }
 
     /// Runs `peer` until it has a datagram to send, which is appended to `buffer`. Returns `None`
@@ -117,28 +109,33 @@ impl EventLoop {
     pub fn poll_transmit(
         &mut self,
         now: Instant,
-        peer: &mut impl SimulatedPeer,
+        peer: &mut Origin,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        while self.get_resume_time(now).is_none() {
-            match self.stage {
-                Stage::Receive => self.run_receive(now, peer),
-                Stage::Send if self.send_time_us >= MAX_SEND_TIME_US => {
-                    self.send_time_us -= MAX_SEND_TIME_US;
-                    self.stage = Stage::Receive;
+        while self.get_resume_time() <= now {
+            self.stage = match self.stage {
+                Stage::Wake => {
+                    self.elapsed_us = 0.0;
+                    peer.set_overloaded(self.inbox.is_overloaded(self.clock.convert_to_local(now)));
+                    Stage::ReadSocket { read_count: 0.0, is_in_order: self.inbox.is_empty() }
                 }
-                Stage::Send => {
-                    self.peer_time = now;
-                    let transmit = peer.poll_transmit(self.clock.convert_to_local(now), buffer);
+                Stage::ReadSocket { read_count, is_in_order } => {
+                    self.read_datagram(now, peer, read_count, is_in_order)
+                }
+                Stage::HandleInbox { end } => self.handle_queued_input(now, peer, end),
+                Stage::Send { end } if self.get_elapsed() < end => {
+                    let transmit = peer.poll_transmit(self.advance_peer_time(now), buffer);
                     match &transmit {
                         Some(transmit) => self.charge_transmit(now, transmit.destination),
-                        None => (self.stage, self.send_time_us) = (Stage::Receive, 0.0),
+                        None => self.stage = Stage::Wake,
                     }
-                    if transmit.is_some() || self.socket.is_empty() {
+                    if transmit.is_some() || (self.socket.is_empty() && self.inbox.is_empty()) {
                         return transmit;
                     }
+                    Stage::Wake
                 }
-            }
+                Stage::Send { .. } => Stage::Wake,
+            };
         }
         None
     }
@@ -146,82 +143,131 @@ impl EventLoop {
     /// Takes the peer's next timeout, and returns when the loop must run next.
     pub fn arm_timer(&mut self, now: Instant, peer_timeout: Instant) -> Instant {
         self.peer_timeout = peer_timeout;
-        self.get_resume_time(now).unwrap_or(peer_timeout)
+        match self.get_resume_time() {
+            resume_time if resume_time > now => resume_time,
+            _ => peer_timeout.min(self.workers.get_next_result_time()).max(now),
+        }
     }
 
     /// Returns the load from the previous call until `now`, if any time has passed.
     pub fn take_load(&mut self, now: Instant, peer_number: u32) -> Option<OriginLoadRow> {
-        let interval = now - std::mem::replace(&mut self.load_start, now);
-        (interval > Duration::ZERO).then(|| OriginLoadRow {
+        let (start, start_drop_count) = self.load_start;
+        let interval_s = Some((now - start).as_secs_f64()).filter(|&seconds| seconds > 0.0)?;
+        let get_share = |busy_time: Duration| (busy_time.as_secs_f64() / interval_s) as f32;
+        let (worker_time, handshake_count) = self.workers.take_load(now);
+        self.load_start = (now, self.inbox.get_dropped_count());
+        Some(OriginLoadRow {
             time_s: (now - Instant::ZERO).as_secs_f64(),
             peer: peer_number,
-            loop_cpu_share: (self.thread.take_busy_time(now).as_secs_f64() / interval.as_secs_f64())
-                as f32,
+            loop_cpu_share: get_share(self.thread.take_busy_time(now)),
+            sender_cpu_share: get_share(self.senders.take_busy_time(now)),
+            worker_cpu_share: get_share(worker_time),
+            inbox_drop_count: self.inbox.get_dropped_count() - start_drop_count,
+            handshake_count,
             ..std::mem::take(&mut self.load)
         })
     }
 
-    /// Returns when the thread may continue, if that is after `now`.
-    fn get_resume_time(&self, now: Instant) -> Option<Instant> {
-        Some(self.thread.get_idle_time() - self.max_unpaid_time).filter(|&time| time > now)
+    fn get_resume_time(&self) -> Instant {
+        self.thread.get_resume_time().max(self.senders.get_resume_time())
     }
 
-    /// Handles the next datagram, or ends the stage with the timers.
-    fn run_receive(&mut self, now: Instant, peer: &mut impl SimulatedPeer) {
-        if self.receive_count < MAX_RECEIVE_COUNT
-            && let Some(datagram) = self.socket.pop_front()
-        {
-            return self.handle_datagram(now, peer, datagram);
-        }
-        self.receive_count = (self.receive_count - MAX_RECEIVE_COUNT).max(0.0);
+    fn get_elapsed(&self) -> Duration {
+        Duration::from_micros(self.elapsed_us as u64)
+    }
+
+    fn charge_work(&mut self, now: Instant, cost_us: f64) {
+        self.thread.charge_work(now, cost_us);
+        self.elapsed_us += cost_us;
+    }
+
+    fn read_datagram(
+        &mut self,
+        now: Instant,
+        peer: &mut Origin,
+        read_count: f64,
+        is_in_order: bool,
+    ) -> Stage {
+        let next = if read_count < MAX_READ_COUNT { self.socket.pop_datagram() } else { None };
+        let Some((input, weight)) = next else {
+            return Stage::HandleInbox { end: self.get_elapsed() + INPUT_SLICE };
+        };
+        self.charge_work(now, self.cpu.costs.read_us * self.cpu.get_weight(input.source));
         let local_time = self.clock.convert_to_local(now);
+        let is_stale = local_time - input.arrival > MAX_INITIATION_AGE;
+        match peer.classify_datagram(&input.datagram) {
+            InputClass::Unknown if !is_in_order || is_stale => {
+                self.inbox.push_input(local_time, None, input);
+            }
+            InputClass::Session(id) if !is_in_order => {
+                self.inbox.push_input(local_time, Some(id), input);
+            }
+            _ => self.handle_datagram(now, peer, input),
+        }
+        let is_in_order = is_in_order && self.get_elapsed() < INPUT_SLICE;
+        Stage::ReadSocket { read_count: read_count + weight, is_in_order }
+    }
+
+    /// Handles the next datagram of the inbox, or ends the stage with the jobs and the timers.
+    fn handle_queued_input(&mut self, now: Instant, peer: &mut Origin, end: Duration) -> Stage {
+        if self.get_elapsed() < end
+            && let Some(input) = self.inbox.pop_input(self.clock.convert_to_local(now))
+        {
+            self.handle_datagram(now, peer, input);
+            return Stage::HandleInbox { end };
+        }
+        self.exchange_jobs(now, peer);
         if self.peer_timeout <= now {
-            (self.peer_timeout, self.peer_time) = (Instant::NEVER, now);
-            peer.handle_timeout(local_time);
+            self.peer_timeout = Instant::NEVER;
+            peer.handle_timeout(self.advance_peer_time(now));
         }
         if self.next_tick <= now {
-            self.next_tick = now + Link::UPDATE_INTERVAL;
-            let status = peer.get_status(local_time);
-            let scale_count = |count: usize| count as f64 / self.cpu.factor;
-            self.size = OriginSize {
-                child_count: scale_count(status.child_count),
-                backlog_mb: scale_count(status.backlog_bytes as usize) / 1e6,
-            };
-            let entry_count = scale_count(status.neighbour_count + status.child_count);
-            self.thread.charge_work(now, self.cpu.costs.tick_per_entry_us * entry_count);
+            self.charge_tick(now, peer);
         }
-        self.stage = Stage::Send;
+        let input_time = self.get_elapsed();
+        Stage::Send { end: input_time + get_send_slice(input_time).max(MIN_SEND_SLICE) }
     }
 
-    fn handle_datagram(&mut self, now: Instant, peer: &mut impl SimulatedPeer, datagram: Datagram) {
-        let Datagram { arrival, source, mut bytes } = datagram;
-        let weight = self.get_weight(source);
-        self.receive_count += weight;
-        self.socket_weight -= weight;
-        let cost_us = self.cpu.costs.compute_datagram_cost(&bytes, self.size);
-        self.peer_time = self.peer_time.max(arrival);
-        let local_time = self.clock.convert_to_local(self.peer_time);
-        let handshake_count =
-            count_key_exchanges(|| peer.handle_datagram(local_time, source, &mut bytes));
-        self.load.handshake_count += handshake_count;
-        self.load.max_wait_ms = self.load.max_wait_ms.max((now - arrival).as_millis());
-        let cost_us = cost_us + self.cpu.costs.key_exchange_us * handshake_count as f64;
-        self.thread.charge_work(now, cost_us * weight);
+    fn handle_datagram(&mut self, now: Instant, peer: &mut Origin, mut input: QueuedInput) {
+        let cost_us = self.cpu.costs.compute_datagram_cost(&input.datagram, self.size);
+        self.charge_work(now, cost_us * self.cpu.get_weight(input.source));
+        let wait = self.clock.convert_to_local(now) - input.arrival;
+        self.load.max_wait_ms = self.load.max_wait_ms.max(wait.as_millis());
+        self.peer_time = self.peer_time.max(input.arrival);
+        peer.handle_datagram(self.peer_time, input.source, &mut input.datagram);
+    }
+
+    fn exchange_jobs(&mut self, now: Instant, peer: &mut Origin) {
+        loop {
+            while let Some(job) = peer.poll_key_exchange() {
+                self.workers.submit_job(now, job);
+            }
+            let Some(result) = self.workers.poll_result(now, self.clock) else { return };
+            peer.handle_key_exchange(self.advance_peer_time(now), result);
+            let cost_us = self.cpu.costs.handshake_us / JOBS_PER_HANDSHAKE;
+            self.charge_work(now, cost_us / self.cpu.factor);
+        }
+    }
+
+    fn charge_tick(&mut self, now: Instant, peer: &Origin) {
+        self.next_tick = now + Link::UPDATE_INTERVAL;
+        let status = peer.get_status(self.clock.convert_to_local(now));
+        let scale_count = |count: usize| count as f64 / self.cpu.factor;
+        self.size = OriginSize {
+            child_count: scale_count(status.child_count),
+            backlog_mb: scale_count(status.backlog_bytes as usize) / 1e6,
+        };
+        let entry_count = scale_count(status.neighbour_count + status.child_count);
+        self.charge_work(now, self.cpu.costs.tick_per_entry_us * entry_count);
     }
 
     fn charge_transmit(&mut self, now: Instant, destination: SocketAddr) {
-        let CpuCosts { send_call_us, send_datagram_us, .. } = self.cpu.costs;
+        let CpuCosts { send_call_us, send_datagram_us, seal_us, .. } = self.cpu.costs;
         let is_new_call = self.destination.replace(destination) != Some(destination);
-        let cost_us = (send_datagram_us + send_call_us * f64::from(is_new_call))
-            * self.get_weight(destination);
-        self.thread.charge_work(now, cost_us);
-        self.send_time_us += cost_us;
-    }
-
-    /// Returns the number of datagrams of a full-size origin that one to or from `address` stands
-    /// for.
-    fn get_weight(&self, address: SocketAddr) -> f64 {
-        let is_feed = address.ip() == *LinkId::PUBLISHER.get_address(0).ip();
-        if is_feed { 1.0 } else { 1.0 / self.cpu.factor }
+        let cost_us = send_datagram_us + send_call_us * f64::from(is_new_call);
+        let weight = self.cpu.get_weight(destination);
+        let sender_count = f64::from(self.cpu.worker_count.min(MAX_SEND_THREAD_COUNT));
+        self.senders.charge_work(now, cost_us * weight / sender_count);
+        self.charge_work(now, seal_us * weight);
     }
 }

@@ -5,9 +5,11 @@
 //! and sources, which makes the result independent of shards, threads and windows.
 
 mod clock;
+mod late_reader;
 mod node;
 mod packet;
 mod process;
+mod runtime;
 mod schedule;
 mod shard;
 
@@ -21,8 +23,10 @@ use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Scenario};
 use tollbridge_proto::{Duration, Instant};
 
 pub use clock::Clock;
+pub use late_reader::ReadTiming;
 pub use node::{Command, Node, TICK};
 use packet::{Envelope, Router, ShardMap};
+pub use runtime::RuntimeSetup;
 use schedule::WindowSchedule;
 use shard::{Shard, Window};
 
@@ -85,9 +89,9 @@ impl<P: SimulatedPeer> Engine<P> {
         command: Command,
     ) {
         let (shard_index, index) = self.shard_map.locate_link(link);
-        self.shards[shard_index].get_mut().push_command(index, time, command, || {
-            Node::new(time, link, &LinkProfile::derive_for_link(scenario, link), scenario.seed)
-        });
+        self.shards[shard_index]
+            .get_mut()
+            .push_command(index, time, command, || Node::new(time, link, scenario));
     }
 
     /// Returns `inspect` of the node on `link`, if the link was ever used.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use tollbridge_netem::records::{NatKind, RunRecords, TimelineRow};
 use tollbridge_netem::{
-    Action, ActionKind, Link, LinkId, LinkProfile, LinkSettings, Nat, SeedPurpose, derive_seed,
+    Action, ActionKind, Link, LinkId, LinkProfile, LinkSettings, Nat, Scenario, SeedPurpose,
+    TraceChoice, derive_seed,
 };
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{Duration, Instant, ViewerLimits};
@@ -59,8 +60,11 @@ pub struct Context<'a> {
 }
 
 impl<P: SimulatedPeer> Node<P> {
-    pub fn new(created_at: Instant, link: LinkId, profile: &LinkProfile, seed: u64) -> Self {
-        let derive_link_seed = |purpose| derive_seed(seed, purpose, link.0.into());
+    pub fn new(created_at: Instant, link: LinkId, scenario: &Scenario) -> Self {
+        let profile = LinkProfile::derive_for_link(scenario, link);
+        let [uplink_trace, downlink_trace] = TraceChoice::derive_for_link(scenario, link)
+            .map_or([None, None], |trace| trace.create_cursors().map(Some));
+        let derive_link_seed = |purpose| derive_seed(scenario.seed, purpose, link.0.into());
         let downlink_settings = LinkSettings { delay: Duration::ZERO, ..profile.downlink };
         let address = link.get_address(0);
         Self {
@@ -75,12 +79,14 @@ impl<P: SimulatedPeer> Node<P> {
                 profile.uplink,
                 profile.uplink.nominal_rate,
                 derive_link_seed(SeedPurpose::Uplink),
-            ),
+            )
+            .with_trace(uplink_trace),
             downlink: Link::new(
                 downlink_settings,
                 profile.downlink.nominal_rate,
                 derive_link_seed(SeedPurpose::Downlink),
-            ),
+            )
+            .with_trace(downlink_trace),
             nat: Nat::new(profile.nat_kind, *address.ip()),
             process: None,
         }
@@ -222,7 +228,8 @@ impl<P: SimulatedPeer> Node<P> {
                 process.peer.publish_chunk(process.clock.convert_to_local(now), segments);
             }
             (Command::SetLimits(limits), Some(process)) => {
-                process.peer.set_limits(process.clock.convert_to_local(now), limits);
+                let local_time = process.advance_peer_time(now);
+                process.peer.set_limits(local_time, limits);
             }
             (Command::Publish(_) | Command::SetLimits(_), None) => {}
         }
@@ -231,8 +238,9 @@ impl<P: SimulatedPeer> Node<P> {
 
     fn apply_action(&mut self, action: &Action, records: &mut RunRecords) {
         let (now, state) = (action.time, &action.state);
-        self.uplink.set_rate(now, state.uplink);
-        self.downlink.set_rate(now, state.downlink);
+        let [uplink_mode, downlink_mode] = state.modes;
+        self.uplink.set_capacity(now, state.uplink, uplink_mode);
+        self.downlink.set_capacity(now, state.downlink, downlink_mode);
         self.side = state.side;
         self.address = state.address;
         let Some(process) = &mut self.process else { return };
@@ -256,7 +264,9 @@ impl<P: SimulatedPeer> Node<P> {
                     process.receive_packet(now, &mut packet);
                 }
                 if action.kind == ActionKind::Leave {
-                    process.start_drain(now);
+                    process.is_draining = true;
+                    let local_time = process.advance_peer_time(now);
+                    process.peer.start_drain(local_time);
                 }
             }
         }

@@ -11,9 +11,9 @@ use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, Status, Transmit};
 
 use super::clock::Clock;
 use super::packet::Packet;
+use super::runtime::{Runtime, downcast_peer};
 use crate::SimulatedPeer;
 use crate::broadcast::{PeerSetup, compute_digest};
-use crate::cpu::EventLoop;
 
 /// The socket buffer of a paused process holds this many bytes of IP packets.
 const SOCKET_BUFFER_BYTES: usize = 256 * 1024;
@@ -32,8 +32,7 @@ pub struct Process<P> {
     expired_deadline_count: u32,
     /// `Some` while the process is paused.
     pub socket_buffer: Option<SocketBuffer>,
-    /// `Some` for an origin whose work takes time. It has a socket buffer of its own.
-    event_loop: Option<Box<EventLoop>>,
+    runtime: Runtime,
     /// `None` for the publisher, which is in no record.
     observer: Option<Box<Observer>>,
     pub peer: P,
@@ -43,6 +42,15 @@ pub struct Process<P> {
 pub struct SocketBuffer {
     pub packets: Vec<Packet>,
     byte_count: usize,
+}
+
+impl SocketBuffer {
+    fn push_packet(&mut self, packet: &Packet) {
+        if self.byte_count + packet.header.wire_bytes <= SOCKET_BUFFER_BYTES {
+            self.byte_count += packet.header.wire_bytes;
+            self.packets.push(packet.clone());
+        }
+    }
 }
 
 struct Observer {
@@ -66,6 +74,7 @@ impl<P: SimulatedPeer> Process<P> {
             player: (row.role == PeerRole::Viewer)
                 .then(|| PlayerRecorder::new(&records.run, row.peer)),
         });
+        let mut peer = P::new(setup.config, setup.seed, clock.convert_to_local(now));
         Self {
             clock,
             timeout: Instant::NEVER,
@@ -74,37 +83,36 @@ impl<P: SimulatedPeer> Process<P> {
             is_draining: false,
             expired_deadline_count: 0,
             socket_buffer: None,
-            event_loop: (setup.cpu.filter(|_| P::HAS_CPU_COSTS))
-                .map(|cpu| Box::new(EventLoop::new(now, cpu, clock))),
+            runtime: Runtime::new(now, setup.runtime, clock, &mut peer),
             observer: observer.map(Box::new),
-            peer: P::new(setup.config, setup.seed, clock.convert_to_local(now)),
+            peer,
         }
     }
 
-    /// Passes `packet` to the peer, or to the socket buffer while the process is paused.
+    /// Passes `packet` to the peer, or to a socket buffer.
     #[inline]
     pub fn receive_packet(&mut self, now: Instant, packet: &mut Packet) {
         let source = SocketAddr::V4(packet.header.source);
-        if let Some(event_loop) = &mut self.event_loop {
-            return event_loop.push_datagram(now, source, packet.get_bytes());
-        }
-        match &mut self.socket_buffer {
-            None => {
+        match (&mut self.runtime, &mut self.socket_buffer) {
+            (Runtime::Immediate, None) => {
                 let local_time = self.clock.convert_to_local(now);
                 self.peer.handle_datagram(local_time, source, packet.get_bytes());
             }
-            Some(buffer) if buffer.byte_count + packet.header.wire_bytes <= SOCKET_BUFFER_BYTES => {
-                buffer.byte_count += packet.header.wire_bytes;
-                buffer.packets.push(packet.clone());
+            (Runtime::LateReader(reader), None) => {
+                reader.push_datagram(now, source, packet.get_bytes());
             }
-            Some(_) => {}
+            // Its own socket buffer also serves during a pause.
+            (Runtime::EventLoop(event_loop), _) => {
+                event_loop.push_datagram(now, source, packet.get_bytes());
+            }
+            (_, Some(buffer)) => buffer.push_packet(packet),
         }
     }
 
-    /// Runs the peer's timers, unless its event loop decides when to.
+    /// Runs the peer's timers, unless its runtime decides when to.
     #[inline]
     pub fn handle_timeout(&mut self, now: Instant) {
-        if self.event_loop.is_none() {
+        if let Runtime::Immediate = self.runtime {
             self.peer.handle_timeout(self.clock.convert_to_local(now));
         }
     }
@@ -112,19 +120,23 @@ impl<P: SimulatedPeer> Process<P> {
     /// Appends the next datagram to `buffer`.
     #[inline]
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        let transmit = match &mut self.event_loop {
-            Some(event_loop) => event_loop.poll_transmit(now, &mut self.peer, buffer),
-            None => self.peer.poll_transmit(self.clock.convert_to_local(now), buffer),
+        let transmit = match &mut self.runtime {
+            Runtime::Immediate => self.peer.poll_transmit(self.clock.convert_to_local(now), buffer),
+            Runtime::EventLoop(event_loop) => {
+                event_loop.poll_transmit(now, downcast_peer(&mut self.peer)?, buffer)
+            }
+            Runtime::LateReader(reader) => reader.poll_transmit(now, &mut self.peer, buffer),
         };
         transmit.inspect(|transmit| self.sent_bytes += transmit.wire_bytes as u64)
     }
 
-    pub fn start_drain(&mut self, now: Instant) {
-        self.is_draining = true;
-        if let Some(event_loop) = &mut self.event_loop {
-            event_loop.advance_peer_time(now);
+    /// Returns the local time for a call of the peer at `now` that its runtime does not make.
+    pub fn advance_peer_time(&mut self, now: Instant) -> Instant {
+        match &mut self.runtime {
+            Runtime::Immediate => self.clock.convert_to_local(now),
+            Runtime::EventLoop(event_loop) => event_loop.advance_peer_time(now),
+            Runtime::LateReader(reader) => reader.advance_peer_time(now),
         }
-        self.peer.start_drain(self.clock.convert_to_local(now));
     }
 
     /// Records the player's events and arms the timer, after the peer has handled input.
@@ -133,10 +145,12 @@ impl<P: SimulatedPeer> Process<P> {
         while let Some(event) = self.peer.poll_event() {
             self.record_event(now, event);
         }
-        self.timeout = self.clock.convert_to_true(self.peer.poll_timeout()).max(now);
-        if let Some(event_loop) = &mut self.event_loop {
-            self.timeout = event_loop.arm_timer(now, self.timeout);
-        }
+        let timeout = self.clock.convert_to_true(self.peer.poll_timeout()).max(now);
+        self.timeout = match &mut self.runtime {
+            Runtime::Immediate => timeout,
+            Runtime::EventLoop(event_loop) => event_loop.arm_timer(now, timeout),
+            Runtime::LateReader(reader) => reader.arm_timer(timeout),
+        };
         self.expired_deadline_count =
             if self.timeout == now { self.expired_deadline_count + 1 } else { 0 };
         assert!(
@@ -158,7 +172,9 @@ impl<P: SimulatedPeer> Process<P> {
 
     pub fn record_status(&mut self, now: Instant, records: &mut RunRecords) {
         self.next_sample = get_next_sample_time(now);
-        if let Some((event_loop, observer)) = self.event_loop.as_mut().zip(self.observer.as_ref()) {
+        if let (Runtime::EventLoop(event_loop), Some(observer)) =
+            (&mut self.runtime, &self.observer)
+        {
             records.origin_loads.extend(event_loop.take_load(now, observer.peer_number));
         }
         if self.socket_buffer.is_none()

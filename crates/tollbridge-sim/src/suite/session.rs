@@ -19,11 +19,10 @@ thread_local! {
     static KEY_EXCHANGE_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
-/// Calls `run`, and returns the number of initiations for which it has paid a key exchange.
-pub fn count_key_exchanges(run: impl FnOnce()) -> u64 {
+/// Calls `run`, and returns its result with the number of initiations that it has read.
+pub fn count_key_exchanges<T>(run: impl FnOnce() -> T) -> (T, u64) {
     KEY_EXCHANGE_COUNT.set(0);
-    run();
-    KEY_EXCHANGE_COUNT.get()
+    (run(), KEY_EXCHANGE_COUNT.get())
 }
 
 /// The local key and a checksum of the prologue.
@@ -48,6 +47,10 @@ impl SessionCrypto for SimulatedSuite {
 
     fn derive_public_key(secret_key: &SecretKey) -> PublicKey {
         PublicKey(secret_key.0)
+    }
+
+    fn derive_shared_secret(secret_key: &SecretKey, remote_key: &PublicKey) -> Option<[u8; 32]> {
+        Some(std::array::from_fn(|index| secret_key.0[index] ^ remote_key.0[index]))
     }
 
     fn create_identity(secret_key: &SecretKey, prologue: &[u8]) -> Identity {

@@ -11,22 +11,24 @@ const MAX_CPU_SHARE: f32 = 0.95;
 /// A summary of `origin_load.csv`. Its samples are the intervals, of about 1 s, of all origins.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct OriginLoad {
-    /// One minus the highest CPU share of an event loop or of an origin's handshake workers.
+    /// One minus the highest CPU share of any thread.
     pub cpu_headroom: f64,
     /// The median CPU share of an event loop.
     pub loop_cpu_share_p50: f64,
     /// The highest CPU share of an event loop.
     pub loop_cpu_share_max: f64,
+    /// The highest CPU share of an origin's send threads.
+    pub sender_cpu_share_max: f64,
     /// The highest CPU share of an origin's handshake workers.
     pub worker_cpu_share_max: f64,
-    /// Samples with a saturated event loop, which delays media.
+    /// Samples with a saturated event loop or saturated send threads, which delay media.
     pub saturated_loop_sample_count: usize,
     /// Samples with saturated handshake workers, which delay joins.
     pub saturated_worker_sample_count: usize,
-    /// Datagrams dropped at full socket buffers.
-    pub socket_drop_count: u64,
-    /// The longest time that a datagram waited in a socket.
-    pub socket_wait_max_ms: u64,
+    /// Datagrams dropped at full socket buffers, or by an origin that had no time for them.
+    pub dropped_datagram_count: u64,
+    /// The longest time that a datagram waited before it was handled.
+    pub datagram_wait_max_ms: u64,
 }
 
 impl OriginLoad {
@@ -40,16 +42,24 @@ impl OriginLoad {
             rows.iter().filter(|row| get_value(row) > MAX_CPU_SHARE).count()
         };
         let loop_cpu_share_max = get_share(|row| row.loop_cpu_share, 100.0)?;
+        let sender_cpu_share_max = get_share(|row| row.sender_cpu_share, 100.0)?;
         let worker_cpu_share_max = get_share(|row| row.worker_cpu_share, 100.0)?;
+        let cpu_share_max = loop_cpu_share_max.max(sender_cpu_share_max).max(worker_cpu_share_max);
         Some(Self {
-            cpu_headroom: round_to(1.0 - loop_cpu_share_max.max(worker_cpu_share_max), 3).max(0.0),
+            cpu_headroom: round_to(1.0 - cpu_share_max, 3).max(0.0),
             loop_cpu_share_p50: get_share(|row| row.loop_cpu_share, 50.0)?,
             loop_cpu_share_max,
+            sender_cpu_share_max,
             worker_cpu_share_max,
-            saturated_loop_sample_count: count_saturated(|row| row.loop_cpu_share),
+            saturated_loop_sample_count: count_saturated(|row| {
+                row.loop_cpu_share.max(row.sender_cpu_share)
+            }),
             saturated_worker_sample_count: count_saturated(|row| row.worker_cpu_share),
-            socket_drop_count: rows.iter().map(|row| row.socket_drop_count).sum(),
-            socket_wait_max_ms: rows.iter().map(|row| row.max_wait_ms).max()?,
+            dropped_datagram_count: rows
+                .iter()
+                .map(|row| row.socket_drop_count + row.inbox_drop_count)
+                .sum(),
+            datagram_wait_max_ms: rows.iter().map(|row| row.max_wait_ms).max()?,
         })
     }
 

@@ -5,7 +5,8 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
 use bytes::BytesMut;
-use tollbridge_netem::{Link, LinkId, LinkSettings, Nat, SeedPurpose, derive_seed};
+use tollbridge_netem::trace::TraceCursor;
+use tollbridge_netem::{Link, LinkId, LinkMode, LinkSettings, Nat, SeedPurpose, derive_seed};
 use tollbridge_node::read_clock;
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
@@ -48,7 +49,7 @@ struct HeldPacket {
 }
 
 impl Inbound {
-    pub fn new(config: &EmulatorConfig, rate: Bitrate) -> Self {
+    pub fn new(config: &EmulatorConfig, rate: Bitrate, trace: Option<TraceCursor>) -> Self {
         let seed = derive_seed(config.seed, SeedPurpose::Downlink, config.link.0.into());
         let settings = LinkSettings { delay: Duration::ZERO, ..config.profile.downlink };
         Self {
@@ -56,15 +57,15 @@ impl Inbound {
             held: BTreeMap::new(),
             received_count: 0,
             has_unread_bundles: false,
-            downlink: Link::new(settings, rate, seed),
-            now: Instant::ZERO,
+            downlink: Link::new(settings, rate, seed).with_trace(trace),
+            now: read_clock(),
             sequences: BTreeMap::new(),
             health: EmulatorHealth::default(),
         }
     }
 
-    pub fn set_rate(&mut self, rate: Bitrate) {
-        self.downlink.set_rate(self.now, rate);
+    pub fn set_capacity(&mut self, rate: Bitrate, mode: LinkMode) {
+        self.downlink.set_capacity(self.now, rate, mode);
     }
 
     pub fn take_health(&mut self) -> EmulatorHealth {

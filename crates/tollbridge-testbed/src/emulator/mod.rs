@@ -22,6 +22,7 @@ use std::os::fd::BorrowedFd;
 use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 use tollbridge_netem::records::Histogram;
+use tollbridge_netem::trace::{TraceCursor, TraceSource};
 use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Nat};
 use tollbridge_node::{DatagramBatch, DatagramSocket, read_clock, sleep_until};
 use tollbridge_proto::{Duration, Instant};
@@ -47,6 +48,8 @@ pub struct EmulatorConfig {
     pub link: LinkId,
     /// Its queues, delays, loss and NAT type.
     pub profile: LinkProfile,
+    /// The traces that its capacities follow.
+    pub trace: Option<TraceSettings>,
     /// The delays between links.
     pub core: CoreNetwork,
     /// Where the real sockets of all links are.
@@ -57,6 +60,25 @@ pub struct EmulatorConfig {
     pub seed: u64,
     /// The least time between two wake-ups.
     pub tick: Duration,
+}
+
+/// The traces of one emulated link.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TraceSettings {
+    /// The process loads them itself.
+    pub source: TraceSource,
+    /// The publication of chunk 0, in microseconds of the host's clock.
+    pub start_micros: u64,
+    /// The time in both traces at that start.
+    pub offset: Duration,
+}
+
+impl TraceSettings {
+    fn load_cursors(&self) -> io::Result<[Option<TraceCursor>; 2]> {
+        let start = Instant::from_micros(self.start_micros);
+        let traces = self.source.load_traces().map_err(io::Error::other)?;
+        Ok(traces.map(|trace| Some(trace.create_cursor(start, self.offset))))
+    }
 }
 
 /// How faithfully the emulator worked during an interval.
@@ -114,11 +136,15 @@ impl EmulatedSocket {
         socket.set_nonblocking(true)?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
-        let state = shared.get_slot(slot_index).load_state();
+        let [uplink_trace, downlink_trace] =
+            config.trace.as_ref().map_or(Ok([None, None]), TraceSettings::load_cursors)?;
+        // The links start in the default modes, which the first `receive` replaces.
+        let state =
+            LinkState { modes: Default::default(), ..shared.get_slot(slot_index).load_state() };
         Ok(Self {
             nat: Nat::new(config.profile.nat_kind, state.public_ip),
-            outbound: Outbound::new(&config, state.uplink),
-            inbound: Inbound::new(&config, state.downlink),
+            outbound: Outbound::new(&config, state.uplink, uplink_trace),
+            inbound: Inbound::new(&config, state.downlink, downlink_trace),
             woke_at: Instant::ZERO,
             config,
             socket,
@@ -148,11 +174,12 @@ impl EmulatedSocket {
 
     fn apply_state(&mut self, now: Instant) {
         let state = self.shared.get_slot(self.slot_index).load_state();
-        if state.uplink != self.state.uplink {
-            self.outbound.set_rate(now, state.uplink);
+        let [uplink_mode, downlink_mode] = state.modes;
+        if (state.uplink, uplink_mode) != (self.state.uplink, self.state.modes[0]) {
+            self.outbound.set_capacity(now, state.uplink, uplink_mode);
         }
-        if state.downlink != self.state.downlink {
-            self.inbound.set_rate(state.downlink);
+        if (state.downlink, downlink_mode) != (self.state.downlink, self.state.modes[1]) {
+            self.inbound.set_capacity(state.downlink, downlink_mode);
         }
         if state.public_ip != self.state.public_ip {
             self.nat = Nat::new(self.config.profile.nat_kind, state.public_ip);

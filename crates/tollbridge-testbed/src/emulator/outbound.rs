@@ -5,7 +5,8 @@ use std::io;
 use std::net::UdpSocket;
 
 use bytes::BytesMut;
-use tollbridge_netem::{Link, LinkId, SeedPurpose, derive_seed};
+use tollbridge_netem::trace::TraceCursor;
+use tollbridge_netem::{Link, LinkId, LinkMode, SeedPurpose, derive_seed};
 use tollbridge_node::{DatagramBatch, SendThreads, read_clock};
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
@@ -26,7 +27,7 @@ pub struct Outbound {
     now: Instant,
     /// At most one bundle per destination link.
     pending: BTreeMap<LinkId, Bundle>,
-    /// The deadline of each pending bundle.
+    /// At least one deadline for each pending bundle.
     deadlines: BTreeSet<(Instant, LinkId)>,
     transmitter: Transmitter,
 }
@@ -47,10 +48,10 @@ struct Transmitter {
 }
 
 impl Outbound {
-    pub fn new(config: &EmulatorConfig, rate: Bitrate) -> Self {
+    pub fn new(config: &EmulatorConfig, rate: Bitrate, trace: Option<TraceCursor>) -> Self {
         let seed = derive_seed(config.seed, SeedPurpose::Uplink, config.link.0.into());
         Self {
-            uplink: Link::new(config.profile.uplink, rate, seed),
+            uplink: Link::new(config.profile.uplink, rate, seed).with_trace(trace),
             now: Instant::ZERO,
             pending: BTreeMap::new(),
             deadlines: BTreeSet::new(),
@@ -72,9 +73,9 @@ impl Outbound {
         Ok(())
     }
 
-    pub fn set_rate(&mut self, now: Instant, rate: Bitrate) {
+    pub fn set_capacity(&mut self, now: Instant, rate: Bitrate, mode: LinkMode) {
         self.now = self.now.max(now);
-        self.uplink.set_rate(self.now, rate);
+        self.uplink.set_capacity(self.now, rate, mode);
     }
 
     pub fn push_packet(&mut self, now: Instant, packet: Packet) {
@@ -111,6 +112,10 @@ impl Outbound {
             if bundle.route != route || bundle.packets.len() == MAX_PACKET_COUNT {
                 let bundle = std::mem::replace(bundle, Bundle { route, packets: Vec::new() });
                 self.transmitter.send_bundle(link, &bundle, socket, config);
+            }
+            // A packet that has passed a reordered one is due before the bundle's first.
+            if bundle.packets.last().is_some_and(|(previous, _)| arrival < *previous) {
+                self.deadlines.insert((deadline, link));
             }
             bundle.packets.push((arrival, packet.payload));
         }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
-use tollbridge_netem::{Fault, TrueState};
+use tollbridge_netem::{Fault, LinkMode, TrueState};
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
 /// Keeps a stored clock offset positive, so that 0 can stand for "no sample".
@@ -111,6 +111,8 @@ pub struct LinkState {
     pub uplink: Bitrate,
     /// The downlink capacity.
     pub downlink: Bitrate,
+    /// How the uplink and the downlink provide those capacities.
+    pub modes: [LinkMode; 2],
     /// The public address. A new one replaces the NAT.
     pub public_ip: Ipv4Addr,
     /// The side of a partition.
@@ -129,6 +131,7 @@ pub struct LinkState {
 pub struct Slot {
     uplink_bps: AtomicU64,
     downlink_bps: AtomicU64,
+    mode_bits: [AtomicU64; 2],
     resumed_at_micros: AtomicU64,
     sent_bytes: AtomicU64,
     public_ip: AtomicU32,
@@ -142,6 +145,9 @@ impl Slot {
         let fault_index = FAULTS.iter().position(|&fault| Some(fault) == state.fault);
         self.uplink_bps.store(state.uplink.as_bps(), Relaxed);
         self.downlink_bps.store(state.downlink.as_bps(), Relaxed);
+        for (bits, mode) in self.mode_bits.iter().zip(state.modes) {
+            bits.store(mode.to_bits(), Relaxed);
+        }
         self.public_ip.store(state.address.ip().to_bits(), Relaxed);
         self.side.store(state.side, Relaxed);
         self.fault_index.store(fault_index.unwrap_or(FAULTS.len()) as u32, Relaxed);
@@ -165,6 +171,7 @@ impl Slot {
         LinkState {
             uplink: Bitrate::from_bps(self.uplink_bps.load(Relaxed)),
             downlink: Bitrate::from_bps(self.downlink_bps.load(Relaxed)),
+            modes: self.mode_bits.each_ref().map(|bits| LinkMode::from_bits(bits.load(Relaxed))),
             public_ip: self.public_ip.load(Relaxed).into(),
             side: self.side.load(Relaxed),
             fault: FAULTS.get(self.fault_index.load(Relaxed) as usize).copied(),

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use tollbridge_netem::records::{NatKind, PeerRole, PeerState};
-use tollbridge_netem::{LinkSettings, Placement, Scenario, TrueState};
+use tollbridge_netem::{LinkMode, LinkSettings, Placement, Scenario, TrueState};
 use tollbridge_proto::Bitrate;
 
 use super::*;
@@ -40,10 +40,8 @@ impl Network {
         let settings = LinkSettings {
             nominal_rate: FAST_RATE,
             queue_time: Duration::from_millis(100),
-            burst_bytes: 0,
             delay: ACCESS_DELAY,
-            jitter: Duration::ZERO,
-            loss: 0.0,
+            ..LinkSettings::default()
         };
         let endpoints =
             [(links[0], NatKind::Open), (links[1], nat_kind)].map(|(link, nat_kind)| {
@@ -54,6 +52,7 @@ impl Network {
                 let config = EmulatorConfig {
                     link,
                     profile,
+                    trace: None,
                     core,
                     directory,
                     run_id: 7,
@@ -137,6 +136,7 @@ impl Endpoint {
             address: config.link.get_address(0),
             uplink: FAST_RATE,
             downlink: FAST_RATE,
+            modes: Default::default(),
         };
         let (shared, _) = SharedMemory::create().unwrap();
         shared.get_slot(0).store_state(&state);
@@ -157,6 +157,43 @@ fn caps_hold_within_two_percent_in_both_directions_and_across_changes() {
             assert!((0.98..=1.02).contains(&ratio), "{ratio} of {rate:?}, uplink: {is_uplink}");
         }
     }
+}
+
+#[test]
+fn both_directions_follow_their_traces_from_the_start_of_the_run() {
+    for direction in [0, 1] {
+        let mut network = Network::create_open();
+        let (start, offset) = (network.now, Duration::from_secs(50));
+        let source = TraceSource::Generated(3);
+        let cursor = source.load_traces().unwrap()[direction].create_cursor(start, offset);
+        let trace = Some(TraceSettings { source, start_micros: start.as_micros(), offset });
+        // Endpoint 0 sends through its uplink, and endpoint 1 receives through its downlink.
+        let mut config = network.endpoints[direction].socket.config.clone();
+        (config.trace, config.link) = (trace, LinkId(22));
+        network.endpoints[direction] = Endpoint::new(config);
+        network.update_state(direction, |state| state.modes = [LinkMode::new(Some(1.0), false); 2]);
+        let rate = network.measure_rate(Bitrate::from_kbps(20_000));
+        let end = network.now - ACCESS_DELAY * (2 - 2 * direction as u64);
+        let expected = cursor.compute_mean_rate(end - Duration::from_secs(2), end);
+        let ratio = rate.as_bps() as f64 / expected.as_bps() as f64;
+        assert!((0.97..=1.03).contains(&ratio), "{rate:?}, expected {expected:?}");
+    }
+}
+
+#[test]
+fn cross_traffic_delays_packets_and_does_not_keep_the_uplink_from_draining() {
+    let mut network = Network::create_open();
+    network.update_state(0, |state| {
+        state.uplink = Bitrate::from_kbps(2_000);
+        state.modes[0] = LinkMode::new(None, true);
+    });
+    network.run_for(Duration::from_secs(1));
+    let sent_at = network.now;
+    network.send_packets(0, network.get_address(1), 1);
+    network.run_for(Duration::from_secs(2));
+    let (arrival, _) = network.endpoints[1].arrivals[0];
+    assert!(arrival - sent_at > Duration::from_millis(200), "{:?}", arrival - sent_at);
+    network.endpoints[0].socket.drain_uplink();
 }
 
 #[test]

@@ -9,13 +9,13 @@ use std::sync::mpsc;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
-use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile};
+use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, TraceChoice};
 use tollbridge_proto::Instant;
 
 use super::config::StreamSettings;
 use super::peer::PeerSpecification;
 use super::{SwarmConfig, SwarmError};
-use crate::emulator::{EmulatorConfig, HostDirectory};
+use crate::emulator::{EmulatorConfig, HostDirectory, TraceSettings};
 
 /// Starting a process blocks until the child has been scheduled, which takes tens of milliseconds
 /// on a busy host, so this many threads do it side by side.
@@ -71,6 +71,11 @@ impl Launcher {
             emulator: EmulatorConfig {
                 link,
                 profile: LinkProfile::derive_for_link(scenario, link),
+                trace: TraceChoice::derive_for_link(scenario, link).map(|choice| TraceSettings {
+                    source: choice.pair.get_source().clone(),
+                    start_micros: self.start.as_micros(),
+                    offset: choice.offset,
+                }),
                 core: CoreNetwork::new(scenario),
                 directory: self.directory.clone(),
                 run_id: scenario.seed ^ self.config.hosts.start_time.as_micros(),

@@ -304,5 +304,6 @@ fn build_publisher_state() -> TrueState {
         address: LinkId::PUBLISHER.get_address(0),
         uplink: UNLIMITED_RATE,
         downlink: UNLIMITED_RATE,
+        modes: Default::default(),
     }
 }

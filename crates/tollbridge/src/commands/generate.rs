@@ -37,6 +37,9 @@ pub struct VariantArguments {
     /// Lower the uplink supply to about twice the base layer's rate per viewer
     #[arg(long)]
     near_base: bool,
+    /// Add cellular traces, buffers of fixed size, burst loss, reordering and cross traffic
+    #[arg(long)]
+    real_links: bool,
 }
 
 impl VariantArguments {
@@ -46,6 +49,7 @@ impl VariantArguments {
             has_distant_viewers: self.distant,
             has_misbehaving_peers: self.misbehaving,
             has_near_base_scarcity: self.near_base,
+            has_real_links: self.real_links,
         };
         generate_scenario(seed, variants)
     }

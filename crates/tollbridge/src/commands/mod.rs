@@ -8,6 +8,7 @@ mod completions;
 mod demo;
 mod evaluate;
 mod generate;
+mod generate_trace;
 mod keygen;
 mod origin;
 mod publish;
@@ -36,6 +37,7 @@ pub enum Command {
     SwarmPeer(swarm_peer::Arguments),
     Simulate(simulate::Arguments),
     Generate(generate::Arguments),
+    GenerateTrace(generate_trace::Arguments),
     Evaluate(evaluate::Arguments),
     Search(search::Arguments),
     Check(check::Arguments),
@@ -59,6 +61,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Report(arguments) => report::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),
+        Command::GenerateTrace(arguments) => generate_trace::run_command(arguments),
         Command::Evaluate(arguments) => evaluate::run_command(arguments),
         Command::Search(arguments) => search::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),

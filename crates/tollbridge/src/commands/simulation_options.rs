@@ -2,8 +2,9 @@
 
 use std::num::NonZero;
 
-use tollbridge_proto::Mechanisms;
-use tollbridge_sim::{CpuCosts, Options};
+use clap::builder::RangedU64ValueParser;
+use tollbridge_proto::{Duration, Mechanisms};
+use tollbridge_sim::{CpuCosts, Options, ReadTiming};
 
 /// Switches that measure what each part of the protocol gains.
 #[derive(Debug, clap::Args)]
@@ -14,9 +15,18 @@ pub struct ProtocolArguments {
     /// Let the publisher fit the three middle layer rates to the audience
     #[arg(long)]
     adapt_layer_rates: bool,
-    /// Charge the origins processor time
+    /// Let the origins' work take no time, to measure what their CPU costs the audience
     #[arg(long)]
-    charge_origin_cpu: bool,
+    unlimited_origin_cpu: bool,
+    /// Let viewers read their sockets only at their timeouts and at this interval, up to 1000
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = build_millis_parser())]
+    read_interval_ms: u64,
+    /// Make each arrival timestamp of a viewer late by a random time of up to N, at most 1000
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = build_millis_parser())]
+    timestamp_noise_ms: u64,
+    /// Give viewers the time of the read in place of each datagram's arrival timestamp
+    #[arg(long, requires = "read_interval_ms")]
+    no_timestamps: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -40,9 +50,18 @@ impl ProtocolArguments {
                 window: is_enabled(Mechanism::Window),
             },
             adapt_layer_rates: self.adapt_layer_rates,
-            origin_costs: self.charge_origin_cpu.then(CpuCosts::default),
+            origin_costs: (!self.unlimited_origin_cpu).then(CpuCosts::default),
+            read_timing: ReadTiming {
+                interval: Duration::from_millis(self.read_interval_ms),
+                timestamp_noise: Duration::from_millis(self.timestamp_noise_ms),
+                lacks_timestamps: self.no_timestamps,
+            },
         }
     }
+}
+
+fn build_millis_parser() -> RangedU64ValueParser {
+    RangedU64ValueParser::new().range(..=1000)
 }
 
 /// Returns the value of `--threads`, or the number of cores.

@@ -171,8 +171,8 @@ fn print_costs(SwarmOutcome { records, max_action_lateness, .. }: &SwarmOutcome)
         load.loop_cpu_share_p50 * 100.0,
         load.loop_cpu_share_max * 100.0,
         load.worker_cpu_share_max * 100.0,
-        load.socket_wait_max_ms,
-        load.socket_drop_count,
+        load.datagram_wait_max_ms,
+        load.dropped_datagram_count,
     );
     if let Some(warning) = load.format_warning() {
         eprintln!("warning: {warning}");

@@ -1,0 +1,174 @@
+//! An origin whose processor is the limit: the model, and the two feedback loops that it must show.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tollbridge_netem::records::RunRecords;
+use tollbridge_netem::{LinkId, Scenario, convert_seconds};
+use tollbridge_proto::Duration;
+use tollbridge_sim::{CpuCosts, Options, Simulation};
+
+const SEEDS: Range<u64> = 1..9;
+const VIEWER_COUNT: u32 = 120;
+const CHUNKS_PER_SECOND: u32 = 5;
+/// A quarter of the audience plays when the rest joins, within a second from 12 s.
+const RUSH_EVENTS: &str = "{ at_s = 0, action = 'join', fraction = 0.25, over_s = 5 },
+    { at_s = 12, action = 'join', fraction = 0.75, over_s = 1 }";
+/// At this factor, the rush stands for about 13,000 joins in a second.
+const RUSH_CPU_FACTOR: f64 = 0.007;
+
+fn build_scenario(seed: u64, duration_s: u32, origin_keys: &str, events: &str) -> Scenario {
+    let text = format!(
+        "name = 'overload'\nseed = {seed}\nduration_s = {duration_s}\nviewers = {VIEWER_COUNT}
+        layer_kbps = [300, 400, 500, 600, 700]\ncore_delay_ms = [2, 27]
+        origins = {{ count = 1, uplink_kbps = 12000, {origin_keys} }}
+        event = [{events}]
+        [[class]]\nname = 'broadband'\nshare = 1\ndelay_ms = [10, 30]\nqueue_ms = 200
+        downlink_kbps = [20000, 100000]\nuplink_kbps = [500, 3000]\njitter_ms = 2\nloss = 0.001
+        nat = {{ open = 0.17, cone = 0.64, symmetric = 0.19 }}"
+    );
+    Scenario::parse_text(&text).expect("the scenario is valid")
+}
+
+fn build_rush(seed: u64, duration_s: u32) -> Scenario {
+    build_scenario(seed, duration_s, &format!("cpu_factor = {RUSH_CPU_FACTOR}"), RUSH_EVENTS)
+}
+
+fn create_simulation(scenario: &Scenario, options: Options) -> Simulation {
+    Simulation::new(scenario, Options { thread_count: 1, ..options })
+        .expect("the scenario is valid")
+}
+
+fn run_scenario(scenario: &Scenario, options: Options) -> RunRecords {
+    create_simulation(scenario, options).run_to_end().expect("no selection is empty")
+}
+
+/// Returns the chunks published during `seconds` that the first `viewer_count` viewers did not play.
+fn count_missed_chunks(records: &RunRecords, viewer_count: u32, seconds: Range<u32>) -> usize {
+    let chunks = seconds.start * CHUNKS_PER_SECOND..seconds.end * CHUNKS_PER_SECOND;
+    let played = (records.playback.iter().filter(|row| row.peer <= viewer_count))
+        .flat_map(|row| (row.first_chunk..).zip(row.layers.bytes()))
+        .filter(|(chunk, layers)| chunks.contains(chunk) && *layers != b'0');
+    viewer_count as usize * chunks.len() - played.count()
+}
+
+fn count_saturated_seconds(records: &RunRecords, seconds: Range<f64>) -> usize {
+    let rows = records.origin_loads.iter().filter(|row| seconds.contains(&row.time_s));
+    rows.filter(|row| row.loop_cpu_share > 0.95).count()
+}
+
+/// The first loop: control displaces media, and the missing media causes more control.
+#[test]
+fn viewers_keep_playing_while_a_rush_saturates_the_event_loop() {
+    for seed in SEEDS {
+        let records = run_scenario(&build_rush(seed, 32), Options::default());
+        assert!(count_saturated_seconds(&records, 12.0..18.0) >= 2, "seed {seed}: no overload");
+        // The rush also exhausts the uplinks, which costs up to 3 of these 3,000 chunks at any CPU.
+        let missed_count = count_missed_chunks(&records, VIEWER_COUNT / 4, 8..28);
+        assert!(missed_count <= 15, "seed {seed}: {missed_count}");
+        assert_eq!(count_missed_chunks(&records, VIEWER_COUNT, 24..28), 0, "seed {seed}");
+        assert_eq!(count_saturated_seconds(&records, 28.0..33.0), 0, "seed {seed}");
+    }
+}
+
+/// The second loop: every viewer redials, and the origin pays for handshakes that have timed out.
+#[test]
+fn audience_recovers_from_an_outage_with_more_dials_than_the_origin_can_answer() {
+    let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 8 },
+        { at_s = 12, action = 'pause', select = 'origins', count = 1, duration_s = 6 }";
+    for seed in SEEDS {
+        // The one worker needs about 5 s for the whole audience, which is three handshake timeouts.
+        let scenario = build_scenario(seed, 32, "cpu_factor = 0.01, handshake_workers = 1", events);
+        let records = run_scenario(&scenario, Options::default());
+        let loads = || records.origin_loads.iter().filter(|row| row.time_s > 18.0);
+        assert!(loads().any(|row| row.worker_cpu_share > 0.5), "seed {seed}: no overload");
+        let handshake_count: u64 = loads().map(|row| row.handshake_count).sum();
+        assert!(
+            handshake_count <= u64::from(VIEWER_COUNT) * 5 / 4,
+            "seed {seed}: {handshake_count}"
+        );
+        assert_eq!(count_missed_chunks(&records, VIEWER_COUNT, 23..28), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn costs_that_grow_with_the_children_saturate_an_origin_that_flat_costs_do_not() {
+    let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 6 }";
+    let scenario = build_scenario(1, 10, "cpu_factor = 0.02", events);
+    let count_with_costs = |costs| {
+        let options = Options { origin_costs: Some(costs), ..Options::default() };
+        count_saturated_seconds(&run_scenario(&scenario, options), 0.0..11.0)
+    };
+    let flat_costs = CpuCosts::default();
+    assert_eq!(count_with_costs(flat_costs), 0);
+    // What an origin pays if each bid scans all children and all waiting transfers.
+    let scan_costs =
+        CpuCosts { new_bid_per_child_us: 0.088, bids_per_backlog_mb_us: 1.7, ..flat_costs };
+    assert!(count_with_costs(scan_costs) >= 3);
+}
+
+#[test]
+fn origin_sends_no_more_than_its_threads_can() {
+    let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 6 }";
+    let scenario = build_scenario(1, 10, "handshake_workers = 1", events);
+    let costs = CpuCosts { send_call_us: 0.0, send_datagram_us: 5_000.0, ..CpuCosts::default() };
+    let records =
+        run_scenario(&scenario, Options { origin_costs: Some(costs), ..Options::default() });
+    let sent_bytes = records.traffic.iter().find(|row| row.peer == 0).unwrap().sent_bytes;
+    assert!(sent_bytes <= 200 * 10 * 1280, "{sent_bytes}");
+    assert!(records.origin_loads.iter().any(|row| row.sender_cpu_share > 0.95));
+    assert!(records.origin_loads.iter().all(|row| row.sender_cpu_share <= 1.0));
+}
+
+#[test]
+fn rescaled_origin_has_the_load_of_the_full_size_one() {
+    let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 6 }";
+    let mut scenario = build_scenario(1, 20, "cpu_factor = 0.02", events);
+    let compute_mean_share = |scenario: &Scenario| {
+        let rows = run_scenario(scenario, Options::default()).origin_loads;
+        rows.iter().map(|row| row.loop_cpu_share).sum::<f32>() / rows.len() as f32
+    };
+    let expected_share = compute_mean_share(&scenario);
+    scenario.rescale_without_origin_floor(VIEWER_COUNT / 3).unwrap();
+    let ratio = compute_mean_share(&scenario) / expected_share;
+    assert!((0.7..1.4).contains(&ratio), "{ratio} of {expected_share}");
+}
+
+#[test]
+fn paused_origin_drops_what_its_socket_cannot_hold() {
+    let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 1 },
+        { at_s = 3, action = 'pause', select = 'origins', count = 1, duration_s = 2 }";
+    let mut simulation =
+        create_simulation(&build_scenario(1, 6, "cpu_factor = 0.05", events), Options::default());
+    let mut get_received_bytes_at = |time_s| {
+        simulation.run_until(convert_seconds(time_s)).unwrap();
+        simulation.get_status(LinkId(0)).unwrap().counters.received_bytes
+    };
+    assert_eq!(get_received_bytes_at(3.0), get_received_bytes_at(5.0));
+    let rows = simulation.run_to_end().unwrap().origin_loads;
+    let kept_count: u64 = rows[3..5].iter().map(|r| r.datagram_count - r.socket_drop_count).sum();
+    // It holds 500 datagrams of viewers at this factor, and those of the feed weigh little.
+    assert!((500..700).contains(&kept_count) && rows[4].socket_drop_count > 0, "{rows:?}");
+}
+
+#[test]
+fn records_of_a_saturated_origin_do_not_depend_on_threads_or_steps() {
+    let scenario = build_rush(1, 16);
+    let write_records = |thread_count, step| {
+        let options = Options { thread_count, ..Options::default() };
+        let mut simulation = Simulation::new(&scenario, options).unwrap();
+        while simulation.get_time() < scenario.get_end_time() {
+            simulation.run_until(simulation.get_time() + step).unwrap();
+        }
+        let mut records = simulation.run_to_end().unwrap();
+        assert!(count_saturated_seconds(&records, 0.0..17.0) > 0);
+        let directory = tempfile::tempdir().unwrap();
+        records.write(directory.path()).unwrap();
+        let entries = std::fs::read_dir(directory.path()).unwrap().map(Result::unwrap);
+        (entries.map(|entry| (entry.file_name(), std::fs::read(entry.path()).unwrap())))
+            .collect::<BTreeMap<_, _>>()
+    };
+    assert!(
+        write_records(1, Duration::from_millis(1)) == write_records(3, Duration::from_secs(16))
+    );
+}
