@@ -3,6 +3,7 @@
 
 mod broadcast;
 mod collapse;
+mod false_capacity;
 mod handover;
 mod harness;
 mod large_subtree;
