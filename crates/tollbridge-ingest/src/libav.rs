@@ -144,17 +144,17 @@ pub(crate) fn find_codec_id(name: &str) -> Option<codec::Id> {
     unsafe { Some(ffi::avcodec_descriptor_get_by_name(name.as_ptr()).as_ref()?.id.into()) }
 }
 
-/// Returns the channel layout of `frame`, as an option of the `abuffer` filter.
-pub(crate) fn describe_channels(frame: &frame::Audio) -> String {
+/// Returns the name of the channel layout of `frame`, or `None` if it has only a channel count.
+pub(crate) fn describe_channels(frame: &frame::Audio) -> Option<String> {
     let mut text = [0; 256];
     // SAFETY: the function terminates the string within the given length.
     unsafe {
         let layout = &(*frame.as_ptr()).ch_layout;
         if layout.order == ffi::AVChannelOrder::AV_CHANNEL_ORDER_UNSPEC {
-            return format!("channels={}", layout.nb_channels);
+            return None;
         }
         ffi::av_channel_layout_describe(layout, text.as_mut_ptr(), text.len());
-        format!("channel_layout={}", CStr::from_ptr(text.as_ptr()).to_string_lossy())
+        Some(CStr::from_ptr(text.as_ptr()).to_string_lossy().into())
     }
 }
 
@@ -216,13 +216,13 @@ pub(crate) fn convert_to_ms(timestamp: i64, time_base: Rational) -> i64 {
 /// Splits an elementary stream into frames.
 pub(crate) struct Parser {
     parser: NonNull<ffi::AVCodecParserContext>,
-    context: codec::Context,
+    context: codec::decoder::Decoder,
 }
 
 impl Parser {
     /// Returns `None` if the codec has no parser.
     pub(crate) fn new(parameters: &Parameters) -> Option<Self> {
-        let context = codec::Context::from_parameters(parameters.clone()).ok()?;
+        let context = codec::Context::from_parameters(parameters.clone()).ok()?.decoder();
         let id = ffi::AVCodecID::from(parameters.id());
         // SAFETY: the function accepts any id.
         Some(Self { parser: NonNull::new(unsafe { ffi::av_parser_init(id as _) })?, context })
@@ -268,6 +268,11 @@ impl Parser {
     /// Returns the codec, which the parser refines, as from MP3 to MP2.
     pub(crate) fn get_codec_id(&self) -> codec::Id {
         self.context.id()
+    }
+
+    /// Returns the parameters, with what the parser has read from the stream.
+    pub(crate) fn get_parameters(&self) -> Parameters {
+        Parameters::from(&self.context)
     }
 }
 

@@ -16,6 +16,7 @@ use crate::output::Output;
 /// A picture that follows another within this time is dropped, which halves rates above 35 per second.
 const MIN_PICTURE_INTERVAL_MS: i64 = 28;
 const MAX_FILTER_THREAD_COUNT: usize = 8;
+const MAX_SURROUND_CHANNEL_COUNT: u16 = 8;
 
 pub(super) struct Converter<'a> {
     kind: TrackKind,
@@ -54,8 +55,9 @@ impl<'a> Converter<'a> {
     ) -> Result<(), String> {
         if self.kind == TrackKind::Audio {
             let sound = frame::Audio::from(frame);
-            let description =
-                format!("{}, {} Hz, {} channels", codec_id.name(), sound.rate(), sound.channels());
+            let (rate, count) = (sound.rate(), sound.channels());
+            let plural = if count == 1 { "" } else { "s" };
+            let description = format!("{}, {rate} Hz, {count} channel{plural}", codec_id.name());
             return self.filter_frame(&sound, build_sound_filters(&sound), description);
         }
         let picture = frame::Video::from(frame);
@@ -117,13 +119,18 @@ impl<'a> Converter<'a> {
 }
 
 fn build_sound_filters(sound: &frame::Audio) -> String {
+    let channels = match (libav::describe_channels(sound), sound.channels()) {
+        (Some(layout), _) => format!("channel_layout={layout}"),
+        (None, count @ ..=MAX_SURROUND_CHANNEL_COUNT) => format!("channels={count}"),
+        // These are the separate mixes of a studio feed, of which the first pair is the main one.
+        (None, count) => format!("channels={count},pan=mono|c0<c0+c1"),
+    };
     format!(
-        "abuffer@in=time_base=1/1000:sample_rate={}:sample_fmt={}:{},aresample,\
+        "abuffer@in=time_base=1/1000:sample_rate={}:sample_fmt={}:{channels},aresample,\
          aformat=sample_fmts=s16:sample_rates={AUDIO_SAMPLE_RATE}:channel_layouts=mono,\
          abuffersink@out",
         sound.rate(),
         sound.format().name(),
-        libav::describe_channels(sound),
     )
 }
 

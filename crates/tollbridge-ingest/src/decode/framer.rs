@@ -42,6 +42,11 @@ impl Framer {
         self.parser.as_ref().map_or(self.parameters.id(), Parser::get_codec_id)
     }
 
+    /// Returns the parameters of an audio stream as parsed so far. TrueHD's decoder needs them.
+    pub(super) fn get_audio_parameters(&self) -> Option<Parameters> {
+        self.parser.as_ref().filter(|_| self.kind == TrackKind::Audio).map(Parser::get_parameters)
+    }
+
     /// Returns the frames that `packet` completes.
     pub(super) fn split_packet(&mut self, packet: &Packet) -> Result<Vec<Packet>, String> {
         // An empty packet would end the stream for the parser and the decoder.

@@ -133,6 +133,9 @@ impl<'a> TrackDecoder<'a> {
 
     fn decode_frame(&mut self, stream: &mut Stream, packet: &Packet) {
         if stream.codec.is_none() {
+            if let Some(parameters) = stream.framer.get_audio_parameters() {
+                stream.format.parameters = parameters;
+            }
             match self.change_limit.admit_change().and_then(|()| Codec::open(&stream.format)) {
                 Ok(codec) => stream.codec = Some(codec),
                 Err(cause) if self.kind == TrackKind::Video && !self.output.is_live() => {

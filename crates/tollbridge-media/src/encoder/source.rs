@@ -76,11 +76,12 @@ impl Source {
     /// Refuses a listener that an unauthenticated host could send a feed to.
     pub(super) fn validate_access(&self, secret: Option<&Secret>) -> Result<(), EncoderError> {
         let problem = match (self, secret) {
-            (Self::Srt { address, .. } | Self::Rtmp(address), None)
-                if !address.ip().is_loopback() =>
-            {
-                "is not on loopback, so it requires a passphrase or stream key; to call an SRT \
-                 sender at that address, use srt-caller://"
+            (Self::Srt { address, .. }, None) if !address.ip().is_loopback() => {
+                "is not on loopback, so it requires a passphrase; to call a sender at that \
+                 address, use srt-caller://"
+            }
+            (Self::Rtmp(address), None) if !address.ip().is_loopback() => {
+                "is not on loopback, so it requires a stream key"
             }
             (Self::Srt { .. } | Self::SrtCaller { .. } | Self::Rtmp(_), Some(secret))
                 if !SECRET_LENGTHS.contains(&secret.0.len()) =>

@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use prometheus::{Counter, Gauge, Opts, Registry, Result, TextEncoder};
+use tollbridge_media::{FeedFault, IngestStatus};
 use tollbridge_proto::{Counters, Load, Role, Status};
 
 use super::control::{check_health, get_role_name};
@@ -12,13 +13,18 @@ use crate::NodeHandle;
 pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Response {
     let status = node.get_status().await;
     let is_healthy = check_health(&status, None).is_ok();
-    match format_metrics(node.get_role(), &status, is_healthy) {
+    match format_metrics(node.get_role(), &status, node.get_ingest_status().as_ref(), is_healthy) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
 
-fn format_metrics(role: Role, status: &Status, is_healthy: bool) -> Result<String> {
+fn format_metrics(
+    role: Role,
+    status: &Status,
+    ingest: Option<&IngestStatus>,
+    is_healthy: bool,
+) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("tollbridge".into()), None)?);
     let labels = [("role", get_role_name(role)), ("version", env!("CARGO_PKG_VERSION"))];
     metrics.add_sample("build_info", "The node's role and version.", &labels, 1.0)?;
@@ -28,6 +34,7 @@ fn format_metrics(role: Role, status: &Status, is_healthy: bool) -> Result<Strin
     add_link_metrics(&metrics, status)?;
     add_counters(&metrics, &status.counters)?;
     add_load_metrics(&metrics, &status.load)?;
+    ingest.map_or(Ok(()), |ingest| add_ingest_metrics(&metrics, ingest))?;
     if role != Role::Viewer {
         add_audience_metrics(&metrics, status)?;
     }
@@ -119,6 +126,30 @@ fn add_load_metrics(metrics: &Metrics, load: &Load) -> Result<()> {
         ("shed_datagrams_total", "Datagrams dropped because the event loop was behind.", load.shed_datagram_count as f64),
         ("key_exchanges_total", "Initiations that got a key exchange.", load.handshakes.key_exchange_count as f64),
         ("refused_handshakes_total", "Initiations and probes that were told to return later.", load.handshakes.refused_count as f64),
+    ]
+    .into_iter()
+    .try_for_each(|(name, help, value)| metrics.add_sample(name, help, &[], value))
+}
+
+#[rustfmt::skip]
+fn add_ingest_metrics(metrics: &Metrics, ingest: &IngestStatus) -> Result<()> {
+    let program = ingest.program.map(|number| number.to_string());
+    let labels = [("container", &ingest.container), ("program", &program), ("video", &ingest.video), ("audio", &ingest.audio)];
+    let labels = labels.map(|(key, value)| (key, value.as_deref().unwrap_or_default()));
+    metrics.add_sample("ingest_info", "The format of the publisher's input.", &labels, 1.0)?;
+    if let Some(level) = ingest.audio_level_dbfs {
+        metrics.add_sample("ingest_audio_level_dbfs", "Peak of the sound in the last second.", &[], level)?;
+    }
+    let is_audio_missing = matches!(ingest.fault, Some(FeedFault::SoundLost | FeedFault::SoundSilent));
+    [
+        ("ingest_rate_bytes_per_second", "Measured rate of the input.", convert_rate(ingest.rate_kbps)),
+        ("ingest_received_bytes_total", "Bytes of input.", ingest.received_byte_count as f64),
+        ("ingest_lost_packets_total", "Missing or corrupt packets of the playing tracks.", ingest.lost_packet_count as f64),
+        ("ingest_video_errors_total", "Video frames with a decode error.", ingest.video_error_count as f64),
+        ("ingest_audio_errors_total", "Audio frames with a decode error.", ingest.audio_error_count as f64),
+        ("ingest_restarts_total", "Restarts of the ingest process.", ingest.restart_count as f64),
+        ("ingest_audio_missing", "1 while the input has lost its sound.", is_audio_missing.into()),
+        ("ingest_damaged", "1 while loss or decode errors recur.", (ingest.fault == Some(FeedFault::Damaged)).into()),
     ]
     .into_iter()
     .try_for_each(|(name, help, value)| metrics.add_sample(name, help, &[], value))

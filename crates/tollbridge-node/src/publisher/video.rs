@@ -1,5 +1,6 @@
 //! The video encoder as a source of chunks.
 
+use tollbridge_media::IngestStatus;
 use tollbridge_media::encoder::{Encoder, EncoderConfig, EncoderError, Output};
 use tollbridge_proto::CHUNK_DURATION;
 use tollbridge_proto::stream::{ChunkHeader, Epoch, Layout, get_chunk_time};
@@ -78,5 +79,9 @@ impl ChunkSource for VideoSource {
 
     fn is_picture_frozen(&self) -> bool {
         self.encoder.get_status().is_picture_frozen
+    }
+
+    fn get_ingest_status(&self) -> Option<IngestStatus> {
+        Some(self.encoder.get_status().ingest)
     }
 }

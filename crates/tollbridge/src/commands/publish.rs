@@ -28,6 +28,7 @@ Examples:
   tollbridge publish match/stream.toml --source final.mp4
   tollbridge publish match/stream.toml --source rtmp://127.0.0.1:1935
   tollbridge publish match/stream.toml --source srt://0.0.0.0:9000 --ingest-secret-file srt.txt
+  tollbridge publish match/stream.toml --source 'rtp://232.1.1.1:5000?sender=10.0.0.2' --program 2
   curl -X POST http://127.0.0.1:7482/takeover   makes this standby the live publisher
   curl -X POST http://127.0.0.1:7482/end        ends the broadcast; SIGTERM only interrupts it";
 
@@ -37,8 +38,8 @@ Examples:
 pub struct Arguments {
     #[command(flatten)]
     node: NodeOptions,
-    /// A video file; srt://, rtmp:// or udp://IP:PORT to listen on; `test` for a test picture; or
-    /// `synthetic` for pseudo-random bytes
+    /// A video file; srt://, rtmp://, udp:// or rtp://IP:PORT to listen on; srt-caller://HOST:PORT
+    /// to call; `test` for a test picture; or `synthetic` for pseudo-random bytes
     #[arg(long, env = "TOLLBRIDGE_SOURCE", value_hint = clap::ValueHint::FilePath)]
     #[arg(hide_env_values = true)]
     source: String,
@@ -86,6 +87,9 @@ struct VideoOptions {
     /// A file that holds the SRT passphrase or the RTMP stream key
     #[arg(long, env = "TOLLBRIDGE_INGEST_SECRET_FILE", value_name = "FILE")]
     ingest_secret_file: Option<PathBuf>,
+    /// The MPEG-TS program to play [default: the first with video]
+    #[arg(long, env = "TOLLBRIDGE_PROGRAM", value_name = "NUMBER")]
+    program: Option<std::num::NonZeroU16>,
     /// Repeat a video file, instead of ending the broadcast with it
     #[arg(long, env = "TOLLBRIDGE_LOOP_FILE", value_parser = BoolishValueParser::new())]
     loop_file: bool,
@@ -165,6 +169,7 @@ fn start_video_source(
     let secret = video.ingest_secret_file.as_deref().map(read_text_file).transpose()?;
     let config = EncoderConfig {
         secret: secret.map(|text| Secret::new(text.trim().into())),
+        program: video.program.map(u16::from),
         loop_file: video.loop_file,
         max_height: video.max_height,
         max_cores: video.max_cores.map(usize::from),

@@ -7,6 +7,8 @@ mod files;
 mod harness;
 mod http;
 #[cfg(feature = "encoder")]
+mod ingest;
+#[cfg(feature = "encoder")]
 mod layer_rates;
 mod output;
 mod player;

@@ -3,6 +3,7 @@
 #![cfg(feature = "encoder")]
 #![allow(clippy::unwrap_used)]
 
+mod decoding;
 mod real_time;
 #[expect(dead_code, reason = "the tests of the encoder use the rest")]
 #[path = "../../../tollbridge-media/tests/media/support.rs"]

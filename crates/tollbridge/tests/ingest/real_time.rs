@@ -13,6 +13,7 @@ use tollbridge_media::ingest_protocol::PROGRAM_NAME;
 use crate::INGEST_PROGRAM;
 use crate::support::*;
 
+mod contribution;
 mod feed_changes;
 mod rtmp;
 

@@ -14,7 +14,7 @@ const FLV_TAG_HEADER_BYTES: usize = 11;
 
 /// A whole number of seconds of the pulse feed, from its own run of ffmpeg.
 #[derive(Debug, Clone, Copy)]
-struct Part {
+pub(super) struct Part {
     duration_s: usize,
     /// Added to the timestamps that would continue the previous part.
     jump_ms: i64,
@@ -22,12 +22,12 @@ struct Part {
     options: &'static str,
 }
 
-fn build_part(duration_s: usize, options: &'static str) -> Part {
+pub(super) fn build_part(duration_s: usize, options: &'static str) -> Part {
     Part { duration_s, jump_ms: 0, frame_rate: "25", options }
 }
 
 /// Returns the bytes of `parts` in `format`, in pieces with the time at which to send each.
-fn encode_parts(parts: &[Part], format: &str) -> Vec<(Duration, Vec<u8>)> {
+pub(super) fn encode_parts(parts: &[Part], format: &str) -> Vec<(Duration, Vec<u8>)> {
     let (mut pieces, mut start_s) = (Vec::new(), 0);
     for &Part { duration_s, jump_ms, frame_rate, options } in parts {
         let offset_ms = 100_000 + start_s as i64 * 1000 + jump_ms;
@@ -129,7 +129,7 @@ fn send_pieces(protocol: &str, pieces: Vec<(Duration, Vec<u8>)>) -> Vec<EncodedC
 }
 
 /// Runs `check` on each case, on as many threads as there are cores, up to 8.
-fn run_cases<T: std::fmt::Debug + Send>(
+pub(super) fn run_cases<T: std::fmt::Debug + Send>(
     cases: impl IntoIterator<Item = T>,
     check: impl Fn(T) + Sync,
 ) {

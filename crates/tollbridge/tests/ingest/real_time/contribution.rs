@@ -1,0 +1,213 @@
+//! The transports of a contribution feed, their limits, and the status that a feed results in.
+
+use std::net::UdpSocket;
+use std::thread;
+
+use tollbridge_media::{FeedFault, IngestStatus};
+
+use super::feed_changes::{build_part, encode_parts, run_cases};
+use super::*;
+
+type Datagrams = Vec<(Duration, Vec<u8>)>;
+
+/// Sends `datagrams` from a loopback address, and returns all chunks and the status of each.
+fn play_datagrams(source: &str, datagrams: Datagrams) -> (Vec<EncodedChunk>, Vec<IngestStatus>) {
+    let mut encoder = start_encoder(source, None).unwrap();
+    let Source::Udp(source) = *encoder.get_source() else { unreachable!() };
+    let sender = thread::spawn(move || {
+        let (socket, start_time) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Instant::now());
+        socket.set_multicast_ttl_v4(0).unwrap();
+        for (time, datagram) in datagrams {
+            thread::sleep(time.saturating_sub(start_time.elapsed()));
+            socket.send_to(&datagram, source.address).unwrap();
+        }
+    });
+    let (mut chunks, mut statuses) = (Vec::new(), Vec::new());
+    loop {
+        if sender.is_finished() {
+            encoder.end_feed();
+        }
+        match encoder.wait_for_output().unwrap() {
+            Output::Chunk(encoded) => {
+                chunks.push(encoded);
+                statuses.push(encoder.get_status().ingest);
+            }
+            Output::NoFeed => {}
+            Output::End => return (chunks, statuses),
+        }
+    }
+}
+
+fn list_faults(statuses: &[IngestStatus]) -> Vec<Option<FeedFault>> {
+    let mut faults: Vec<_> = statuses.iter().map(|status| status.fault).collect();
+    faults.dedup();
+    faults
+}
+
+/// Asserts that the chunks are consecutive, and that their flashes are one second apart.
+fn assert_constant_speed(chunks: &[EncodedChunk]) {
+    assert!(chunks.windows(2).all(|pair| pair[1].chunk == pair[0].chunk + 1));
+    assert_lip_sync(chunks);
+    let flashes = find_pulses(chunks).0;
+    let mut pairs = flashes.windows(2).filter(|pair| pair[0] > 100);
+    assert!(pairs.all(|pair| (pair[1] - pair[0]).abs_diff(1000) <= 60), "flashes at {flashes:?}");
+}
+
+#[test]
+fn reordered_and_repeated_rtp_plays_intact_in_unicast_and_multicast() {
+    run_cases(["udp://:0", "rtp://239.255.0.1:0?sender=127.0.0.1"], |source| {
+        let mut datagrams = encode_parts(&[build_part(4, "")], "mpegts");
+        for (index, (_, datagram)) in datagrams.iter_mut().enumerate() {
+            let number = (index as u16).wrapping_sub(50).to_be_bytes();
+            *datagram = [&[0x80, 33][..], &number, &[0; 8], datagram].concat();
+        }
+        for index in (4..datagrams.len() - 3).step_by(5).rev() {
+            datagrams.swap(index, index + 2);
+            datagrams.insert(index + 3, datagrams[index - 1].clone());
+        }
+        let (chunks, statuses) = play_datagrams(source, datagrams);
+        assert_constant_speed(&chunks);
+        let status = &statuses[10];
+        assert_eq!((status.container.as_deref(), status.program), (Some("mpegts"), Some(1)));
+        assert!(status.video.as_ref().unwrap().starts_with("h264, 320x180"), "{status:?}");
+        assert!((700..=800).contains(&status.rate_kbps), "{status:?}");
+        assert!((-7.0..-4.0).contains(&status.audio_level_dbfs.unwrap()), "{status:?}");
+        let last = statuses.last().unwrap();
+        assert_eq!(
+            (last.lost_packet_count, last.video_error_count, last.audio_error_count),
+            (0, 0, 0)
+        );
+    });
+}
+
+#[test]
+fn lost_packets_and_lost_sound_are_faults() {
+    run_cases([FeedFault::Damaged, FeedFault::SoundLost], |fault| {
+        let mut datagrams = encode_parts(&[build_part(7, "")], "mpegts");
+        let packets = datagrams
+            .iter_mut()
+            .flat_map(|(time, datagram)| datagram.chunks_mut(188).map(|packet| (*time, packet)));
+        let (pid, interval) = if fault == FeedFault::Damaged { (0x100, 10) } else { (0x101, 1) };
+        let affected = packets.filter(|(time, packet)| {
+            time.as_secs() >= 2 && u16::from_be_bytes([packet[1], packet[2]]) & 0x1fff == pid
+        });
+        // The null PID removes a packet from its stream.
+        affected
+            .step_by(interval)
+            .for_each(|(_, packet)| packet[1..3].copy_from_slice(&[0x1f, 0xff]));
+        let statuses = play_datagrams("udp://:0", datagrams).1;
+        assert_eq!(list_faults(&statuses), [None, Some(fault)]);
+        assert_eq!(statuses.last().unwrap().lost_packet_count > 0, fault == FeedFault::Damaged);
+    });
+}
+
+#[test]
+fn long_srt_latency_delays_the_start_without_disturbing_it() {
+    run_cases(
+        [("", "?latency=2000000"), ("?latency_ms=2000", "")],
+        |(own_options, sender_options)| {
+            let mut encoder = start_encoder(&format!("srt://:0{own_options}"), None).unwrap();
+            let start_time = Instant::now();
+            let _sender =
+                Sender::start(&format!("-f mpegts {}{sender_options}", encoder.get_source()));
+            let mut chunks = read_chunks(&mut encoder, 1);
+            assert!(start_time.elapsed() > Duration::from_secs(3));
+            chunks.extend(read_chunks(&mut encoder, 20));
+            assert_constant_speed(&chunks);
+        },
+    );
+}
+
+#[test]
+fn srt_caller_retries_until_the_sender_listens_and_after_it_has_left() {
+    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut encoder =
+        start_encoder(&format!("srt-caller://{address}?streamid=match"), Some(SECRET)).unwrap();
+    assert_reconnection(
+        &mut encoder,
+        &format!("-f mpegts srt://{address}?mode=listener&passphrase={SECRET}"),
+    );
+}
+
+#[test]
+fn second_srt_caller_waits_through_a_pause_and_takes_over_without_its_old_pictures() {
+    let mut encoder = start_encoder("srt://:0", None).unwrap();
+    let output = format!("-f mpegts {}", encoder.get_source());
+    let mut first = Sender::start(&output);
+    let mut chunks = read_chunks(&mut encoder, 1);
+    // The second feed is black while it waits, and then white.
+    let _second = Sender::start(&format!("-vf geq=lum='255*gt(T,4)':cb=128:cr=128 {output}"));
+    for (signal, chunk_count) in [("-CONT", 5), ("-STOP", 5), ("-CONT", 15)] {
+        assert!(
+            Command::new("kill")
+                .args([signal, &first.0.id().to_string()])
+                .status()
+                .unwrap()
+                .success()
+        );
+        chunks.extend(read_chunks(&mut encoder, chunk_count));
+    }
+    assert!(first.0.try_wait().unwrap().is_none(), "the first caller was disconnected");
+    drop(first);
+    chunks.extend(read_chunks(&mut encoder, 20));
+    let levels =
+        run_ffmpeg("-i - -vf scale=1:1,format=gray -f rawvideo -", &mux_chunks(&chunks, |_| 5));
+    assert!(levels.iter().all(|&level| level > 40), "{levels:?}");
+    assert!(levels[levels.len() - 30..].iter().all(|&level| level > 200), "{levels:?}");
+}
+
+#[test]
+fn stream_key_with_slashes_is_accepted_in_one_url() {
+    run_cases(["q1Zk/9xYw3Lm0Tt7B", "/q1/Zk//9xYw3+Lm0=", "q1Zk9xYw3Lm0/"], |key| {
+        let mut encoder = start_encoder("rtmp://:0", Some(key)).unwrap();
+        let _sender = Sender::start(&format!("-f flv {}/live/{key}", encoder.get_source()));
+        assert_eq!(read_chunks(&mut encoder, 1).len(), 1);
+    });
+}
+
+#[test]
+fn unpaced_rtmp_sender_is_refused_with_the_cause() {
+    // The first exceeds the limit on the lead, and the second that on the bytes.
+    run_cases(["color=s=64x36", "color=s=1280x720,noise=alls=90:allf=t"], |picture| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(
+            &file,
+            run_ffmpeg(&format!("-f lavfi -i {picture} -t 1 {H264_OPTIONS} -f flv -"), &[]),
+        )
+        .unwrap();
+        let encoder = start_encoder("rtmp://:0", None).unwrap();
+        let arguments = format!(
+            "-stream_loop -1 -i {} -c copy -f flv {}/live/key",
+            file.path().display(),
+            encoder.get_source()
+        );
+        let mut sender = Sender(build_ffmpeg(&arguments).stderr(Stdio::piped()).spawn().unwrap());
+        let message = std::io::read_to_string(sender.0.stderr.take().unwrap()).unwrap();
+        assert!(message.contains("the sender must pace it"), "{message}");
+    });
+}
+
+#[test]
+fn file_continues_in_sync_after_its_decoder_is_killed() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let arguments =
+        format!("{} -t 6 {H264_OPTIONS} -f matroska -", build_pulse_input("320x180", "25"));
+    fs::write(&file, run_ffmpeg(&arguments, &[])).unwrap();
+    let mut encoder = start_encoder(file.path().to_str().unwrap(), None).unwrap();
+    let mut chunks = read_chunks(&mut encoder, 5);
+    kill_decoder();
+    chunks.extend(read_chunks(&mut encoder, usize::MAX));
+    assert_lip_sync(&chunks);
+    assert_eq!(find_pulses(&chunks).0.len(), 5);
+    assert_eq!(encoder.get_status().ingest.restart_count, 1);
+}
+
+#[test]
+fn missing_ingest_executable_is_named_at_the_start() {
+    let config = EncoderConfig {
+        ingest_program: "absent/ingest".into(),
+        ..build_config("udp://:0").unwrap()
+    };
+    let error = Encoder::start(config, 0, Instant::now()).err().unwrap();
+    assert!(error.to_string().starts_with("cannot run absent/ingest"), "{error}");
+}
