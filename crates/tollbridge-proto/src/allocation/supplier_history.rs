@@ -4,8 +4,8 @@
 use crate::session::{PublicKey, SessionId};
 use crate::{Duration, Instant};
 
-/// A record lasts this long, and a supplier that has failed gets no bid for as long.
-pub const RECORD_DURATION: Duration = Duration::from_secs(15);
+/// The time over which a recorded delivery ratio returns to 1.
+const RECORD_DURATION: Duration = Duration::from_secs(60);
 /// Bounds the memory and the time of a search. The record that expires first makes room.
 const MAX_RECORD_COUNT: usize = 128;
 
@@ -34,7 +34,10 @@ pub struct SupplierHistory {
 impl SupplierHistory {
     /// Returns the delivery ratio with which a new subscription to `stripe` at `id` starts.
     pub fn get_delivery_ratio(&self, now: Instant, id: SessionId, stripe: usize) -> f32 {
-        self.find_record(now, id, stripe).map_or(1.0, |record| record.delivery_ratio)
+        self.find_record(now, id, stripe).map_or(1.0, |record| {
+            let weight = (record.expires_at - now).as_secs_f64() / RECORD_DURATION.as_secs_f64();
+            1.0 - weight as f32 * (1.0 - record.delivery_ratio)
+        })
     }
 
     /// Returns whether `id` must get no bid for `stripe`.
@@ -42,7 +45,7 @@ impl SupplierHistory {
         self.find_record(now, id, stripe).is_some_and(|record| now < record.backoff_end)
     }
 
-    /// Keeps bids for `stripe` away from `id` for `duration`, of at most [`RECORD_DURATION`].
+    /// Keeps bids for `stripe` away from `id` for `duration`.
     pub fn start_backoff(
         &mut self,
         now: Instant,

@@ -37,6 +37,11 @@ impl TreePath {
         self.0.len() == Self::MAX_LENGTH
     }
 
+    /// Returns the tag of the peer that sent this path, unless that is an origin.
+    pub fn get_last_tag(&self) -> Option<PeerTag> {
+        self.0.last().copied()
+    }
+
     pub fn contains(&self, tag: PeerTag) -> bool {
         self.0.contains(&tag)
     }

@@ -5,7 +5,7 @@ use super::PLAYOUT_DELAY;
 use crate::allocation::{Need, ParentSelector, Supplier};
 use crate::parameters::Deadlines;
 use crate::session::{PublicKey, SessionId};
-use crate::wire::{Advertisement, StripeSet, TreePath};
+use crate::wire::{Advertisement, PeerTag, StripeSet, TreePath};
 use crate::{Duration, Instant};
 
 const STRIPE: usize = 1;
@@ -32,7 +32,13 @@ impl Viewer {
     fn with_parent() -> Self {
         let mut viewer = Self::new();
         assert_eq!(viewer.place_bid(), Some(CHEAP));
-        assert!(!viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE).unwrap().is_parent_change);
+        assert!(
+            !viewer
+                .selector
+                .handle_grant(viewer.now, CHEAP, STRIPE, &TreePath::default())
+                .unwrap()
+                .is_parent_change
+        );
         viewer.drain_changed();
         viewer
     }
@@ -65,8 +71,13 @@ fn only_the_receiver_of_the_one_pending_bid_can_grant() {
     let mut viewer = Viewer::new();
     assert_eq!(viewer.place_bid(), Some(CHEAP));
     assert_eq!(viewer.place_bid(), None);
-    assert_eq!(viewer.selector.handle_grant(viewer.now, EXPENSIVE, STRIPE), None);
-    assert!(viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE).is_some());
+    assert_eq!(
+        viewer.selector.handle_grant(viewer.now, EXPENSIVE, STRIPE, &TreePath::default()),
+        None
+    );
+    assert!(
+        viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE, &TreePath::default()).is_some()
+    );
     let renewal = viewer.selector.build_bid(CHEAP, &Need::for_leaf(STRIPE), false).unwrap();
     assert_eq!((renewal.max_price, renewal.first_chunk), (None, None));
 }
@@ -106,7 +117,13 @@ fn parent_with_a_low_delivery_ratio_is_replaced_and_backed_off() {
     assert!(viewer.selector.has_working_parent(STRIPE));
     viewer.record_deliveries(15, false);
     assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
-    assert!(viewer.selector.handle_grant(viewer.now, EXPENSIVE, STRIPE).unwrap().is_parent_change);
+    assert!(
+        viewer
+            .selector
+            .handle_grant(viewer.now, EXPENSIVE, STRIPE, &TreePath::default())
+            .unwrap()
+            .is_parent_change
+    );
     assert!(viewer.drain_changed().contains(&CHEAP));
     viewer.now += Duration::from_secs(5);
     assert_eq!(viewer.place_bid(), None);
@@ -130,7 +147,7 @@ fn delivery_ratio_outlasts_a_revocation_and_a_new_session() {
     viewer.selector.add_supplier(CHEAP, key);
     viewer.now += Duration::from_secs(2);
     assert_eq!(viewer.place_bid(), Some(CHEAP));
-    viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE);
+    viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE, &TreePath::default());
     assert!(viewer.selector.has_working_parent(STRIPE));
     viewer.record_deliveries(4, false);
     assert!(!viewer.selector.has_working_parent(STRIPE));
@@ -154,6 +171,21 @@ fn draining_parent_stays_while_the_viewer_bids_elsewhere() {
     viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, true);
     assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
     assert!(viewer.selector.is_parent(STRIPE, CHEAP));
+}
+
+#[test]
+fn child_of_a_draining_parent_does_not_move_to_its_sibling() {
+    let [parent_tag, sibling_tag] = [1, 2].map(|byte| PeerTag::from(&PublicKey([byte; 32])));
+    let own_path = TreePath::default().append_tag(parent_tag);
+    for (sibling_path, expected) in [(own_path.clone(), CHEAP), (TreePath::default(), EXPENSIVE)] {
+        let mut viewer = Viewer::with_parent();
+        viewer.selector.set_path(viewer.now, STRIPE, &own_path, false);
+        viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, true);
+        assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+        let path = sibling_path.append_tag(sibling_tag);
+        viewer.selector.handle_grant(viewer.now, EXPENSIVE, STRIPE, &path);
+        assert!(viewer.selector.is_parent(STRIPE, expected));
+    }
 }
 
 #[test]
@@ -199,7 +231,7 @@ proptest! {
                     prop_assert!(viewer.selector.build_bid(id, &need, true).is_none() && !viewer.drain_changed().contains(&id));
                 }
                 (1, _) => _ = viewer.selector.handle_revocation(viewer.now, id, STRIPE, false),
-                (_, receiver) => _ = viewer.selector.handle_grant(viewer.now, receiver.unwrap_or(id), STRIPE),
+                (_, receiver) => _ = viewer.selector.handle_grant(viewer.now, receiver.unwrap_or(id), STRIPE, &TreePath::default()),
             }
         }
     }

@@ -21,6 +21,13 @@ fn seed_ranks_between_every_enhancement_child_and_every_base_child() {
     }
 }
 
+#[test]
+fn lag_that_leaves_no_time_for_a_request_costs_more_than_a_layer() {
+    let get_cost = |share| compute_delay_cost(PLAYOUT_DELAY.scale_by(share), PLAYOUT_DELAY, 1.0);
+    assert!(get_cost(0.3) < f32::from(LAYER_VALUE) / 4.0);
+    assert!(get_cost(0.6) - get_cost(0.3) > f32::from(LAYER_VALUE));
+}
+
 proptest! {
     #[test]
     fn value_grows_with_commitment_and_subtree(layer in 0..LAYER_COUNT, commitment in 0.0..1.0_f32, size in 1.0..70_000.0_f32) {

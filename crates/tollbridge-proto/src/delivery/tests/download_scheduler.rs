@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use super::{PLAYOUT_DELAY, SIGNING_KEY, create_deadlines, get_segment};
 use crate::allocation::{Need, Supplier};
 use crate::delivery::download_scheduler::{Answer, Schedule};
-use crate::delivery::{DownloadScheduler, StripePlan};
+use crate::delivery::{DownloadScheduler, LinkState, StripePlan};
 use crate::session::SessionId;
 use crate::stream::{SegmentStore, StreamCrypto};
 use crate::wire::{Advertisement, Message};
@@ -128,6 +128,15 @@ fn neighbour_that_declines_everything_gets_few_requests_until_it_answers() {
     let (chunk, _) = list_segments(&viewer.schedule_after(10))[0];
     viewer.scheduler.record_decline(viewer.now, PARENT, (chunk, 0), true);
     assert_eq!(viewer.schedule_after(10).requests.len(), 1);
+}
+
+#[test]
+fn stripes_that_yield_the_downlink_get_no_request() {
+    let mut viewer = Viewer::new(&[0, 1, 2]);
+    viewer.receive_segment(0, 0);
+    viewer.scheduler.set_link_state(LinkState { end_stripe: Some(2), ..LinkState::default() });
+    let schedule = viewer.schedule_after(10);
+    assert_eq!((list_segments(&schedule), schedule.blocked_stripe), (vec![(0, 1)], Some(2)));
 }
 
 #[test]

@@ -125,6 +125,17 @@ fn urgent_search_probes_every_origin_and_dials_none_that_is_silent() {
 }
 
 #[test]
+fn suspected_primary_is_lost_only_with_an_unanswered_ping() {
+    let mut viewer = Viewer::new(1);
+    viewer.selector.suspect_primary();
+    assert!(viewer.get_primary_index().is_some());
+    let later = viewer.now + Duration::from_secs(2);
+    assert!(viewer.selector.poll_ping(later, true, Duration::from_millis(200)).is_some());
+    viewer.selector.suspect_primary();
+    assert_eq!(viewer.get_primary_index(), None);
+}
+
+#[test]
 fn busy_origin_gets_no_attempt_before_the_time_that_it_names() {
     let mut viewer = Viewer::new(1);
     (viewer.origins, viewer.is_base_silent) = ([OriginState::Busy; ORIGIN_COUNT], true);
