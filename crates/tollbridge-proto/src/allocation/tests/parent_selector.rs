@@ -141,7 +141,7 @@ fn failed_parent_cannot_reset_its_delivery_ratio_by_a_revocation() {
 fn delivery_ratio_outlasts_a_revocation_and_a_new_session() {
     let key = PublicKey([7; 32]);
     let mut viewer = Viewer::with_parent();
-    viewer.record_deliveries(4, false);
+    viewer.record_deliveries(2, false);
     viewer.selector.handle_revocation(viewer.now, CHEAP, STRIPE, false);
     viewer.selector.remove_supplier(viewer.now, CHEAP, key);
     viewer.selector.add_supplier(CHEAP, key);

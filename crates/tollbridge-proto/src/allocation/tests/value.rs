@@ -28,6 +28,13 @@ fn lag_that_leaves_no_time_for_a_request_costs_more_than_a_layer() {
     assert!(get_cost(0.6) - get_cost(0.3) > f32::from(LAYER_VALUE));
 }
 
+#[test]
+fn false_subtree_size_adds_no_more_delay_cost_than_64_peers() {
+    let get_cost = |size| compute_delay_cost(Duration::from_millis(500), PLAYOUT_DELAY, size);
+    assert!(get_cost(32.0) < get_cost(64.0));
+    assert_eq!(get_cost(u16::MAX.into()), get_cost(64.0));
+}
+
 proptest! {
     #[test]
     fn value_grows_with_commitment_and_subtree(layer in 0..LAYER_COUNT, commitment in 0.0..1.0_f32, size in 1.0..70_000.0_f32) {
@@ -46,7 +53,7 @@ proptest! {
     }
 
     #[test]
-    fn delay_cost_is_convex_and_grows_with_the_subtree(lag_ms in 0..2_000_u64, size in 1.0..1_000.0_f32) {
+    fn delay_cost_is_convex_and_grows_with_the_subtree(lag_ms in 0..2_000_u64, size in 1.0..32.0_f32) {
         let get_cost = |extra_ms, size| compute_delay_cost(Duration::from_millis(lag_ms + extra_ms), PLAYOUT_DELAY, size);
         let [low, middle, high] = [0, 200, 400].map(|extra_ms| get_cost(extra_ms, size));
         prop_assert!(low < middle && middle - low < high - middle);
