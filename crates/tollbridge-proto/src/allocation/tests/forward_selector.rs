@@ -1,5 +1,5 @@
 use crate::Instant;
-use crate::allocation::ForwardSelector;
+use crate::allocation::forward_selector::ForwardSelector;
 use crate::wire::StripeSet;
 
 const STRIPE: usize = 6;

@@ -5,6 +5,7 @@ mod forward_selector;
 mod layer_controller;
 mod parent_selector;
 mod price;
+mod subscriptions;
 mod supplier;
 mod uplink_allocator;
 mod uplink_budget;

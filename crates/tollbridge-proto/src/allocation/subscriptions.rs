@@ -1,0 +1,346 @@
+//! A viewer's side of the allocation: its layers, its stripes, their parents and its bids.
+
+use smallvec::SmallVec;
+
+use super::chunk_evaluator::ChunkEvaluator;
+use super::pull_selector::PullSelector;
+use super::stripe_selector::StripeSelector;
+use super::{LayerController, Need, ParentSelector, SchedulingContext};
+use crate::parameters::{Deadlines, count_fitting_layers, get_stripe_wire_rate};
+use crate::session::SessionId;
+use crate::stream::{Layout, SegmentStore, StreamCrypto};
+use crate::wire::{Bids, PeerTag, StripeSet, TreePath};
+use crate::{Instant, LAYER_COUNT};
+
+/// The share of the horizon that is left of a chunk when the top layer yields a full downlink to it.
+const YIELD_SLACK_SHARE: f64 = 0.6;
+
+/// The layers whose parents may push.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Credit {
+    pub has_base: bool,
+    /// The layers from this index on are paused: they stay subscribed, and are requested.
+    pub layer_count: usize,
+}
+
+impl Credit {
+    fn covers_layer(self, layer: usize) -> bool {
+        if layer == 0 { self.has_base } else { layer < self.layer_count }
+    }
+}
+
+/// Combines the steps of the allocation. It sends nothing: the caller sends
+/// [`build_bids`](Self::build_bids) to each neighbour that `parents` reports as changed.
+#[derive(Debug)]
+pub struct Subscriptions {
+    pub parents: ParentSelector,
+    pub layers: LayerController,
+    stripes: StripeSelector,
+    pulls: PullSelector,
+    evaluator: ChunkEvaluator,
+    /// The layout of the last update.
+    layout: Layout,
+    credit: Credit,
+    /// The most valuable stripe for which no supplier is affordable.
+    unmet: Option<Need>,
+    tag: PeerTag,
+}
+
+impl Subscriptions {
+    /// Creates the subscriptions of the viewer `tag`.
+    pub fn new(tag: PeerTag, random: &mut fastrand::Rng) -> Self {
+        Self {
+            parents: ParentSelector::new(random.fork()),
+            layers: LayerController::new(random.fork()),
+            stripes: StripeSelector::new(random.fork()),
+            pulls: PullSelector::default(),
+            evaluator: ChunkEvaluator::default(),
+            layout: Layout::default(),
+            credit: Credit { has_base: false, layer_count: LAYER_COUNT },
+            unmet: None,
+            tag,
+        }
+    }
+
+    pub fn get_needs(&self) -> &[Need] {
+        self.stripes.get_needs()
+    }
+
+    pub fn get_received_stripes(&self) -> StripeSet {
+        self.stripes.get_received()
+    }
+
+    /// Returns the number of received layers that are not paused.
+    pub fn count_pushed_layers(&self) -> usize {
+        self.credit.layer_count.min(self.layers.get_layer_count())
+    }
+
+    /// Returns whether the downlink cannot carry the pushes of `stripe` at present.
+    pub fn is_paused(&self, stripe: usize) -> bool {
+        self.layout.get_layer(stripe) >= self.credit.layer_count
+    }
+
+    pub fn get_unmet_need(&self) -> Option<Need> {
+        self.unmet
+    }
+
+    pub fn has_credit(&self, stripe: usize) -> bool {
+        match stripe {
+            0 => self.credit.has_base,
+            _ => !self.is_paused(stripe) && self.get_received_stripes().contains(stripe),
+        }
+    }
+
+    /// Returns whether a working parent pushes `stripe`.
+    pub fn is_pushed(&self, stripe: usize) -> bool {
+        self.has_credit(stripe) && self.parents.has_working_parent(stripe)
+    }
+
+    /// Returns the stripes that can take children.
+    pub fn get_subscribable_stripes(&self) -> StripeSet {
+        let is_subscribable =
+            |&stripe: &usize| self.is_pushed(stripe) && !self.parents.get_path(stripe).is_full();
+        self.get_received_stripes().iter().filter(is_subscribable).collect()
+    }
+
+    pub fn get_child_path(&self, stripe: usize) -> TreePath {
+        self.parents.get_path(stripe).append_tag(self.tag)
+    }
+
+    /// Returns the parent of each stripe that has one.
+    pub fn list_parents(&self) -> SmallVec<[SessionId; 16]> {
+        let parents =
+            self.get_needs().iter().filter_map(|need| self.parents.get_parent(need.stripe));
+        parents.map(|parent| parent.id).collect()
+    }
+
+    /// Returns whether `id` is a parent, or has a bid to answer.
+    pub fn is_supplier(&self, id: SessionId) -> bool {
+        self.get_needs().iter().any(|need| self.parents.is_supplier(need.stripe, id))
+    }
+
+    /// Returns the stripe to ask for offers of: the unmet one, or one with an expensive parent.
+    /// `get_price` returns a neighbour's price.
+    pub fn select_query_need(
+        &self,
+        get_price: impl Fn(SessionId) -> u16,
+        random: &mut fastrand::Rng,
+    ) -> Option<Need> {
+        let get_price = |need: &Need| {
+            self.parents.get_parent(need.stripe).map_or(0, |parent| get_price(parent.id))
+        };
+        let expensive =
+            (0..3).filter_map(|_| random.choice(self.get_needs()).copied()).max_by_key(get_price);
+        let is_preferred = |unmet: &Need| {
+            self.get_received_stripes().contains(unmet.stripe)
+                || expensive.is_none_or(|other| get_price(&other) < unmet.value)
+                || random.bool()
+        };
+        self.unmet.filter(is_preferred).or(expensive)
+    }
+
+    /// Returns all that the viewer holds or bids for at `id`.
+    pub fn build_bids(&self, id: SessionId) -> Bids {
+        let build_bid =
+            |need: &Need| self.parents.build_bid(id, need, self.has_credit(need.stripe));
+        self.get_needs().iter().filter_map(build_bid).collect()
+    }
+
+    /// Records the `path` that the parent of `stripe` reports.
+    pub fn set_path(&mut self, now: Instant, stripe: usize, path: &TreePath) {
+        self.parents.set_path(now, stripe, path, path.contains(self.tag));
+    }
+
+    /// Records that the parent of `stripe` has pushed all of `chunk`.
+    pub fn record_push(&mut self, stripe: usize, chunk: u32) {
+        if !self.evaluator.is_evaluated(chunk) {
+            self.parents.record_delivery(stripe, true);
+        }
+    }
+
+    /// Tells the layer controller and the parent selector what the chunks that are nearly due lack.
+    /// Without `has_feed`, a chunk of which nothing has arrived may not exist.
+    pub fn evaluate_due_chunks<S: StreamCrypto>(
+        &mut self,
+        now: Instant,
+        deadlines: &Deadlines,
+        store: &SegmentStore<S>,
+        has_feed: bool,
+    ) {
+        let (layer_count, received) = (self.layers.get_layer_count(), self.get_received_stripes());
+        if self.credit.layer_count < layer_count {
+            self.evaluator.record_pause(now, layer_count);
+        }
+        let (chunks, was_paused) = self.evaluator.take_due_chunks(now, deadlines, layer_count);
+        for chunk in chunks {
+            let mask = store.get_complete_mask(chunk);
+            let complete = received.iter().filter(|stripe| mask >> stripe & 1 == 1).collect();
+            if let Some(header) = store.get_header(chunk) {
+                self.pulls.retain_stripes(complete);
+                let count = header.layout.count_complete_layers(store.get_playable_mask(chunk));
+                self.layers.record_chunk(now, chunk, count, was_paused);
+            }
+            for stripe in (received - complete).iter() {
+                let parent = self.parents.get_parent(stripe);
+                let is_push_expected = parent.is_some_and(|parent| parent.first_chunk <= chunk);
+                if has_feed && is_push_expected && self.has_credit(stripe) {
+                    self.parents.record_delivery(stripe, false);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the top layer fills the downlink while a lower layer is late. A full queue
+    /// drops the packets of all layers alike, and leaves no room for their repair.
+    pub fn is_lower_layer_late<S: StreamCrypto>(
+        &self,
+        context: &SchedulingContext<'_>,
+        store: &SegmentStore<S>,
+    ) -> bool {
+        let lower_count = self.layers.get_layer_count().saturating_sub(1);
+        let is_late = |chunk| {
+            let (header, mask) = (store.get_header(chunk), store.get_complete_mask(chunk));
+            header.map_or(0, |header| header.layout.count_complete_layers(mask))
+                < self.layers.count_started_layers(chunk).min(lower_count)
+        };
+        let rate = get_stripe_wire_rate(&context.layout, 0);
+        !self.stripes.fits_downlink(rate, context.downlink_capacity)
+            && context.deadlines.list_chunks_within_slack(YIELD_SLACK_SHARE).any(is_late)
+    }
+
+    /// Derives the stripes to hold, and releases the others.
+    pub fn update_needs(&mut self, context: &SchedulingContext<'_>) {
+        self.layout = context.layout;
+        self.layers.set_layout(context.layout);
+        self.layers.limit_layers(context.max_layer_count);
+        let (was_received, was_reserved) =
+            (self.stripes.get_received(), self.stripes.get_reserved());
+        let may_retain = self.credit.layer_count == LAYER_COUNT;
+        self.stripes.update_needs(context, &self.layers, &self.parents, may_retain);
+        let (received, reserved) = (self.stripes.get_received(), self.stripes.get_reserved());
+        if (received, reserved) != (was_received, was_reserved) {
+            self.parents.retain_stripes(context.now, received | reserved);
+            self.pulls.retain_stripes(received);
+            for stripe in ((received & was_reserved) | (reserved & was_received)).iter() {
+                let first_chunk = self.get_first_missing_chunk(context, stripe, None);
+                self.parents.advance_credit(stripe, first_chunk);
+            }
+        }
+    }
+
+    /// Offers idle uplink to the neighbours that lack a layer which the viewer does not receive.
+    pub fn update_forwarding(&mut self, context: &SchedulingContext<'_>) {
+        self.stripes.update_forwarding(context, self.layers.get_layer_count());
+    }
+
+    /// Moves toward the next layer, and returns a stripe of it if the viewer must look for offers.
+    pub fn update_upgrade(
+        &mut self,
+        context: &SchedulingContext<'_>,
+        random: &mut fastrand::Rng,
+    ) -> Option<Need> {
+        let (now, layer) = (context.now, self.layers.get_layer_count());
+        let fitting_count = count_fitting_layers(&context.layout, context.downlink_limit);
+        if layer >= fitting_count.min(context.max_layer_count).min(self.credit.layer_count) {
+            self.layers.expire_reservation(now);
+            return None;
+        }
+        let stripes = context.layout.get_stripes(layer);
+        let compute_need =
+            |stripe| self.stripes.compute_need(context, &self.layers, &self.parents, stripe);
+        let needs: SmallVec<[Need; 8]> = stripes.clone().map(compute_need).collect();
+        let lacks_parent = |stripe: &usize| context.mechanisms.push && self.needs_parent(*stripe);
+        if self.layers.is_reserving() || !(0..stripes.start).any(|stripe| lacks_parent(&stripe)) {
+            let min_chunk = self.evaluator.get_min_upgrade_chunk(now, &context.deadlines);
+            let missing_count = stripes.filter(lacks_parent).count();
+            self.layers.update_upgrade(now, min_chunk, (&needs, missing_count), &context.suppliers);
+        }
+        let is_unavailable =
+            |need: &&Need| context.suppliers.iter().all(|other| other.get_ask(need).is_none());
+        let need = needs.iter().find(is_unavailable).or_else(|| random.choice(&needs));
+        need.copied()
+            .filter(|_| !self.layers.is_reserving() && self.layers.get_layer_count() == layer)
+    }
+
+    /// Records what the viewer still lacks after its bids. `upgrade` is a stripe of the next layer.
+    pub fn update_unmet_need(&mut self, upgrade: Option<Need>) {
+        let is_unmet = |need: &&Need| {
+            self.needs_parent(need.stripe) && self.parents.get_bid_receiver(need.stripe).is_none()
+        };
+        let unmet = self.get_needs().iter().filter(is_unmet).max_by_key(|need| need.value);
+        self.unmet = unmet.copied().or(upgrade);
+    }
+
+    /// Bids for `need` at the cheapest supplier, if that is worth a change of parent, and returns
+    /// that supplier. Segments up to `requested_chunk` are on their way.
+    pub fn place_bid(
+        &mut self,
+        context: &mut SchedulingContext<'_>,
+        need: &Need,
+        requested_chunk: Option<u32>,
+    ) -> Option<SessionId> {
+        let first_chunk = self.get_first_missing_chunk(context, need.stripe, requested_chunk);
+        let SchedulingContext { now, deadlines, mechanisms, suppliers, .. } = context;
+        let has_bid = mechanisms.push
+            && !self.pulls.is_pulled(need.stripe)
+            && self.parents.place_bid(*now, deadlines, (need, first_chunk), suppliers);
+        self.parents.get_bid_receiver(need.stripe).filter(|_| has_bid)
+    }
+
+    /// Releases the parent of `need` if it belongs to the viewer's top layer, and the neighbours'
+    /// idle uplink carries it for less.
+    pub fn update_pull(&mut self, context: &SchedulingContext<'_>, need: &Need) {
+        // A late segment then costs one layer, which promise 4 allows.
+        let top_stripes = context.layout.get_stripes(self.layers.get_layer_count().max(1) - 1);
+        self.pulls.retain_stripes(top_stripes.clone().collect());
+        if !top_stripes.contains(&need.stripe) {
+            return;
+        }
+        let horizon = context.deadlines.get_horizon();
+        let max_cost = self.parents.get_max_cost(context.now, need, horizon, &context.suppliers);
+        // The receive window opens only within the downlink that the pushes leave.
+        let has_headroom = self.stripes.fits_downlink(need.rate, context.downlink_capacity);
+        let max_cost = max_cost.filter(|cost| cost.is_finite() && has_headroom);
+        self.pulls.update_stripe(need, &context.suppliers, horizon, max_cost);
+        if self.pulls.is_pulled(need.stripe) {
+            self.parents.release_parent(context.now, need.stripe);
+        }
+    }
+
+    /// Grants or withdraws credit. `get_requested_chunk` returns the newest chunk of a stripe that
+    /// is on its way.
+    pub fn set_credit(
+        &mut self,
+        context: &SchedulingContext<'_>,
+        credit: Credit,
+        get_requested_chunk: impl Fn(usize) -> Option<u32>,
+    ) {
+        let previous = std::mem::replace(&mut self.credit, credit);
+        for &Need { stripe, lag, .. } in self.stripes.get_needs() {
+            let layer = self.layout.get_layer(stripe);
+            if previous.covers_layer(layer) != credit.covers_layer(layer) {
+                let missing_chunk =
+                    self.get_first_missing_chunk(context, stripe, get_requested_chunk(stripe));
+                let first_chunk = missing_chunk.max(context.deadlines.get_first_chunk_within(lag));
+                self.parents.advance_credit(stripe, first_chunk);
+            }
+        }
+    }
+
+    /// Returns whether `stripe` has no working parent, and is not pulled by choice.
+    fn needs_parent(&self, stripe: usize) -> bool {
+        !self.parents.has_working_parent(stripe) && !self.pulls.is_pulled(stripe)
+    }
+
+    /// Returns the chunk after those of `stripe` that are held, requested or not needed.
+    fn get_first_missing_chunk(
+        &self,
+        context: &SchedulingContext<'_>,
+        stripe: usize,
+        requested_chunk: Option<u32>,
+    ) -> u32 {
+        let newest_chunk = context.relay.get_newest_chunk(stripe).max(requested_chunk);
+        let first_chunk = self.layers.get_first_chunk(context.layout.get_layer(stripe));
+        newest_chunk.map_or(0, |chunk| chunk.saturating_add(1)).max(first_chunk.unwrap_or(0))
+    }
+}

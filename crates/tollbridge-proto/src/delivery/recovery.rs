@@ -1,0 +1,132 @@
+//! The state of a viewer's base layer, and what the viewer gives up while it lacks that layer.
+
+use crate::parameters::{BASE_LATE_TIMEOUT, BASE_MISS_TIMEOUT, BASE_SILENCE_TIMEOUT};
+use crate::{CHUNK_DURATION, Duration, Instant};
+
+/// How long the base layer has been missing. Each state implies the measures of those before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RecoveryState {
+    /// Segments arrive.
+    Flowing,
+    /// One segment is missing. Behind a closed window, pushes stop and the viewer pulls.
+    Missed,
+    /// The viewer checks that its origin answers and has the feed.
+    Late,
+    /// The viewer bids for and requests nothing else.
+    Silent,
+    /// The gap has exceeded the horizon.
+    Stopped,
+    /// No segment has arrived yet.
+    Joining,
+}
+
+/// The base layer at one moment.
+#[derive(Debug, Clone, Copy)]
+pub struct BaseLayer {
+    pub state: RecoveryState,
+    /// The time since the last segment, or the maximum before the first.
+    pub age: Duration,
+}
+
+impl BaseLayer {
+    pub fn new(age: Duration, horizon: Duration) -> Self {
+        let state = match age {
+            Duration::MAX => RecoveryState::Joining,
+            _ if age >= horizon => RecoveryState::Stopped,
+            _ if age > BASE_SILENCE_TIMEOUT => RecoveryState::Silent,
+            _ if age > BASE_LATE_TIMEOUT => RecoveryState::Late,
+            _ if age >= BASE_MISS_TIMEOUT => RecoveryState::Missed,
+            _ => RecoveryState::Flowing,
+        };
+        Self { state, age }
+    }
+
+    pub fn is_silent(self) -> bool {
+        self.state >= RecoveryState::Silent
+    }
+
+    /// Returns whether the failure that has stopped the base layer may also have hit a neighbour
+    /// that has been silent for `silence`.
+    pub fn is_neighbour_suspect(self, silence: Duration) -> bool {
+        self.is_silent() && silence + CHUNK_DURATION >= self.age
+    }
+}
+
+/// Tells a shortage of uplink, or a collapse of the viewer's own downlink, from a passing failure.
+#[derive(Debug, Default)]
+pub struct Recovery {
+    base_parent_lost_at: Option<Instant>,
+    is_refused: bool,
+    /// Whether the viewer has lacked capacity and has had no picture since it joined.
+    is_awaiting_capacity: bool,
+    is_base_only: bool,
+}
+
+impl Recovery {
+    /// Returns whether the viewer has had neither a base parent nor a picture for a whole horizon.
+    pub fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
+    /// Returns whether the downlink has room for the base layer, and none for neighbours' control
+    /// traffic.
+    pub fn is_base_only(&self) -> bool {
+        self.is_base_only
+    }
+
+    /// Returns whether the base layer has had no working parent for longer than a change takes.
+    pub fn lacks_base_parent(&self, now: Instant) -> bool {
+        self.get_orphan_duration(now) > BASE_SILENCE_TIMEOUT
+    }
+
+    /// Returns whether no supplier grants or sends the base layer, given that the feed runs.
+    pub fn lacks_capacity(&self, now: Instant, base: BaseLayer, horizon: Duration) -> bool {
+        base.state == RecoveryState::Stopped
+            || self.is_awaiting_capacity
+            || self.get_orphan_duration(now) > horizon / 2
+    }
+
+    /// Returns after what time to replace the primary origin, which may be full and know no relay
+    /// while another origin has spare uplink.
+    pub fn get_max_origin_duration(
+        &self,
+        now: Instant,
+        base: BaseLayer,
+        horizon: Duration,
+    ) -> Option<Duration> {
+        let duration = if self.is_refused { horizon } else { BASE_SILENCE_TIMEOUT };
+        (base.is_silent() && self.lacks_base_parent(now)).then_some(duration)
+    }
+
+    pub fn record_base_parent(&mut self, now: Instant, has_working_parent: bool) {
+        let lost_at = self.base_parent_lost_at.unwrap_or(now);
+        self.base_parent_lost_at = (!has_working_parent).then_some(lost_at);
+    }
+
+    pub fn record_playout(&mut self, now: Instant, horizon: Duration, has_picture: bool) {
+        self.is_refused = !has_picture && self.get_orphan_duration(now) > horizon;
+    }
+
+    /// Records whether the viewer lacks capacity before its first picture. That state lasts while
+    /// requests deliver single segments.
+    pub fn set_awaiting_capacity(&mut self, is_awaiting_capacity: bool) {
+        self.is_awaiting_capacity = is_awaiting_capacity;
+    }
+
+    /// Records whether the downlink's estimate `is_slow`, and returns whether the downlink has just
+    /// collapsed. One slow parent lowers the estimate too, so a queue must confirm it.
+    pub fn record_downlink(&mut self, is_slow: bool, has_queue: bool) -> bool {
+        let was_base_only = self.is_base_only;
+        self.is_base_only = is_slow && (was_base_only || has_queue);
+        self.is_base_only && !was_base_only
+    }
+
+    /// Forgets the base parent, when the viewer drops all of its subscriptions.
+    pub fn reset_parent_state(&mut self) {
+        (self.base_parent_lost_at, self.is_refused) = (None, false);
+    }
+
+    fn get_orphan_duration(&self, now: Instant) -> Duration {
+        self.base_parent_lost_at.map_or(Duration::ZERO, |lost_at| now - lost_at)
+    }
+}

@@ -1,0 +1,78 @@
+use proptest::prelude::*;
+
+use crate::delivery::{BaseLayer, Recovery, RecoveryState};
+use crate::{Duration, Instant};
+
+const HORIZON: Duration = Duration::from_secs(3);
+
+fn create_base_layer(age_ms: u64) -> BaseLayer {
+    BaseLayer::new(Duration::from_millis(age_ms), HORIZON)
+}
+
+/// Creates the state of a viewer that lost its base parent at time 0.
+fn create_orphan() -> Recovery {
+    let mut recovery = Recovery::default();
+    recovery.record_base_parent(Instant::from_test_millis(0), false);
+    recovery
+}
+
+#[test]
+fn state_follows_the_age_of_the_last_segment() {
+    use RecoveryState::{Flowing, Joining, Late, Missed, Silent, Stopped};
+    let states = [0, 500, 700, 900, 3_000].map(|age_ms| create_base_layer(age_ms).state);
+    assert_eq!(states, [Flowing, Missed, Late, Silent, Stopped]);
+    assert_eq!(BaseLayer::new(Duration::MAX, HORIZON).state, Joining);
+}
+
+#[test]
+fn neighbour_is_suspect_only_if_it_fell_silent_with_the_base_layer() {
+    let is_suspect = |base: BaseLayer, ms| base.is_neighbour_suspect(Duration::from_millis(ms));
+    assert!(is_suspect(create_base_layer(1_000), 900));
+    assert!(!is_suspect(create_base_layer(1_000), 300));
+    assert!(!is_suspect(create_base_layer(500), 900));
+    assert!(!is_suspect(BaseLayer::new(Duration::MAX, HORIZON), 900));
+}
+
+#[test]
+fn viewer_is_refused_only_without_a_parent_and_a_picture_for_a_horizon() {
+    for (now_ms, has_picture, expected) in
+        [(2_000, false, false), (4_000, true, false), (4_000, false, true)]
+    {
+        let (mut recovery, now) = (create_orphan(), Instant::from_test_millis(now_ms));
+        recovery.record_base_parent(now, false);
+        recovery.record_playout(now, HORIZON, has_picture);
+        assert_eq!(recovery.is_refused(), expected);
+    }
+}
+
+#[test]
+fn refused_viewer_changes_its_origin_less_often_and_one_that_pulls_the_base_layer_never() {
+    let (mut recovery, now) = (create_orphan(), Instant::from_test_millis(4_000));
+    assert_eq!(recovery.get_max_origin_duration(now, create_base_layer(100), HORIZON), None);
+    let initial = recovery.get_max_origin_duration(now, create_base_layer(4_000), HORIZON);
+    recovery.record_playout(now, HORIZON, false);
+    let refused = recovery.get_max_origin_duration(now, create_base_layer(4_000), HORIZON);
+    assert!(initial.is_some() && initial < refused);
+}
+
+#[test]
+fn collapse_needs_a_queue_and_lasts_until_the_estimate_rises() {
+    let mut recovery = Recovery::default();
+    let steps = [(true, false), (true, true), (true, false), (false, true)];
+    let states = steps.map(|(is_slow, has_queue)| {
+        (recovery.record_downlink(is_slow, has_queue), recovery.is_base_only())
+    });
+    assert_eq!(states, [(false, false), (true, true), (false, true), (false, false)]);
+}
+
+proptest! {
+    #[test]
+    fn parent_and_segments_end_any_shortage(now_ms in 0..100_000_u64) {
+        let (mut recovery, now) = (create_orphan(), Instant::from_test_millis(now_ms));
+        recovery.record_playout(now, HORIZON, false);
+        recovery.record_base_parent(now, true);
+        recovery.record_playout(now, HORIZON, false);
+        prop_assert!(!recovery.is_refused() && !recovery.lacks_base_parent(now));
+        prop_assert!(!recovery.lacks_capacity(now, create_base_layer(0), HORIZON));
+    }
+}

@@ -1,0 +1,144 @@
+//! Passes arriving blocks and answers to the components that wait for them.
+
+use super::Reception;
+use crate::connection::PeerKind;
+use crate::role::core::PeerCore;
+use crate::role::relay::Relay;
+use crate::session::SessionId;
+use crate::stream::{InsertOutcome, MAX_BLOCK_BYTES};
+use crate::wire::{Block, Message};
+use crate::{CHUNK_DURATION, Instant, Suite};
+
+impl Reception {
+    /// Stores a block, and returns whether it has completed a segment.
+    pub fn handle_block<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &mut Relay,
+        now: Instant,
+        id: SessionId,
+        block: &Block<'_>,
+    ) -> bool {
+        let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
+        let is_parent = self.subscriptions.parents.is_parent(stripe, id);
+        let is_expected = self.subscriptions.parents.is_supplier(stripe, id)
+            || self.downloads.is_source(id, chunk, stripe);
+        if !is_expected && core.endpoint.connections[id].get_idle_time(now) > CHUNK_DURATION {
+            // The message that released the stripe may have been lost.
+            self.send_bids(core, now, id);
+        }
+        let received = self.subscriptions.get_received_stripes();
+        if !is_expected && !received.contains(stripe) {
+            core.endpoint.counters.unused_block_count += 1;
+            return false;
+        }
+        if is_parent && block.index == 0 {
+            self.subscriptions.set_path(now, stripe, &block.path);
+        }
+        if (self.count_deliverable_layers(core, now))
+            .is_some_and(|count| count < self.subscriptions.count_pushed_layers())
+        {
+            self.request_schedule(now);
+        }
+        let outcome = core.insert_block(now, id, block);
+        if is_expected && matches!(outcome, InsertOutcome::Pending | InsertOutcome::Complete(_)) {
+            let remaining_bytes =
+                u64::from(block.block_count - block.index - 1) * MAX_BLOCK_BYTES as u64;
+            let answer =
+                self.downloads.record_block(now, id, (chunk, stripe), (is_parent, remaining_bytes));
+            if let Some(round_trip) = answer.round_trip {
+                core.endpoint.record_answer(now, id, round_trip);
+            }
+            if answer.is_parent_late {
+                self.subscriptions.parents.record_delivery(stripe, false);
+                self.subscriptions.parents.advance_credit(stripe, chunk.saturating_add(1));
+                self.request_schedule(now);
+            }
+        }
+        match outcome {
+            InsertOutcome::Complete(segment) => {
+                let window_bytes = self.downloads.record_segment(now, chunk, stripe);
+                self.window.record_completion(window_bytes);
+                let is_pushed = is_parent && window_bytes == 0;
+                if is_pushed {
+                    self.subscriptions.record_push(stripe, chunk);
+                }
+                let is_typical =
+                    is_pushed || self.subscriptions.parents.get_parent(stripe).is_none();
+                let age = core.get_deadlines(now).map(|deadlines| deadlines.get_age(chunk));
+                relay.availability.record_segment(stripe, chunk, age.filter(|_| is_typical));
+                relay.forward_segment(core, &segment);
+                if segment.get_header().is_keyframe() {
+                    self.subscriptions.layers.record_keyframe(chunk);
+                }
+                return true;
+            }
+            InsertOutcome::Corrupt { sole_source: Some(_) } | InsertOutcome::Malformed => {
+                if core.endpoint.connections[id].get_kind() == PeerKind::Viewer {
+                    relay.neighbours.ban_key(*core.endpoint.connections[id].get_key());
+                }
+                core.endpoint.close_connection(now, id);
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Handles the answer to a bid or a request, or the end of a subscription.
+    pub fn handle_answer<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &mut Relay,
+        now: Instant,
+        id: SessionId,
+        message: Message<'_>,
+    ) {
+        let counters = &mut core.endpoint.counters;
+        let round_trip = match message {
+            Message::Grant { stripe, path } => {
+                let stripe = usize::from(stripe);
+                let attachment = self.subscriptions.parents.handle_grant(now, id, stripe, &path);
+                if self.subscriptions.parents.is_parent(stripe, id) {
+                    self.subscriptions.set_path(now, stripe, &path);
+                }
+                if let Some(attachment) = attachment {
+                    let is_change = attachment.is_parent_change
+                        && self.subscriptions.get_received_stripes().contains(stripe);
+                    counters.parent_change_count += u64::from(is_change);
+                    counters.base_parent_change_count += u64::from(is_change && stripe == 0);
+                    let lag = relay
+                        .neighbours
+                        .get_advertisement(id)
+                        .and_then(|parent| parent.get_lag(stripe));
+                    let hop = attachment.round_trip + CHUNK_DURATION / 2;
+                    relay.availability.reset_lag(stripe, lag.unwrap_or_default() + hop);
+                }
+                attachment.map(|attachment| attachment.round_trip)
+            }
+            Message::Revoke { stripe, is_draining } => {
+                let round_trip = self.subscriptions.parents.handle_revocation(
+                    now,
+                    id,
+                    stripe.into(),
+                    is_draining,
+                );
+                counters.refused_bid_count += u64::from(round_trip.is_some());
+                round_trip
+            }
+            Message::Decline { stripe, chunk, is_held } => {
+                let answer =
+                    self.downloads.record_decline(now, id, (chunk, stripe.into()), is_held);
+                if answer.is_parent_late && !self.subscriptions.parents.is_parent(stripe.into(), id)
+                {
+                    self.subscriptions.parents.record_delivery(stripe.into(), false);
+                }
+                answer.round_trip
+            }
+            _ => None,
+        };
+        if let Some(round_trip) = round_trip {
+            core.endpoint.record_answer(now, id, round_trip);
+        }
+        self.request_schedule(now);
+    }
+}

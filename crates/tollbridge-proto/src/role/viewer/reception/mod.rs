@@ -1,0 +1,128 @@
+//! The receiving side of a viewer. It wires the subscriptions, the download scheduler and the
+//! receive window to the endpoint.
+
+mod arrival;
+mod round;
+
+use smallvec::SmallVec;
+
+use crate::allocation::Subscriptions;
+use crate::delivery::{
+    Availability, CreditController, DownlinkState, DownloadScheduler, ReceiveWindow, Recovery,
+};
+use crate::feed::EpochFilter;
+use crate::role::core::PeerCore;
+use crate::session::{PublicKey, SessionId};
+use crate::wire::{Message, PeerTag, StripeSet};
+use crate::{Bitrate, Duration, Instant, Suite};
+
+/// A paused stripe loses its children at this lag.
+const MAX_PAUSED_LAG: Duration = Duration::from_secs(1);
+
+pub struct Reception {
+    pub subscriptions: Subscriptions,
+    pub recovery: Recovery,
+    pub window: ReceiveWindow,
+    credit: CreditController,
+    downloads: DownloadScheduler,
+    epochs: EpochFilter,
+    /// When an event has made a round of scheduling due.
+    schedule_at: Instant,
+}
+
+impl Reception {
+    pub fn new<S: Suite>(core: &mut PeerCore<S>) -> Self {
+        let tag = PeerTag::from(&core.endpoint.get_local_key());
+        Self {
+            subscriptions: Subscriptions::new(tag, &mut core.random),
+            recovery: Recovery::default(),
+            window: ReceiveWindow::default(),
+            credit: CreditController::default(),
+            downloads: DownloadScheduler::new(core.random.fork()),
+            epochs: EpochFilter::default(),
+            schedule_at: Instant::NEVER,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.schedule_at.min(self.downloads.poll_timeout())
+    }
+
+    pub fn request_schedule(&mut self, now: Instant) {
+        self.schedule_at = now;
+    }
+
+    pub fn remove_neighbour(&mut self, now: Instant, id: SessionId, key: PublicKey) {
+        self.subscriptions.parents.remove_supplier(now, id, key);
+        self.downloads.remove_source(now, id);
+    }
+
+    pub fn list_sources(&self) -> SmallVec<[SessionId; 4]> {
+        self.downloads.list_sources()
+    }
+
+    /// Returns the delay that the viewer's own queues add to a round trip.
+    pub fn get_queue_delay<S: Suite>(&self, core: &PeerCore<S>) -> Duration {
+        self.window.get_queue_delay() + core.endpoint.link.get_uplink_queue_delay()
+    }
+
+    /// Returns the received stripes whose children stay.
+    pub fn get_relayed_stripes<S: Suite>(
+        &self,
+        core: &PeerCore<S>,
+        availability: &Availability,
+        now: Instant,
+    ) -> StripeSet {
+        let deadlines = core.get_deadlines(now);
+        let is_relayed = |&stripe: &usize| {
+            !self.subscriptions.is_paused(stripe)
+                || (deadlines.and_then(|deadlines| availability.get_lag(stripe, &deadlines)))
+                    .is_some_and(|lag| lag < MAX_PAUSED_LAG)
+        };
+        self.subscriptions.get_received_stripes().iter().filter(is_relayed).collect()
+    }
+
+    /// Queues all bids at `id`, which also keeps its session open.
+    pub fn send_bids<S: Suite>(&self, core: &mut PeerCore<S>, deadline: Instant, id: SessionId) {
+        let message = Message::Bids(self.subscriptions.build_bids(id));
+        core.endpoint.connections.send_message(deadline, id, &message);
+        if let Some(connection) = core.endpoint.connections.get_mut(id) {
+            connection.renew_lease(deadline);
+        }
+    }
+
+    /// Adapts the window to the downlink. `round_trip` is a typical neighbour's.
+    pub fn update_window<S: Suite>(
+        &mut self,
+        core: &PeerCore<S>,
+        now: Instant,
+        round_trip: Duration,
+    ) {
+        let subscriptions = &self.subscriptions;
+        let pushed =
+            subscriptions.get_needs().iter().filter(|need| subscriptions.is_pushed(need.stripe));
+        let link = &core.endpoint.link;
+        let headroom = link.get_downlink_capacity() - pushed.map(|need| need.rate).sum::<Bitrate>();
+        self.window.update(
+            link.get_downlink_queue_delay(now),
+            (link.get_downlink_capacity(), headroom),
+            round_trip,
+        );
+    }
+
+    /// Returns the number of layers that may be pushed into an overloaded or silent downlink.
+    fn count_deliverable_layers<S: Suite>(
+        &self,
+        core: &PeerCore<S>,
+        now: Instant,
+    ) -> Option<usize> {
+        let link = &core.endpoint.link;
+        let downlink = DownlinkState {
+            capacity: link.get_downlink_capacity(),
+            queue_delay: self.window.get_queue_delay(),
+            silence: link.get_downlink_silence(now),
+            is_congested: link.is_downlink_congested(now),
+        };
+        downlink.count_deliverable_layers(&core.get_layout())
+    }
+}

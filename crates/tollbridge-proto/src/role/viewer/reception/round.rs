@@ -1,0 +1,290 @@
+//! One round of bids and requests.
+
+use smallvec::SmallVec;
+
+use super::Reception;
+use crate::allocation::{Need, RelayState, SchedulingContext, Supplier};
+use crate::delivery::{CreditInput, LinkState, MIN_WINDOW_BYTES, StripePlan};
+use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
+use crate::role::core::PeerCore;
+use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
+use crate::wire::Reachability;
+use crate::{CHUNK_DURATION, Duration, Instant, Suite};
+
+impl RelayState for Relay {
+    fn get_subtree_size(&self, stripe: usize) -> u16 {
+        self.allocator.get_subtree_size(stripe)
+    }
+
+    fn get_expected_lag(&self, stripe: usize) -> Duration {
+        self.availability.get_expected_lag(stripe)
+    }
+
+    fn get_newest_chunk(&self, stripe: usize) -> Option<u32> {
+        self.availability.get_newest_chunk(stripe)
+    }
+}
+
+impl Reception {
+    /// Runs the round that an event or a deadline has made due.
+    pub fn run_due_round<S: Suite>(&mut self, core: &mut PeerCore<S>, relay: &Relay, now: Instant) {
+        if let Some(mut context) = self.start_round(core, relay, now) {
+            self.finish_round(core, &mut context);
+        }
+    }
+
+    /// Takes the periodic steps of the allocation: layers, parents, and the requests that follow.
+    pub fn run_periodic_round<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        relay: &Relay,
+        now: Instant,
+        has_feed: bool,
+    ) {
+        let Some(mut context) = self.start_round(core, relay, now) else { return };
+        let subscriptions = &mut self.subscriptions;
+        let has_feed = has_feed && !self.window.is_closed();
+        subscriptions.evaluate_due_chunks(now, &context.deadlines, &core.store, has_feed);
+        let upgrade = (core.store.get_newest_layout())
+            .and_then(|_| subscriptions.update_upgrade(&context, &mut core.random));
+        subscriptions.update_forwarding(&context);
+        subscriptions.update_needs(&context);
+        self.try_switch_parent(core, &mut context);
+        self.finish_round(core, &mut context);
+        self.subscriptions.update_unmet_need(upgrade);
+        let has_parent = self.subscriptions.parents.has_working_parent(0);
+        self.recovery.record_base_parent(now, has_parent || !context.mechanisms.push);
+    }
+
+    /// Starts a round of decisions, once the clock is known.
+    fn start_round<'a, S: Suite>(
+        &mut self,
+        core: &PeerCore<S>,
+        relay: &'a Relay,
+        now: Instant,
+    ) -> Option<SchedulingContext<'a>> {
+        self.schedule_at = Instant::NEVER;
+        let link = &core.endpoint.link;
+        let mut context = SchedulingContext {
+            now,
+            deadlines: core.get_deadlines(now)?,
+            layout: core.get_layout(),
+            mechanisms: core.config.mechanisms,
+            max_layer_count: core.config.limits.max_layer_count,
+            downlink_capacity: link.get_downlink_capacity(),
+            downlink_limit: link.get_downlink_limit(),
+            spare: relay.get_spare(),
+            is_behind_symmetric_nat: relay.advertisement.reachability == Reachability::Symmetric,
+            is_refused: self.recovery.is_refused(),
+            relay,
+            suppliers: relay.neighbours.list_suppliers(now, &core.endpoint.connections),
+        };
+        let pushed_count = self.subscriptions.count_pushed_layers();
+        if pushed_count > 1
+            && link.is_downlink_congested(now)
+            && context.downlink_capacity < get_layers_wire_rate(&context.layout, pushed_count) / 2
+        {
+            self.window.record_overload();
+        }
+        self.subscriptions.update_needs(&context);
+        self.filter_suppliers(core, &mut context);
+        Some(context)
+    }
+
+    /// Keeps the suppliers that are likely to answer, and adds the viewer's own queues to their times.
+    fn filter_suppliers<S: Suite>(
+        &mut self,
+        core: &PeerCore<S>,
+        context: &mut SchedulingContext<'_>,
+    ) {
+        let (now, horizon) = (context.now, context.deadlines.get_horizon());
+        // An answer may wait behind a segment that was requested before it.
+        let base_rate = get_stripe_wire_rate(&context.layout, 0);
+        let segment_bytes = base_rate.get_transfer_bytes(CHUNK_DURATION);
+        let segment_time =
+            context.downlink_capacity.get_transfer_time(segment_bytes).min(CHUNK_DURATION);
+        let (queue_delay, parents) =
+            (self.get_queue_delay(core), self.subscriptions.list_parents());
+        let (answer_lag, base) = (core.endpoint.get_answer_lag(now), core.get_base_layer(now));
+        // A parent is silent once it has missed two heartbeats.
+        let max_silence =
+            HEARTBEAT_INTERVAL * 5 / 2 + self.window.get_queue_delay().max(answer_lag);
+        let suppliers = &mut context.suppliers;
+        self.epochs.set_base_epoch(core.store.get_epoch_tag(), base.age);
+        suppliers.retain(|other| self.epochs.admit_supplier(now, other.advertisement.epoch));
+        suppliers.retain_mut(|supplier| {
+            supplier.timeout += segment_time;
+            supplier.round_trip += queue_delay.max(answer_lag);
+            // In a shortage, those who are not served may request only what delays no child.
+            if context.is_refused && supplier.get_repayment_time(base_rate) >= horizon {
+                supplier.debt = supplier.debt.max(horizon);
+            }
+            supplier.silence < max_silence || !parents.contains(&supplier.id)
+        });
+        let is_recent = |supplier: &Supplier<'_>| !base.is_neighbour_suspect(supplier.silence);
+        if suppliers
+            .iter()
+            .any(|other| is_recent(other) && other.advertisement.subscribable.contains(0))
+        {
+            suppliers.retain(is_recent);
+        }
+    }
+
+    /// Looks for a cheaper supply of a random stripe, unless the downlink would delay the answer.
+    fn try_switch_parent<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        context: &mut SchedulingContext<'_>,
+    ) {
+        if let Some(need) = core.random.choice(self.subscriptions.get_needs()).copied()
+            && self.subscriptions.get_received_stripes().contains(need.stripe)
+            && !self.window.is_queued()
+            && !self.window.is_closed()
+            && !core.get_base_layer(context.now).is_silent()
+        {
+            self.place_bid(core, context, &need);
+            if context.mechanisms.pull {
+                self.subscriptions.update_pull(context, &need);
+            }
+        }
+    }
+
+    /// Bids for the stripes without a working parent, requests the overdue segments, and sends the
+    /// changed bids.
+    fn finish_round<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        context: &mut SchedulingContext<'_>,
+    ) {
+        let (now, layout) = (context.now, context.layout);
+        let base = core.get_base_layer(now);
+        // Without the base layer, the control traffic for the others would only delay its recovery.
+        let max_count = if base.is_silent() { 1 } else { usize::MAX };
+        let needs: SmallVec<[Need; 16]> =
+            self.subscriptions.get_needs().iter().take(max_count).copied().collect();
+        let plans: SmallVec<[StripePlan; 16]> =
+            needs.iter().filter_map(|need| self.plan_stripe(core, context, need)).collect();
+        let received_count = self.subscriptions.layers.get_layer_count();
+        let lower_count = self
+            .subscriptions
+            .is_lower_layer_late(context, &core.store)
+            .then(|| received_count - 1);
+        self.downloads.set_link_state(LinkState {
+            answer_lag: core.endpoint.get_answer_lag(now),
+            min_base_window_bytes: (!self.subscriptions.is_pushed(0)).then_some(MIN_WINDOW_BYTES),
+            is_overloaded: self.window.is_closed(),
+            end_stripe: lower_count.map(|count| layout.get_cumulative_stripe_count(count)),
+        });
+        let blocked_stripe = self.send_requests(core, context, &plans);
+        let deliverable_count = self.count_deliverable_layers(core, now);
+        let input = CreditInput {
+            received_count,
+            deliverable_count: deliverable_count.into_iter().chain(lower_count).min(),
+            blocked_layer: blocked_stripe.map(|stripe| layout.get_layer(stripe)),
+            is_queued: self.window.is_queued(),
+            is_window_closed: self.window.is_closed(),
+            recovery: base.state,
+        };
+        let credit = self.credit.update_credit(now, input);
+        tracing::debug!(
+            base_age_ms = base.age.as_millis(),
+            layer_count = received_count,
+            ?credit,
+            window_bytes = ?self.window.get_limit(),
+            queue_ms = self.window.get_queue_delay().as_millis(),
+            downlink_kbps = context.downlink_capacity.as_kbps(),
+            answer_lag_ms = core.endpoint.get_answer_lag(now).as_millis(),
+            supplier_count = context.suppliers.len(),
+            "scheduled"
+        );
+        self.subscriptions
+            .set_credit(context, credit, |stripe| self.downloads.get_newest_chunk(stripe));
+        while let Some(id) = self.subscriptions.parents.poll_changed_supplier() {
+            self.send_bids(core, now, id);
+        }
+    }
+
+    /// Requests what is missing of `plans`, and returns the lowest stripe that waits for the window.
+    fn send_requests<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        context: &mut SchedulingContext<'_>,
+        plans: &[StripePlan],
+    ) -> Option<usize> {
+        let SchedulingContext { now, deadlines, mechanisms, suppliers, .. } = context;
+        let limit = if mechanisms.window { self.window.get_limit() } else { Some(u64::MAX) };
+        let schedule = self.downloads.schedule_requests(
+            *now,
+            deadlines,
+            (&core.store, plans),
+            suppliers,
+            limit,
+        );
+        for (id, request) in &schedule.requests {
+            core.endpoint.send_message(*now, *id, request);
+            core.endpoint.expect_answer(*now, *id);
+            core.endpoint.connections[*id].renew_lease(*now);
+        }
+        for (id, sent_at) in schedule.timeouts {
+            core.endpoint.connections[id].record_timeout(sent_at);
+        }
+        schedule.blocked_stripe
+    }
+
+    fn place_bid<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        context: &mut SchedulingContext<'_>,
+        need: &Need,
+    ) {
+        let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
+        if let Some(id) = self.subscriptions.place_bid(context, need, requested_chunk) {
+            core.endpoint.counters.bid_count += 1;
+            core.endpoint.expect_answer(context.now, id);
+        }
+    }
+
+    /// Replaces the parent of `need` if it has failed, and returns how its segments will arrive.
+    fn plan_stripe<S: Suite>(
+        &mut self,
+        core: &mut PeerCore<S>,
+        context: &mut SchedulingContext<'_>,
+        need: &Need,
+    ) -> Option<StripePlan> {
+        let (stripe, parents) = (need.stripe, &mut self.subscriptions.parents);
+        let answer_time = context.now - core.endpoint.get_answer_lag(context.now);
+        if let Some((id, sent_at)) = parents.expire_bid(answer_time, stripe) {
+            core.endpoint.connections[id].record_timeout(sent_at);
+        }
+        let parent = context
+            .suppliers
+            .iter()
+            .find(|supplier| parents.is_parent(stripe, supplier.id))
+            .copied();
+        parents.set_responsive(stripe, parent.is_some());
+        if !parents.has_working_parent(stripe) && (stripe == 0 || !self.window.is_closed()) {
+            self.place_bid(core, context, need);
+        }
+        let subscriptions = &self.subscriptions;
+        let is_stalled =
+            parent.is_some_and(|parent| !parent.advertisement.subscribable.contains(stripe));
+        let promised_lag = parent.and_then(|parent| parent.predict_lag(need));
+        let overdue_age =
+            StripePlan::compute_overdue_age(need, &context.deadlines, promised_lag, is_stalled);
+        let push_start = subscriptions.parents.get_push_start(stripe, parent.is_some());
+        let first_chunk = subscriptions.layers.get_first_chunk(context.layout.get_layer(stripe));
+        subscriptions.get_received_stripes().contains(stripe).then(|| StripePlan {
+            need: *need,
+            // A stripe that is relayed and not played needs no chunk before its credit.
+            first_chunk: first_chunk.or(push_start).unwrap_or(0),
+            parent: parent.map(|parent| parent.id),
+            push: (push_start.filter(|_| subscriptions.has_credit(stripe)))
+                .map(|chunk| (chunk, overdue_age + self.window.get_queue_delay())),
+            request_age: match subscriptions.is_paused(stripe) {
+                true => Duration::ZERO,
+                false => StripePlan::compute_request_age(need, &context.deadlines),
+            },
+            may_pull: core.config.mechanisms.pull,
+        })
+    }
+}
