@@ -24,6 +24,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Forwarded requests](forwarded-requests.md) | How is a control request through a local proxy recognized? |
 | [Cost per peer](cost-per-peer.md) | Where do a node's CPU time and memory go? |
 | [Simulator](simulator.md) | How does a parallel simulation stay deterministic? |
+| [Simulated CPU](simulated-cpu.md) | How does a simulation, even a small one, predict an origin's overload? |
 | [Evaluation](evaluation.md) | On which audiences is the protocol measured, and against which optimum? |
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |

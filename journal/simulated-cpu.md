@@ -62,6 +62,9 @@ their origins found their uplink's rate at once, and the full-size one took 15 s
 The present protocol skips under 0.05 % in the first two scenarios, and every viewer of the third
 has a picture 4 s after the outage.
 
+`tollbridge-sim/tests/overload.rs` has a scenario of 120 viewers for each loop. `d4570e1` collapses on both even with flat
+costs for bids, although before the rush and the outage. With twice the second one's CPU, it plays until the outage and never after.
+
 ## Today's costs
 `cargo bench -p tollbridge --bench cost_per_peer -- rush`, one run on a shared AMD EPYC virtual machine at a load
 average of 20 to 30 on 32 cores, under `perf record -e cpu-clock -g`. The samples were grouped by thread, system call
