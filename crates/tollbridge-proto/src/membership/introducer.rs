@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use super::Neighbours;
 use crate::allocation::{Need, Supplier, value};
 use crate::connection::{ConnectionTable, PeerKind};
+use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::Layout;
@@ -18,6 +19,11 @@ const SAMPLE_COUNT: usize = 96;
 /// The weight of an advertisement's uncertainty. An offer reaches many askers, and is used a round
 /// trip later.
 const UNCERTAINTY_WEIGHT: f32 = 2.5;
+/// A child of the introducer is heard from at least this often.
+const EXPECTED_SILENCE: Duration = Duration::from_micros(2 * ACKNOWLEDGEMENT_INTERVAL.as_micros());
+/// What each further millisecond of silence adds to an offer for the base layer. The neighbour may
+/// be beyond a partition, and the asker has no time for a dial that fails.
+const BASE_SILENCE_COST_PER_MS: f32 = 2.0;
 
 /// Neighbours to offer, each with its advertisement.
 pub type Offers = SmallVec<[(SessionId, Advertisement); MAX_OFFER_COUNT]>;
@@ -100,6 +106,7 @@ impl Introducer {
         query: &Query,
         get_cost: CostFunction<'_>,
     ) -> SmallVec<[(f32, SessionId); SAMPLE_COUNT]> {
+        let silence_weight = if query.demand.stripe == 0 { BASE_SILENCE_COST_PER_MS } else { 0.0 };
         let sample = context.connections.sample(&mut self.random, SAMPLE_COUNT);
         let mut ranked: SmallVec<[_; SAMPLE_COUNT]> = sample
             .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != asker)
@@ -109,7 +116,8 @@ impl Introducer {
                 let cost = get_cost(&supplier)?;
                 let uncertainty =
                     UNCERTAINTY_WEIGHT * supplier.sample_uncertainty(&mut self.random);
-                Some((cost + uncertainty, supplier.id))
+                let silence_ms = (supplier.silence - EXPECTED_SILENCE).as_millis() as f32;
+                Some((cost + uncertainty + silence_weight * silence_ms, supplier.id))
             })
             .collect();
         ranked.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));

@@ -84,6 +84,15 @@ fn holder_without_room_for_a_grant_is_offered_last_and_for_the_base_layer_only()
     assert_eq!(fixture.select_offers(0, Reachability::Cone, 4), [2, 1]);
 }
 
+#[test]
+fn recently_heard_viewer_precedes_a_cheaper_one_for_the_base_layer_only() {
+    let mut fixture = Fixture::new(&[0, 0, 1_000].map(Advertisement::for_idle_uplink));
+    fixture.now += Duration::from_secs(1);
+    fixture.connections.insert_established(fixture.now, SessionId::from_index(2), PeerKind::Viewer);
+    assert_eq!(fixture.select_offers(0, Reachability::Cone, 2), [2, 1]);
+    assert_eq!(fixture.select_offers(1, Reachability::Cone, 2), [1, 2]);
+}
+
 proptest! {
     #[test]
     fn offers_are_reachable_and_affordable_whatever_is_advertised(
