@@ -69,9 +69,12 @@ impl StripeSelector {
         for stripe in candidates.iter() {
             let need = self.compute_need(context, layers, parents, stripe);
             let is_trial = trials.contains(stripe);
-            let is_retained = (need.subtree_size >= MIN_RETAINED_SUBTREE_SIZE || is_trial)
-                && parents.has_working_parent(stripe)
-                && may_retain;
+            // A relay passes a reserved stripe on before it has collected the rest of its layer.
+            let is_early = stripe < reserved_end && need.expected_subtree_size >= 2.0;
+            let is_retained =
+                (need.subtree_size >= MIN_RETAINED_SUBTREE_SIZE || is_trial || is_early)
+                    && parents.has_working_parent(stripe)
+                    && may_retain;
             if stripe < received_end || is_retained {
                 self.received.insert(stripe);
             } else if stripe < reserved_end || is_trial {

@@ -96,6 +96,21 @@ fn paused_layer_keeps_its_bids_without_credit() {
 }
 
 #[test]
+fn relay_receives_a_reserved_stripe_before_it_has_the_rest_of_the_layer() {
+    let (first_stripe, end) = (count_stripes(2), count_stripes(3));
+    let mut advertisements = [Advertisement::for_idle_uplink(0)];
+    advertisements[0].subscribable.remove(end - 1);
+    for (spare_kbps, expected) in [(0, false), (5_000, true)] {
+        let mut context = create_context(3, &Subtree(1), &advertisements);
+        context.spare = Bitrate::from_kbps(spare_kbps);
+        let subscriptions = run_upgrades(&mut context);
+        assert_eq!(subscriptions.layers.get_layer_count(), 2);
+        assert!(subscriptions.parents.is_parent(first_stripe, PARENT));
+        assert_eq!(subscriptions.has_credit(first_stripe), expected);
+    }
+}
+
+#[test]
 fn dropped_layer_stays_only_for_a_subtree() {
     let advertisements = [Advertisement::for_idle_uplink(0)];
     for (subtree_size, expected_count) in [(1, 2), (5, 3)] {
