@@ -184,7 +184,13 @@ fn check_running_timeline_survives(run: &Run) -> Verdict {
 /// to an older timeline or after 5 s without a chunk.
 fn check_chunk_numbers(run: &Run, schedule: &Schedule) -> Verdict {
     let is_restart = |(action, _): &(Action, f64)| {
-        matches!(action, Action::Restart(_) | Action::Kill(_) | Action::KillServers)
+        matches!(
+            action,
+            Action::Restart(_)
+                | Action::RestartApart { .. }
+                | Action::Kill(_)
+                | Action::KillServers
+        )
     };
     let may_jump = !schedule.is_connected && schedule.actions.iter().any(is_restart);
     let get_start =

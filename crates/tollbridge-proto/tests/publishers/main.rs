@@ -8,10 +8,12 @@ mod schedule;
 mod takeovers;
 mod uplink;
 
+use std::collections::BTreeSet;
+
 use network::{Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, Topology, VIEWERS};
 use node::Line;
 use tollbridge_proto::stream::Layout;
-use tollbridge_proto::{Instant, LAYER_COUNT, Phase};
+use tollbridge_proto::{Bitrate, Instant, LAYER_COUNT, Phase, ViewerLimits};
 use tollbridge_sim::SimulatedSuite;
 
 /// The longest time from a fault or a heal to the first chunk that plays after it.
@@ -115,12 +117,17 @@ fn split_gives_two_epochs_and_converges_after_the_heal_without_a_ban() {
 }
 
 #[test]
-fn viewers_play_every_layer_of_one_epoch_in_a_lasting_split() {
+fn viewer_leaves_the_parent_of_another_epoch_in_a_lasting_split() {
+    let viewer = VIEWERS.start;
+    let count_parents = |network: &Network<SimulatedSuite>| {
+        let stripes = network.get_status(viewer).stripes;
+        stripes.iter().map(|stripe| stripe.parent).collect::<BTreeSet<_>>().len()
+    };
     for seed in 0..8 {
-        // Without relays, each stripe has either origin as its parent.
+        // At first, neither origin has the uplink for all layers.
         let topology = Topology {
-            origin_upload: None,
-            may_relay: false,
+            viewers: viewer..viewer + 1,
+            origin_upload: Some(Bitrate::from_kbps(3_500)),
             layout: Layout::default(),
             ..Topology::default()
         };
@@ -130,18 +137,16 @@ fn viewers_play_every_layer_of_one_epoch_in_a_lasting_split() {
         network.start_viewers();
         network.run_for(3.0);
         network.start_publisher(STANDBY, 0);
-        network.run_for(15.0);
+        network.run_for(20.0);
+        assert_eq!(count_parents(&network), 2, "seed {seed}");
+        let now = network.now;
+        ORIGINS.for_each(|i| network.get_node(i).peer.set_limits(now, ViewerLimits::default()));
         network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
-        network.run_for(50.0);
-        for viewer in VIEWERS {
-            let recent: Vec<_> = network.nodes[&viewer].lines.iter().rev().take(100).collect();
-            let is_full =
-                |line: &&&Line| line.played.is_some_and(|(_, count)| count >= LAYER_COUNT - 1);
-            assert!(
-                recent.iter().filter(is_full).count() >= 95,
-                "seed {seed}, viewer {viewer}: {recent:?}"
-            );
-        }
+        network.run_for(40.0);
+        let recent: Vec<_> = network.nodes[&viewer].lines.iter().rev().take(50).collect();
+        let is_full = |line: &&Line| line.played.is_some_and(|(_, count)| count == LAYER_COUNT);
+        assert!(recent.iter().all(is_full), "seed {seed}: {recent:?}");
+        assert_eq!(count_parents(&network), 1, "seed {seed}");
     }
 }
 

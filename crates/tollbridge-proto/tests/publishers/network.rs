@@ -27,7 +27,6 @@ pub struct Topology {
     pub viewers: Range<usize>,
     pub layout: Layout,
     pub origin_upload: Option<Bitrate>,
-    pub may_relay: bool,
     pub max_layer_count: usize,
     /// The least one-way delay, which is also the step of time.
     pub step: Duration,
@@ -80,7 +79,6 @@ impl Default for Topology {
             layout: Layout::new([100, 150, 200, 250, 300]).expect("the rates increase"),
             // The origins have uplink for half of the viewers, so that viewers relay.
             origin_upload: Some(Bitrate::from_kbps(700)),
-            may_relay: true,
             max_layer_count: ViewerLimits::default().max_layer_count,
             step: Duration::from_millis(10),
         }
@@ -195,12 +193,7 @@ impl<S: Suite> Network<S> {
         };
         let max_upload = self.topology.origin_upload.filter(|_| role == Role::Origin);
         let max_layer_count = self.topology.max_layer_count;
-        let limits = ViewerLimits {
-            relay: self.topology.may_relay || role != Role::Viewer,
-            max_upload,
-            max_layer_count,
-            ..ViewerLimits::default()
-        };
+        let limits = ViewerLimits { max_upload, max_layer_count, ..ViewerLimits::default() };
         let mechanisms = Mechanisms::default();
         let config = PeerConfig { role, descriptor, secret_key, token: None, limits, mechanisms };
         self.start_count += 1;

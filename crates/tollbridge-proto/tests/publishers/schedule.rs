@@ -27,6 +27,11 @@ pub enum Action {
         side_mask: u16,
         is_one_way: bool,
     },
+    /// Cuts a publisher and an origin off from all others, and restarts both.
+    RestartApart {
+        publisher: usize,
+        origin: usize,
+    },
     /// Loses what one node sends to another.
     Cut(usize, usize),
     Heal,
@@ -83,7 +88,7 @@ impl Schedule {
         for _ in 0..random.usize(1..=12) {
             let (node, publisher) = (random.usize(..node_count), random.usize(..counts[0]));
             let server = random.usize(..counts[0] + counts[1]);
-            let action = match random.u8(..20) {
+            let action = match random.u8(..22) {
                 0..3 => Action::Restart(server),
                 3..5 => Action::Kill(server),
                 5 => Action::KillServers,
@@ -103,6 +108,10 @@ impl Schedule {
                     Action::Split { side_mask: random.u16(..), is_one_way: random.u8(..3) == 0 }
                 }
                 18 => Action::Cut(node, server),
+                19..21 => Action::RestartApart {
+                    publisher,
+                    origin: counts[0] + random.usize(..counts[1]),
+                },
                 _ => Action::Heal,
             };
             // Most faults overlap the recovery from the previous one, and some outlast every timeout.
@@ -123,7 +132,6 @@ impl Run {
             viewers: server_count..server_count + viewer_count,
             layout: Layout::new([20, 30, 40, 50, 60]).expect("the rates increase"),
             origin_upload: None,
-            may_relay: true,
             max_layer_count: 1,
             step: Duration::from_millis(20),
         };
@@ -224,6 +232,11 @@ impl Run {
                             .extend((!is_one_way).then_some((outside, inside)));
                     }
                 }
+            }
+            Action::RestartApart { publisher, origin } => {
+                let side_mask = 1 << publisher | 1 << origin;
+                self.apply_action(&Action::Split { side_mask, is_one_way: false });
+                [publisher, origin].into_iter().for_each(|index| self.start_node(index));
             }
             Action::Cut(sender, receiver) => {
                 _ = self.network.one_way_cuts.insert((sender, receiver))
