@@ -55,11 +55,14 @@ pub struct ClockReport {
 }
 
 impl ClockReport {
-    /// Returns whether this timeline still runs, and started before that of `other`.
+    /// Returns whether this timeline still runs, and has precedence over that of `other`: it alone
+    /// is settled, or else it started earlier.
     pub(crate) fn is_senior_to(&self, other: &Self) -> bool {
-        self.timeline != other.timeline
-            && self.feed_age < RUNNING_TIMEOUT
-            && self.age > other.age + AGE_TOLERANCE
+        let has_precedence = match self.is_settled == other.is_settled {
+            true => self.age > other.age + AGE_TOLERANCE,
+            false => self.is_settled,
+        };
+        self.timeline != other.timeline && self.feed_age < RUNNING_TIMEOUT && has_precedence
     }
 
     fn is_fresher_than(&self, other: &Self) -> bool {
@@ -154,7 +157,7 @@ impl StreamClock {
         self.is_settled = true;
     }
 
-    /// Replaces an unsettled timeline by a senior `timeline`, which read `stream_time` between
+    /// Replaces an unsettled timeline by a settled `timeline`, which read `stream_time` between
     /// `sent_at` and `now`.
     pub fn restore_timeline(
         &mut self,
@@ -163,7 +166,7 @@ impl StreamClock {
         timeline: Timeline,
         stream_time: Duration,
     ) {
-        let age = self.get_report(now).map_or(Duration::ZERO, |own| own.age) + AGE_TOLERANCE * 2;
+        let age = Duration::ZERO;
         let report =
             ClockReport { timeline, stream_time, feed_age: Duration::ZERO, age, is_settled: true };
         self.follow_report(now, sent_at, &report);

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::clock::DRIFT_BOUND;
 use crate::{Duration, Instant};
 
+/// Ends that are closer in time count as one. The errors of their ages would otherwise let each
+/// replace the other for ever.
+const MIN_END_INTERVAL: Duration = Duration::from_millis(250);
+
 /// An end in a message.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndReport {
@@ -31,8 +35,9 @@ impl LatestEnd {
     /// Handles a `report` that was made no earlier than `made_at`. Returns whether it is of another
     /// and later end, which replaces the known one.
     pub fn record_report(&mut self, now: Instant, made_at: Instant, report: EndReport) -> bool {
-        let is_later = (self.get_report(now))
-            .is_none_or(|known| known.id != report.id && report.age + (now - made_at) < known.age);
+        let is_later = (self.get_report(now)).is_none_or(|known| {
+            known.id != report.id && report.age + (now - made_at) + MIN_END_INTERVAL < known.age
+        });
         if is_later {
             self.0 = Some((made_at, report));
         }
@@ -53,6 +58,7 @@ mod tests {
             (2, 86_399, 2, false),
             (2, 5, 2, true),
             (1, 86_400, 0, false),
+            (3, 7, 0, false),
         ] {
             let report = EndReport { id, age: Duration::from_secs(age_s) };
             let made_at = now - Duration::from_secs(transit_s);

@@ -4,6 +4,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use tollbridge_proto::stream::{Epoch, Timeline};
 use tollbridge_proto::{Duration, Instant, Phase};
 
 use crate::network::PLAYOUT_DELAY_S;
@@ -193,8 +194,16 @@ fn check_chunk_numbers(run: &Run, schedule: &Schedule) -> Verdict {
         )
     };
     let may_jump = !schedule.is_connected && schedule.actions.iter().any(is_restart);
-    let get_start =
-        |epoch: tollbridge_proto::stream::Epoch| run.network.publication_times[&epoch.timeline][0];
+    let (offsets_s, times) = (&run.network.offsets_s, &run.network.publication_times);
+    // A timeline that continues the numbers of another is as young as its own first chunk.
+    let is_older = |new: Epoch, old: Epoch| {
+        let is_aligned =
+            |timeline: &&Timeline| (offsets_s[*timeline] - offsets_s[&old.timeline]).abs() < 2.0;
+        offsets_s
+            .keys()
+            .filter(is_aligned)
+            .any(|timeline| times[&new.timeline][0] < times[timeline][0])
+    };
     for index in run.network.topology.viewers.clone() {
         let lines = &run.network.nodes[&index].lines;
         for (position, [earlier, later]) in lines.array_windows().enumerate() {
@@ -203,8 +212,8 @@ fn check_chunk_numbers(run: &Run, schedule: &Schedule) -> Verdict {
             }
             let played = lines[..=position].iter().rfind(|line| line.epoch.is_some());
             let is_explained = played.is_some_and(|played| {
-                let [old, new] = [played, later].map(|line| line.epoch.map(get_start));
-                new < old || later.time_s - (played.time_s - PLAYOUT_DELAY_S) > 5.0
+                later.epoch.zip(played.epoch).is_some_and(|(new, old)| is_older(new, old))
+                    || later.time_s - (played.time_s - PLAYOUT_DELAY_S) > 5.0
             });
             if !may_jump || !is_explained {
                 return Err(format!("viewer {index}: {later:?} follows {earlier:?}"));

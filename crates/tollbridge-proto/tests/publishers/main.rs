@@ -127,7 +127,7 @@ fn viewer_leaves_the_parent_of_another_epoch_in_a_lasting_split() {
         // At first, neither origin has the uplink for all layers.
         let topology = Topology {
             viewers: viewer..viewer + 1,
-            origin_upload: Some(Bitrate::from_kbps(3_500)),
+            origin_upload: Some(Bitrate::from_kbps(2_900)),
             layout: Layout::default(),
             ..Topology::default()
         };
@@ -137,8 +137,11 @@ fn viewer_leaves_the_parent_of_another_epoch_in_a_lasting_split() {
         network.start_viewers();
         network.run_for(3.0);
         network.start_publisher(STANDBY, 0);
-        network.run_for(20.0);
-        assert_eq!(count_parents(&network), 2, "seed {seed}");
+        // The viewer meets the second origin when it changes its primary one.
+        while count_parents(&network) < 2 {
+            assert!(network.get_time_s() < 600.0, "seed {seed}: the viewer has only one parent");
+            network.run_for(10.0);
+        }
         let now = network.now;
         ORIGINS.for_each(|i| network.get_node(i).peer.set_limits(now, ViewerLimits::default()));
         network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);

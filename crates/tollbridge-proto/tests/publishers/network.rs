@@ -54,6 +54,8 @@ pub struct Network<S: Suite = StandardSuite> {
     pub publishers_by_epoch: BTreeMap<Epoch, (usize, Instant)>,
     /// When each chunk of a timeline was published.
     pub publication_times: BTreeMap<Timeline, Vec<Instant>>,
+    /// The stream time of each timeline at the network's time 0, in seconds.
+    pub offsets_s: BTreeMap<Timeline, f64>,
     /// When each process, which is a publisher and its start, signed a last chunk.
     pub last_chunk_times: BTreeMap<(usize, Instant), Instant>,
     pub topology: Topology,
@@ -96,6 +98,7 @@ impl<S: Suite> Network<S> {
             next_clock: (Duration::ZERO, 0.0),
             publishers_by_epoch: BTreeMap::new(),
             publication_times: BTreeMap::new(),
+            offsets_s: BTreeMap::new(),
             last_chunk_times: BTreeMap::new(),
             topology,
             now: Instant::ZERO,
@@ -213,6 +216,8 @@ impl<S: Suite> Network<S> {
             let process = (index, node.started_at);
             assert_eq!(*self.publishers_by_epoch.entry(epoch).or_insert(process), process);
             self.publication_times.entry(epoch.timeline).or_default().push(self.now);
+            self.offsets_s
+                .insert(epoch.timeline, node.peer.get_stream_time(now)?.as_secs_f64() - time_s);
             self.last_chunk_times.extend(node.is_ending.then_some((process, self.now)));
         }
         if node.peer.poll_timeout() <= now {

@@ -11,8 +11,8 @@ use crate::network::{Network, Topology};
 use crate::node::read_clock;
 
 const DAY_S: u64 = 86_400;
-/// The time after the start at which the first publisher's clock is established.
-const WARM_UP_S: f64 = 2.5;
+/// The time after the start at which the first publisher's timeline is settled.
+const WARM_UP_S: f64 = 3.6;
 
 #[derive(Debug, Clone)]
 pub enum Action {
@@ -252,6 +252,8 @@ impl Run {
                 let node = self.network.nodes.get_mut(&index);
                 let Some(node) = node.filter(|node| node.socket_buffer.is_none()) else { return };
                 let process = (index, node.started_at);
+                let has_ended =
+                    node.peer.get_status(read_clock(node.clock, now)).phase == Phase::Ended;
                 match *action {
                     Action::Pause(_) => node.socket_buffer = Some(Vec::new()),
                     Action::ToggleFeed(_) => node.source.has_chunk ^= true,
@@ -259,7 +261,7 @@ impl Run {
                     Action::RequestTakeover(_) => {
                         _ = node.peer.request_takeover(read_clock(node.clock, now))
                     }
-                    _ if node.has_ended || self.ending_processes.contains(&process) => {}
+                    _ if has_ended || self.ending_processes.contains(&process) => {}
                     Action::RequestEnd { buffered_count, .. } => {
                         if node.request_end(now, buffered_count).is_ok() {
                             self.ending_processes.push(process);
