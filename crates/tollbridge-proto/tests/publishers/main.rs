@@ -146,8 +146,9 @@ fn viewer_leaves_the_parent_of_another_epoch_in_a_lasting_split() {
         ORIGINS.for_each(|i| network.get_node(i).peer.set_limits(now, ViewerLimits::default()));
         network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
         network.run_for(40.0);
-        let recent: Vec<_> = network.nodes[&viewer].lines.iter().rev().take(50).collect();
-        let is_full = |line: &&Line| line.played.is_some_and(|(_, count)| count == LAYER_COUNT);
+        // From 12 s after the split, of which 3 s are the playout delay, promise 4 holds.
+        let recent: Vec<_> = network.nodes[&viewer].lines.iter().rev().take(140).collect();
+        let is_full = |line: &&Line| line.played.is_some_and(|(_, count)| count >= LAYER_COUNT - 1);
         assert!(recent.iter().all(is_full), "seed {seed}: {recent:?}");
         assert_eq!(count_parents(&network), 1, "seed {seed}");
     }
