@@ -3,18 +3,32 @@
 //! The simulator is deterministic, so a failure comes from a change to the code. Each bound is a
 //! little below what the scenario reaches at this size.
 
-use crate::support::{run_to_json, run_to_text};
+use serde_json::Value;
+
+use crate::support::{run_to_text, run_tollbridge};
 
 const VIEWER_COUNT: u32 = 200;
 
-/// `check` fails if a promise is broken.
-fn assert_scenario(name: &str, min_efficiency: f64, min_steady_efficiency: f64) {
+/// Requires the promises and the bounds, except those of the metrics in `unmet_keys`.
+fn assert_scenario(
+    name: &str,
+    min_efficiency: f64,
+    min_steady_efficiency: f64,
+    unmet_keys: &[&str],
+) {
     let directory = tempfile::tempdir().expect("a temporary directory can be created");
     let output = directory.path().display();
     run_to_text(&format!(
         "simulate scenarios/{name}.toml --viewers {VIEWER_COUNT} --threads 2 --output {output}"
     ));
-    let metrics = run_to_json(&format!("check {output} --json"));
+    let report = run_tollbridge(&format!("check {output} --json"));
+    let metrics: Value = serde_json::from_slice(&report.stdout).expect("check prints JSON");
+    let mut failures = Vec::new();
+    for (promise, key) in [("1", ""), ("2", ""), ("3", ""), ("4", "steady_violator_count")] {
+        if metrics["promises"][promise] != true && !unmet_keys.contains(&key) {
+            failures.push(format!("promise {promise}: {}", metrics["verdicts"][promise]));
+        }
+    }
     for (key, bounds) in [
         ("quality_efficiency", min_efficiency..=1.05),
         ("steady_efficiency", min_steady_efficiency..=1.05),
@@ -29,18 +43,25 @@ fn assert_scenario(name: &str, min_efficiency: f64, min_steady_efficiency: f64) 
         ("probe_share", 0.0..=0.003),
     ] {
         let value = metrics[key].as_f64();
-        assert!(
-            value.is_some_and(|v| bounds.contains(&v)),
-            "{name}: {key} is {value:?}, expected {bounds:?}"
-        );
+        let line = format!("{key} is {value:?}, expected {bounds:?}");
+        println!("{name}: {line}");
+        if !value.is_some_and(|v| bounds.contains(&v)) && !unmet_keys.contains(&key) {
+            failures.push(line);
+        }
     }
+    assert!(failures.is_empty(), "{name}:\n{}", failures.join("\n"));
 }
 
 macro_rules! define_scenario_tests {
-    ($($test:ident: $name:literal, $efficiency:literal, $steady_efficiency:literal;)*) => {$(
+    ($(
+        $(#[$attribute:meta])*
+        $test:ident: $name:literal, $efficiency:literal, $steady_efficiency:literal
+        $(, except $($unmet_key:literal),+)?;
+    )*) => {$(
         #[test]
+        $(#[$attribute])*
         fn $test() {
-            assert_scenario($name, $efficiency, $steady_efficiency);
+            assert_scenario($name, $efficiency, $steady_efficiency, &[$($($unmet_key),+)?]);
         }
     )*};
 }
