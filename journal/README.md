@@ -15,6 +15,8 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Segment verification](segment-verification.md) | Verify each block, or each segment? |
 | [Publisher state](publisher-state.md) | How is a chunk number never signed twice? |
 | [Several publishers](several-publishers.md) | How can a standby take over without two contents for one chunk? Supersedes "Publisher state". |
+| [Publisher handover](publisher-handover.md) | Which clock, which end and which publisher win after faults? Revises "Several publishers". |
+| [The publisher's uplink](publisher-uplink.md) | How does a publisher notice a slow uplink, and what does it send then? |
 | [Video layers](video-layers.md) | Which layer structure, rate control and ingest? |
 | [Ingest timing](ingest-timing.md) | How does a feed change its streams, timing and colour without a reconnect? |
 | [RTMP ingest](rtmp-ingest.md) | Why is the RTMP server written from the specification, and how does Enhanced RTMP reach ffmpeg 5.1? |

@@ -1,6 +1,7 @@
 # Several publishers
 
-Supersedes [the publisher's state](publisher-state.md).
+Supersedes [the publisher's state](publisher-state.md). [Publisher handover](publisher-handover.md) revises its rules
+for clocks, ends and frozen pictures.
 
 ## Problem
 A state file reserved each chunk number before it was signed. A copy of the directory defeats that: two

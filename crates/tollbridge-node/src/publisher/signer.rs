@@ -75,6 +75,9 @@ impl<'a> Signer<'a> {
             if let Some((epoch, (header, payloads))) = epoch.zip(chunk)
                 && self.publish_chunk(&ChunkHeader { epoch, ..header }, &payloads)?
             {
+                if permission == SigningPermission::Start(epoch) {
+                    tracing::info!(first_chunk = header.chunk, epoch = epoch.number, "publishing");
+                }
                 if state.is_rival_live {
                     self.source.request_keyframe();
                 }

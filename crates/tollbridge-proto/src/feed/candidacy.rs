@@ -183,7 +183,10 @@ impl Candidacy {
 
     /// Records that the uplink delivers `layer_count` layers.
     pub fn record_delivery(&mut self, now: Instant, layer_count: u8) {
-        self.delivery = Some((layer_count, now));
+        let previous = self.delivery.replace((layer_count, now));
+        if previous.map_or(LAYER_COUNT as u8, |(count, _)| count) != layer_count {
+            tracing::warn!(layer_count, "the number of layers that the uplink carries has changed");
+        }
     }
 
     /// Records that another publisher has followed an epoch of this one that lasted for `duration`.

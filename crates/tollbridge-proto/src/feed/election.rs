@@ -326,7 +326,6 @@ impl SigningElection {
             self.takeover_count += 1;
         }
         drop(states);
-        tracing::info!(epoch, first_chunk, "publishing");
         (self.max_number, self.number_step) = (epoch, self.random.u32(1..).into());
         self.origins.request_statuses(now);
     }

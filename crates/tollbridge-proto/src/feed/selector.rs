@@ -58,6 +58,11 @@ impl PublisherSelector {
         self.followed.as_ref()?.id
     }
 
+    /// Returns the changes of epoch within a broadcast.
+    pub fn get_takeover_count(&self) -> u64 {
+        self.takeover_count
+    }
+
     /// Returns whether the origin accepts blocks of `chunk` from the session `id`.
     pub fn is_accepted(&self, now: Instant, id: SessionId, chunk: u32) -> bool {
         self.get_publisher() == Some(id)

@@ -131,13 +131,13 @@ impl OriginFeed {
         id: SessionId,
         status: &FeedStatus,
     ) {
-        let previous = self.selector.get_publisher();
+        let previous_count = self.selector.get_takeover_count();
         let mut answer = self.selector.handle_status(now, id, status, &mut core.clock);
         if let Some(contact) = core.endpoint.get_contact(id)
-            && previous != self.selector.get_publisher()
+            && previous_count != self.selector.get_takeover_count()
         {
             let epoch = answer.epoch.map(|(epoch, _)| epoch.number);
-            tracing::info!(address = %contact.address, epoch, "following a publisher");
+            tracing::info!(publisher = %contact.address, epoch, "a new epoch has taken over");
         }
         answer.audience_time = (status.clock.filter(|report| !report.is_settled))
             .and_then(|report| self.audience_clock.get_correction(now, report.stream_time));
