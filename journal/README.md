@@ -28,6 +28,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Simulator](simulator.md) | How does a parallel simulation stay deterministic? |
 | [Simulated CPU](simulated-cpu.md) | How does a simulation, even a small one, predict an origin's overload? |
 | [Evaluation](evaluation.md) | On which audiences is the protocol measured, and against which optimum? |
+| [Tests with margin](tests-with-margin.md) | How does a fault test get a verdict that an unrelated change does not flip? |
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |
