@@ -68,8 +68,8 @@ pub(crate) fn open_transport_stream(mut io: StreamIo, options: Dictionary) -> Re
     }
 }
 
-/// Returns whether libavformat takes a file that starts with `bytes` for a transport stream.
-pub(crate) fn is_transport_stream(bytes: &[u8]) -> bool {
+/// Returns the name of the format that libavformat recognizes in `bytes`, and whether it is certain.
+pub(crate) fn probe_format(bytes: &[u8]) -> Option<(&'static str, bool)> {
     let mut padded = [bytes, &[0; ffi::AVPROBE_PADDING_SIZE as usize]].concat();
     let data = ffi::AVProbeData {
         filename: c"".as_ptr(),
@@ -77,11 +77,12 @@ pub(crate) fn is_transport_stream(bytes: &[u8]) -> bool {
         buf_size: bytes.len() as c_int,
         mime_type: ptr::null(),
     };
+    let mut score = 0;
     // SAFETY: the buffer has the required padding, and a format's name is a static string.
-    unsafe {
-        let format = ffi::av_probe_input_format(&data, 1).as_ref();
-        format.is_some_and(|format| CStr::from_ptr(format.name) == c"mpegts")
-    }
+    let name =
+        unsafe { CStr::from_ptr(ffi::av_probe_input_format3(&data, 1, &mut score).as_ref()?.name) };
+    // libavformat accepts a stream's codec from the same score on.
+    Some((name.to_str().ok()?, score >= ffi::AVPROBE_SCORE_MAX / 4))
 }
 
 /// What a container says about its timestamps.

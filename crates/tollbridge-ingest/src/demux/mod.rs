@@ -1,5 +1,6 @@
 //! Reads each kind of input, and routes the packets of its playing tracks.
 
+mod codec_probe;
 mod container;
 mod mpegts;
 mod packet_filter;
@@ -55,7 +56,7 @@ pub(crate) fn read_file(
 ) -> Result<(), String> {
     let (file, mut head) = (File::open(path).map_err(|error| error.to_string())?, Vec::new());
     (&file).take(PROBE_BYTES).read_to_end(&mut head).map_err(|error| error.to_string())?;
-    if !libav::is_transport_stream(&head) {
+    if !matches!(libav::probe_format(&head), Some(("mpegts", _))) {
         return container::read_container(job, path, start_ms, output);
     }
     let (mut file, file_output) =

@@ -11,6 +11,7 @@ use ffmpeg_next::codec::Id;
 use ffmpeg_next::format::context::{Input, StreamIo};
 use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
 
+use super::codec_probe::CodecProbe;
 use super::get_track_kind;
 use super::packet_filter::PacketFilter;
 use super::selector::{Candidate, Selector};
@@ -137,6 +138,7 @@ impl TransportReader<'_> {
         let mut demuxer = libav::open_transport_stream(io, libav::build_options(&DEMUXER_OPTIONS))?;
         // The format of each stream that has had a packet, by PID. That packet can change its codec.
         let mut formats = BTreeMap::new();
+        let mut probes = BTreeMap::<_, CodecProbe>::new();
         loop {
             let mut packet = Packet::empty();
             match packet.read(&mut demuxer) {
@@ -146,6 +148,16 @@ impl TransportReader<'_> {
                 Err(error) => return Err(error),
             }
             let Some(stream) = demuxer.stream(packet.stream()) else { continue };
+            let mut parameters = stream.parameters();
+            if parameters.id() == Id::BIN_DATA
+                && let Some(id) = probes
+                    .entry(stream.id())
+                    .or_default()
+                    .add_packet(packet.data().unwrap_or_default())
+            {
+                parameters.set_id(id);
+                formats.remove(&stream.id());
+            }
             let format = formats.entry(stream.id()).or_insert_with(|| {
                 self.selector.set_candidates(list_candidates(&programs, &demuxer));
                 build_format(&programs, &stream).map(Rc::new)

@@ -90,6 +90,8 @@ impl PacketFilter {
             let stream = (self.streams.entry(pid))
                 .or_insert(stream.unwrap_or(Stream { stream_type, ..Stream::default() }));
             stream.is_interrupted = stream.has_started;
+            // New tables may come from a restarted encoder, whose counters start anew.
+            stream.last_packet.clear();
         }
         self.output = self.tables.build_packets().into();
         self.output.extend(build_packet(NULL_PID, &[]).repeat(NULL_PACKET_COUNT));

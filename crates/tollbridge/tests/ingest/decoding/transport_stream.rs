@@ -43,6 +43,20 @@ fn every_broadcast_audio_codec_has_sound() {
 }
 
 #[test]
+fn private_audio_without_a_descriptor_is_recognized_by_its_content() {
+    for codec in ["aac", "mp2"] {
+        let options = format!("-c:a {codec} -mpegts_m2ts_mode 1 -pes_payload_size 0 {CONTAINER}");
+        let decoded = decode_datagrams(&encode_feed(2, &options), 2, None);
+        assert_eq!(
+            (decoded.list_problems(), decoded.list_pictures().len()),
+            (vec![], 50),
+            "{codec}"
+        );
+        assert!(decoded.measure_sound_ms() >= 1700, "{codec}: {} ms", decoded.measure_sound_ms());
+    }
+}
+
+#[test]
 fn running_feed_is_joined_at_its_next_keyframe_without_a_reported_problem() {
     for options in [
         "-mpegts_flags latm",
