@@ -73,7 +73,6 @@ Matroska. The Flash codecs stay as a table of names, because `ffmpeg -f flv` sen
 
 - TrueHD was silent: its decoder needs the channel count that the parser has read. A decoder now opens with the
   parser's parameters.
-- Removing every trailing slash from an RTMP path refused a key that ends with one.
 - The relevant code grew, although the remultiplexer and the log parsing are gone. Without tests, `ingest/` went from
   3,844 to about 3,300 lines, and the new crate adds about 2,700. That includes what did not exist: RTP, multicast, the SRT
   caller, stream selection, the monitor and the limits.
