@@ -24,7 +24,7 @@ Unless a row has figures, it was rejected by reasoning.
 | | Let viewers restore the timeline's identifier too | One of them could then replay an earlier broadcast. | |
 | Whom does an end stop? | Those with the same broadcast number | Restarted origins count from 0 again, so an old end stops a new match. | Those that started before it, by ages on monotonic clocks. |
 | Who signs the last chunk? | Whoever is live when it learns of the end | A standby from a split would sign it during the next broadcast, and end that one's viewers. | Only the publisher that got the request. Otherwise origins announce the last chunk. |
-| How does a healthier standby get on air? | The live publisher stops | Each switch costs 800 ms of skips, and is lost if the standby has just died. | The standby starts a greater epoch. With two keyframe chunks, the four takeover tests in virtual time have no skip. |
+| How does a healthier standby get on air? | The live publisher stops | Each switch costs 800 ms of skips, and is lost if the standby has just died. | The standby starts a greater epoch. With two keyframe chunks, takeovers for a frozen picture, a priority or a request have no skip in virtual time. |
 | Health or priority first? | Priority | A preferred publisher with a frozen picture stays. | Health, except that priority 0 replaces no moving picture. Otherwise a slate would replace a match that lacks one layer. |
 | Which neighbours are of another epoch? | Any whose advertisement differs | In a takeover all differ for a second, and every viewer would drop every parent. | Those whose epoch has coexisted with the viewer's for 2.5 s. |
 
@@ -55,6 +55,7 @@ which proved little: with seniority disabled they passed too, until the generato
 | about 25 | An older timeline that no origin had settled beat a settled one, and was then replaced in turn. | Settled counts before age. |
 | about 17 | A viewer left a timeline that it had played, because its last answer predated the settling. | Playing settles it. |
 | 1 | Two simultaneous ends replaced each other for ever, because clock drift made each look later. | Ends within 250 ms count as one. |
+| 1, on new seeds | One viewer accepted a step of just under 2 s, another objected to it, and the step back was just over 2 s. | Viewers object to an unsettled timeline from 1 s on. |
 
 Four kinds of failure were errors of the checker. Two of them narrowed a claim: a publisher that starts between an end and its last
 chunk may be ended too, and a restored timeline is junior to one that started before it in a split.

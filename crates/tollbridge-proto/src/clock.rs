@@ -10,7 +10,10 @@ use crate::{Duration, Instant};
 pub const DRIFT_BOUND: f64 = 200e-6;
 
 /// The largest step to another timeline across which chunk numbers still run on.
-pub const MAX_CONTINUOUS_STEP: Duration = Duration::from_secs(2);
+const MAX_CONTINUOUS_STEP: Duration = Duration::from_secs(2);
+/// A viewer agrees with an unsettled timeline within this step. If another viewer has it replaced,
+/// the step back is still continuous.
+pub const MAX_AGREEING_STEP: Duration = Duration::from_secs(1);
 /// A timeline runs until it has had no chunk for this long, which outlasts a takeover.
 const RUNNING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Timelines whose ages differ by less are equally old. It exceeds the error of a reading.
@@ -121,11 +124,16 @@ impl StreamClock {
                 return !own.is_fresher_than(report);
             }
             let round_trip = now - sent_at;
-            let may_jump =
-                report.is_settled && (report.is_senior_to(&own) || own.feed_age >= RUNNING_TIMEOUT);
-            report.is_fresher_than(&own)
-                && round_trip < MAX_SWITCH_ROUND_TRIP
-                && (is_continuous(own.stream_time, report.stream_time + round_trip / 2) || may_jump)
+            let step = get_step(own.stream_time, report.stream_time + round_trip / 2);
+            let is_acceptable = match report.is_settled {
+                false => step < MAX_AGREEING_STEP,
+                true => {
+                    step <= MAX_CONTINUOUS_STEP
+                        || report.is_senior_to(&own)
+                        || own.feed_age >= RUNNING_TIMEOUT
+                }
+            };
+            report.is_fresher_than(&own) && round_trip < MAX_SWITCH_ROUND_TRIP && is_acceptable
         });
         if is_accepted {
             self.follow_report(now, sent_at, report);
@@ -187,7 +195,7 @@ impl StreamClock {
             self.start_time = Some(report.stream_time - report.age);
         }
         if let Some((previous, current)) = previous.zip(self.get_time(now)) {
-            self.has_jumped |= !is_continuous(previous, current);
+            self.has_jumped |= get_step(previous, current) > MAX_CONTINUOUS_STEP;
         }
     }
 
@@ -232,9 +240,9 @@ impl StreamClock {
     }
 }
 
-/// Returns whether chunk numbers run on when a clock steps from `previous` to `current`.
-fn is_continuous(previous: Duration, current: Duration) -> bool {
-    previous.max(current) - previous.min(current) <= MAX_CONTINUOUS_STEP
+/// Returns the difference between two readings, in either direction.
+pub fn get_step(first: Duration, second: Duration) -> Duration {
+    first.max(second) - first.min(second)
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::clock::MAX_CONTINUOUS_STEP;
+use crate::clock::{MAX_AGREEING_STEP, get_step};
 use crate::session::SessionId;
 use crate::stream::get_chunk_time;
 use crate::{Duration, Instant};
@@ -47,9 +47,7 @@ impl AudienceClock {
             .map(|reading| reading.stream_time + (now - reading.received_at))
             .collect();
         times.sort_unstable();
-        let agrees = |&time: &Duration| {
-            time.max(stream_time) - time.min(stream_time) < MAX_CONTINUOUS_STEP / 2
-        };
+        let agrees = |&time: &Duration| get_step(time, stream_time) < MAX_AGREEING_STEP;
         times.get(times.len() / 2).copied().filter(|_| !times.iter().any(agrees))
     }
 }
