@@ -13,6 +13,8 @@ use tollbridge_proto::{Instant, StreamDescriptor};
 const WORKER_COUNT: u32 = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the file descriptors while an origin refuses joins. A later join waits for its turn.
+const MAX_JOINERS_PER_WORKER: usize = 150;
 const FIRST_IP: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 
 /// A socket for which the node never waits, so that one thread can drive many nodes.
@@ -38,7 +40,10 @@ pub fn run_joins(descriptor: &StreamDescriptor, rate: u32, duration: Duration) -
         let (mut joiners, mut join_times) = (Vec::new(), Vec::new());
         while schedule.peek().is_some() || !joiners.is_empty() {
             let now = std::time::Instant::now();
-            while let Some((index, due_at)) = schedule.next_if(|(_, due_at)| *due_at <= now) {
+            while schedule.next_if(|(_, due_at)| *due_at + JOIN_TIMEOUT < now).is_some() {}
+            while joiners.len() < MAX_JOINERS_PER_WORKER
+                && let Some((index, due_at)) = schedule.next_if(|(_, due_at)| *due_at <= now)
+            {
                 joiners.push(Joiner::new(descriptor, index, due_at));
             }
             joiners.retain_mut(|joiner| joiner.advance_join(&mut join_times));

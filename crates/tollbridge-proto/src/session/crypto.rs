@@ -28,9 +28,7 @@ pub trait SessionCrypto {
     fn derive_public_key(secret_key: &SecretKey) -> PublicKey;
 
     /// Returns the secret that the two static keys share, or `None` if `remote_key` is invalid.
-    fn derive_shared_secret(_secret_key: &SecretKey, _remote_key: &PublicKey) -> Option<[u8; 32]> {
-        None
-    }
+    fn derive_shared_secret(secret_key: &SecretKey, remote_key: &PublicKey) -> Option<[u8; 32]>;
 
     /// Prepares handshakes that succeed only with peers that use the same `prologue`.
     fn create_identity(secret_key: &SecretKey, prologue: &[u8]) -> Self::Identity;
