@@ -26,8 +26,6 @@ struct Debt {
 #[derive(Debug, Clone, Copy)]
 pub struct UplinkState {
     pub budget: Bitrate,
-    /// The part of the budget that is not granted.
-    pub spare: Bitrate,
     /// The debt of all neighbours together.
     pub debt: Duration,
     /// The value of the least valuable child.
@@ -49,7 +47,7 @@ pub struct Requester {
 }
 
 /// Admits a transfer only within two limits: on the uplink's debt, which depends on the transfer's
-/// value, and on the receiver's own debt, which keeps one neighbour from using up the former.
+/// value, and on the receiver's own debt, which counts the transfers that delay children.
 #[derive(Debug, Default)]
 pub struct RequestAdmission {
     debts: SessionMap<Debt>,
@@ -105,7 +103,11 @@ impl RequestAdmission {
         requester: &Requester,
         transfer: &Transfer,
     ) -> bool {
-        let share = uplink.spare.max(uplink.base_rate).max(uplink.budget / BUDGET_SHARE_DIVISOR);
+        // Up to the debt that any request may cause, the transfer takes only idle uplink.
+        if uplink.debt < value::get_debt_limit(0, None, uplink.horizon) {
+            return true;
+        }
+        let share = uplink.base_rate.max(uplink.budget / BUDGET_SHARE_DIVISOR);
         let rate = share + requester.paused_rate + requester.pushed_rate / REPAIR_SHARE_DIVISOR;
         let (debt, is_base) = (self.debts.get_mut(transfer.id), transfer.segment.get_stripe() == 0);
         let is_within_limit = |repaid_at: Instant| repaid_at - now < uplink.horizon;

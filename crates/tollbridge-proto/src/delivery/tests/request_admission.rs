@@ -8,10 +8,11 @@ use crate::session::SessionId;
 use crate::{Bitrate, Duration, Instant};
 
 const START: Instant = Instant::from_test_millis(0);
+/// The value of layer 1, whose debt limit exceeds the debt of [`FULL_UPLINK`].
+const VALUE: u16 = 5_500;
 const FULL_UPLINK: UplinkState = UplinkState {
     budget: Bitrate::from_kbps(3_000),
-    spare: Bitrate::ZERO,
-    debt: Duration::ZERO,
+    debt: Duration::from_millis(200),
     lowest_value: Some(2_900),
     base_rate: Bitrate::from_kbps(325),
     horizon: PLAYOUT_DELAY,
@@ -62,7 +63,7 @@ fn slow_uplink_answers_only_its_children() {
         let (requester, mut admission) =
             (Requester { is_child, ..Requester::default() }, RequestAdmission::default());
         let transfer = create_transfer(0, 0, 0);
-        assert_eq!(admission.admit_request(START, &uplink, &requester, &transfer, 0), is_child);
+        assert_eq!(admission.admit_request(START, &uplink, &requester, &transfer, VALUE), is_child);
     }
 }
 
@@ -71,13 +72,13 @@ fn flood_gets_only_the_share_of_its_neighbour() {
     let (rate, transfer) = (Bitrate::from_kbps(1_000), create_transfer(0, 1, 0));
     for (uplink, requester, expected_kbps) in [
         (FULL_UPLINK, Requester::default(), 325),
-        (UplinkState { spare: rate, ..FULL_UPLINK }, Requester::default(), 1_000),
         (UplinkState { budget: rate * 32, ..FULL_UPLINK }, Requester::default(), 2_000),
         (FULL_UPLINK, Requester { pushed_rate: rate, ..Requester::default() }, 575),
         (FULL_UPLINK, Requester { paused_rate: rate, ..Requester::default() }, 1_325),
     ] {
         let [mut requests, mut backfills] = [(); 2].map(|()| RequestAdmission::default());
-        let admit_request = |now| requests.admit_request(now, &uplink, &requester, &transfer, 0);
+        let admit_request =
+            |now| requests.admit_request(now, &uplink, &requester, &transfer, VALUE);
         let admit_backfill = |now| backfills.admit_backfill(now, &uplink, &requester, &transfer);
         for kbps in [
             measure_flood_kbps(admit_request, &transfer),
@@ -94,13 +95,22 @@ fn base_layer_gets_twice_its_rate_whatever_else_its_neighbour_requests() {
     let (mut admission, mut enhancement_count) = (RequestAdmission::default(), 0);
     let admit_both = |now| {
         let mut admit = |transfer| {
-            admission.admit_request(now, &FULL_UPLINK, &Requester::default(), transfer, 0)
+            admission.admit_request(now, &FULL_UPLINK, &Requester::default(), transfer, VALUE)
         };
         enhancement_count += usize::from(admit(&enhancement));
         admit(&base)
     };
     assert!((650..670).contains(&measure_flood_kbps(admit_both, &base)));
     assert!(enhancement_count < 10, "{enhancement_count} enhancement segments");
+}
+
+#[test]
+fn idle_uplink_adds_nothing_to_the_debt_of_a_neighbour() {
+    let (mut admission, transfer) = (RequestAdmission::default(), create_transfer(0, 1, 0));
+    let idle = UplinkState { debt: Duration::from_millis(100), ..FULL_UPLINK };
+    let mut admit =
+        |uplink| admission.admit_request(START, uplink, &Requester::default(), &transfer, VALUE);
+    assert!((0..1_000).all(|_| admit(&idle)) && admit(&FULL_UPLINK));
 }
 
 proptest! {
@@ -112,10 +122,10 @@ proptest! {
         let requester = Requester::default();
         for (chunk, stripe, blocks) in requests {
             let transfer = Transfer::for_request(id, get_segment(chunk, stripe), blocks);
-            admission.admit_request(START, &FULL_UPLINK, &requester, &transfer, 0);
+            admission.admit_request(START, &FULL_UPLINK, &requester, &transfer, VALUE);
         }
-        prop_assert!(admission.admit_request(START, &FULL_UPLINK, &requester, &create_transfer(1, 0, 0), 0));
+        prop_assert!(admission.admit_request(START, &FULL_UPLINK, &requester, &create_transfer(1, 0, 0), VALUE));
         admission.remove_requester(id);
-        prop_assert!(admission.admit_request(START, &FULL_UPLINK, &requester, &create_transfer(0, 0, 0), 0));
+        prop_assert!(admission.admit_request(START, &FULL_UPLINK, &requester, &create_transfer(0, 0, 0), VALUE));
     }
 }
