@@ -73,6 +73,8 @@ Matroska. The Flash codecs stay as a table of names, because `ffmpeg -f flv` sen
 
 - TrueHD was silent: its decoder needs the channel count that the parser has read. A decoder now opens with the
   parser's parameters.
+- libavcodec's HEVC decoder flags no concealed frames. With 2 % of the video packets overwritten and none lost, H.264
+  reported 49 of 100 pictures, MPEG-2 68 and HEVC none. `err_detect=explode` reported 5 and lost 6 pictures, so it is off.
 - The relevant code grew, although the remultiplexer and the log parsing are gone. Without tests, `ingest/` went from
   3,844 to about 3,300 lines, and the new crate adds about 2,700. That includes what did not exist: RTP, multicast, the SRT
   caller, stream selection, the monitor and the limits.
