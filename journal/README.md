@@ -25,6 +25,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Reachability](reachability.md) | How does a node outlast moved origins, several addresses, stalled clients and failed writes? |
 | [Monitoring](monitoring.md) | How do the dashboard, the player and the report count what does not work? |
 | [Forwarded requests](forwarded-requests.md) | How is a control request through a local proxy recognized? |
+| [Origin overload](origin-overload.md) | How does an origin keep serving under a rush, and use its cores? |
 | [Cost per peer](cost-per-peer.md) | Where do a node's CPU time and memory go? |
 | [Simulator](simulator.md) | How does a parallel simulation stay deterministic? |
 | [Simulated CPU](simulated-cpu.md) | How does a simulation, even a small one, predict an origin's overload? |

@@ -82,6 +82,10 @@ mod real_time {
         let counters = records.counters.iter().find(|row| row.peer == crash.peer).unwrap();
         assert!(counters.media_bytes > 0, "the busiest viewer relayed");
         assert!(traffic.sent_bytes > counters.media_bytes, "its byte count outlived it");
+
+        let loads = &records.origin_loads;
+        assert!(loads.iter().map(|row| row.handshake_count).sum::<u64>() >= viewer_count as u64);
+        assert!(loads.iter().any(|row| row.loop_cpu_share > 0.0 && row.datagram_count > 0));
     }
 
     #[test]
