@@ -62,5 +62,5 @@ chunk may be ended too, and a restored timeline is junior to one that started be
 
 ## Limits
 Chunk numbers can still jump: at a viewer that was cut off or paused while servers lost the clock, and at one that joined the
-junior side of a split. Only renumbering would remove that. A viewer that is alone at an origin in the first 3 s of a new timeline can
-choose its first number.
+junior side of a split. Only renumbering would remove that. Whoever holds most of an origin's viewer sessions, or 32, in the first 3 s of a new
+timeline can choose its first number. The first rule needed no majority, and the hostile-neighbour test moved a clock with one message.

@@ -39,16 +39,22 @@ impl AudienceClock {
         }
     }
 
-    /// Returns the viewers' median time, unless one of them agrees with a publisher's
-    /// `stream_time`. One honest viewer thus protects a correct clock from any number of others.
-    pub fn get_correction(&self, now: Instant, stream_time: Duration) -> Option<Duration> {
+    /// Returns the viewers' median time, if most of the origin's `viewers` have sent one and none
+    /// agrees with a publisher's `stream_time`. Those that follow the publisher's clock send none.
+    pub fn get_correction(
+        &self,
+        now: Instant,
+        stream_time: Duration,
+        viewers: impl Iterator,
+    ) -> Option<Duration> {
         let mut times: Vec<_> = (self.readings.iter())
             .take_while(|reading| now - reading.received_at < READING_LIFETIME)
             .map(|reading| reading.stream_time + (now - reading.received_at))
             .collect();
         times.sort_unstable();
         let agrees = |&time: &Duration| get_step(time, stream_time) < MAX_AGREEING_STEP;
-        times.get(times.len() / 2).copied().filter(|_| !times.iter().any(agrees))
+        let is_majority = 2 * times.len() > viewers.take(MAX_READING_COUNT).count();
+        times.get(times.len() / 2).copied().filter(|_| is_majority && !times.iter().any(agrees))
     }
 }
 
@@ -67,8 +73,22 @@ mod tests {
             [(2, 0, Some(902)), (2, 902, None), (2, 7, None), (5, 0, None)]
         {
             let now = Instant::ZERO + Duration::from_secs(now_s);
-            let correction = clock.get_correction(now, Duration::from_secs(time_s));
+            let correction = clock.get_correction(now, Duration::from_secs(time_s), 0..5);
             assert_eq!(correction, expected_s.map(Duration::from_secs), "{time_s} s at {now_s} s");
+        }
+    }
+
+    #[test]
+    fn minority_of_the_viewers_corrects_nothing() {
+        let (mut clock, time) = (AudienceClock::default(), Duration::from_secs(900));
+        for (reading_count, viewer_count, expected) in
+            [(1, 1, true), (1, 2, false), (31, 4_000, false), (32, 4_000, true)]
+        {
+            (0..reading_count).for_each(|index| {
+                clock.record_reading(Instant::ZERO, SessionId::from_index(index), time)
+            });
+            let correction = clock.get_correction(Instant::ZERO, Duration::ZERO, 0..viewer_count);
+            assert_eq!(correction.is_some(), expected, "{reading_count} of {viewer_count}");
         }
     }
 }

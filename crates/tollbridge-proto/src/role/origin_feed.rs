@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::core::PeerCore;
 use crate::allocation::{Need, Supplier};
+use crate::connection::PeerKind;
 use crate::delivery::{Availability, DownloadScheduler, StripePlan};
 use crate::feed::{AudienceClock, FeedStatus, PublisherSelector};
 use crate::parameters::get_stripe_wire_rate;
@@ -139,8 +140,12 @@ impl OriginFeed {
             let epoch = answer.epoch.map(|(epoch, _)| epoch.number);
             tracing::info!(publisher = %contact.address, epoch, "a new epoch has taken over");
         }
-        answer.audience_time = (status.clock.filter(|report| !report.is_settled))
-            .and_then(|report| self.audience_clock.get_correction(now, report.stream_time));
+        let viewers =
+            core.endpoint.connections.iter().filter(|other| other.get_kind() == PeerKind::Viewer);
+        answer.audience_time =
+            (status.clock.filter(|report| !report.is_settled)).and_then(|report| {
+                self.audience_clock.get_correction(now, report.stream_time, viewers)
+            });
         let checked_chunk = status.checked_chunk.filter(|&chunk| {
             self.selector.is_expected(id, chunk) && core.store.get_window().contains(&chunk)
         });
