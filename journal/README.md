@@ -26,6 +26,8 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Monitoring](monitoring.md) | How do the dashboard, the player and the report count what does not work? |
 | [Forwarded requests](forwarded-requests.md) | How is a control request through a local proxy recognized? |
 | [Origin overload](origin-overload.md) | How does an origin keep serving under a rush, and use its cores? |
+| [A relay's cost per child](relay-cost.md) | How does the work per message stay flat up to 10,000 children? |
+| [Neighbour limits](neighbour-limits.md) | What may one neighbour take from a relay, and which peers does it offer? |
 | [Cost per peer](cost-per-peer.md) | Where do a node's CPU time and memory go? |
 | [Simulator](simulator.md) | How does a parallel simulation stay deterministic? |
 | [Simulated CPU](simulated-cpu.md) | How does a simulation, even a small one, predict an origin's overload? |
