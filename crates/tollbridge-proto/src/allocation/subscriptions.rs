@@ -263,12 +263,13 @@ impl Subscriptions {
     }
 
     /// Records what the viewer still lacks after its bids. `upgrade` is a stripe of the next layer.
-    pub fn update_unmet_need(&mut self, upgrade: Option<Need>) {
+    /// While `is_base_silent` it bids for no enhancement, so none may raise its neighbours' prices.
+    pub fn update_unmet_need(&mut self, upgrade: Option<Need>, is_base_silent: bool) {
         let is_unmet = |need: &&Need| {
             self.needs_parent(need.stripe) && self.parents.get_bid_receiver(need.stripe).is_none()
         };
         let unmet = self.get_needs().iter().filter(is_unmet).max_by_key(|need| need.value);
-        self.unmet = unmet.copied().or(upgrade);
+        self.unmet = unmet.copied().or(upgrade).filter(|need| need.stripe == 0 || !is_base_silent);
     }
 
     /// Bids for `need` at the cheapest supplier, if that is worth a change of parent, and returns

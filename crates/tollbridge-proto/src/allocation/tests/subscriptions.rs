@@ -3,7 +3,7 @@ use proptest::prelude::*;
 
 use super::PLAYOUT_DELAY;
 use crate::allocation::chunk_evaluator::ChunkEvaluator;
-use crate::allocation::{Credit, RelayState, SchedulingContext, Subscriptions, Supplier};
+use crate::allocation::{Credit, Need, RelayState, SchedulingContext, Subscriptions, Supplier};
 use crate::parameters::{Deadlines, get_layers_wire_rate};
 use crate::session::{PublicKey, SessionId};
 use crate::stream::{Layout, SegmentStore, StreamCrypto};
@@ -107,6 +107,16 @@ fn relay_receives_a_reserved_stripe_before_it_has_the_rest_of_the_layer() {
         assert_eq!(subscriptions.layers.get_layer_count(), 2);
         assert!(subscriptions.parents.is_parent(first_stripe, PARENT));
         assert_eq!(subscriptions.has_credit(first_stripe), expected);
+    }
+}
+
+#[test]
+fn enhancement_is_no_unmet_demand_while_the_base_layer_is_silent() {
+    let advertisements = [Advertisement::for_idle_uplink(0)];
+    let mut subscriptions = run_upgrades(&mut create_context(1, &Subtree(1), &advertisements));
+    for (is_base_silent, expected) in [(false, Some(1)), (true, None)] {
+        subscriptions.update_unmet_need(Some(Need::for_leaf(1)), is_base_silent);
+        assert_eq!(subscriptions.get_unmet_need().map(|need| need.stripe), expected);
     }
 }
 

@@ -51,7 +51,7 @@ impl Reception {
         subscriptions.update_needs(&context);
         self.try_switch_parent(core, &mut context);
         self.finish_round(core, &mut context);
-        self.subscriptions.update_unmet_need(upgrade);
+        self.subscriptions.update_unmet_need(upgrade, core.get_base_layer(now).is_silent());
         let has_parent = self.subscriptions.parents.has_working_parent(0);
         self.recovery.record_base_parent(now, has_parent || !context.mechanisms.push);
     }
