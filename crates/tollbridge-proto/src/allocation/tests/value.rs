@@ -29,10 +29,10 @@ fn lag_that_leaves_no_time_for_a_request_costs_more_than_a_layer() {
 }
 
 #[test]
-fn false_subtree_size_adds_no_more_delay_cost_than_64_peers() {
+fn false_subtree_size_adds_no_more_delay_cost_than_512_peers() {
     let get_cost = |size| compute_delay_cost(Duration::from_millis(500), PLAYOUT_DELAY, size);
-    assert!(get_cost(32.0) < get_cost(64.0));
-    assert_eq!(get_cost(u16::MAX.into()), get_cost(64.0));
+    assert!(get_cost(256.0) < get_cost(512.0));
+    assert_eq!(get_cost(u16::MAX.into()), get_cost(512.0));
 }
 
 proptest! {
@@ -53,7 +53,7 @@ proptest! {
     }
 
     #[test]
-    fn delay_cost_is_convex_and_grows_with_the_subtree(lag_ms in 0..2_000_u64, size in 1.0..32.0_f32) {
+    fn delay_cost_is_convex_and_grows_with_the_subtree(lag_ms in 0..2_000_u64, size in 1.0..256.0_f32) {
         let get_cost = |extra_ms, size| compute_delay_cost(Duration::from_millis(lag_ms + extra_ms), PLAYOUT_DELAY, size);
         let [low, middle, high] = [0, 200, 400].map(|extra_ms| get_cost(extra_ms, size));
         prop_assert!(low < middle && middle - low < high - middle);
