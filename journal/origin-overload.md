@@ -75,7 +75,8 @@ nobody relays, so the origin sends up to 2.2 Gbit/s in the second phase.
 
 With both, each of two send threads took 13 to 15 % and then 32 to 36 %, and each of four workers 14 to 17 %. A run
 before the send buffers were reused had the loop at 22 and 50 %. Before any change (`24ab026`), the benchmark did
-not finish in 300 s.
+not finish in 300 s. The generator runs at most 1,200 joins at once, and their wait for a turn counts, so it lengthens
+the join times of the first and the last row.
 
 The loop is three times above its floor. Its profile is flat: cipher 17 %, copies 11 %, one closure 7 %, and
 nothing else in user space above 4 %. Sharding the sessions over several loops would divide that, but the uplink
@@ -101,7 +102,7 @@ estimator, the pacer and the allocator each need the whole uplink. It was not bu
 - The first test of loop 1 passed with each mechanism removed in turn. Its flood came in one batch per read, so the feed was
   never behind it, and its replies were too cheap to fill a slice. It now fails without the inbox, and without the control
   share. The storm test fails with all protections removed; it still plays without the budget, because the worker yields.
-- New buffers for the send threads looked free. Page faults were 9 % of the loop in a swarm.
+- New buffers for the send threads looked free. Clearing new pages was 9 % of the loop in a swarm, probably for them.
 - The emulator scanned all pending bundles twice in each iteration. They now have a deadline index; the gain was not measured alone.
 
 ## Remaining limits

@@ -16,7 +16,7 @@ const QUEUE_LENGTH: usize = 32;
 #[derive(Debug)]
 pub struct SendThreads {
     queues: Vec<(BatchList, SyncSender<BatchList>)>,
-    /// Lists that have been sent. A new one would cost a page fault for every three datagrams.
+    /// Lists that have been sent. A new one can cost a page fault for every three datagrams.
     empty_lists: Receiver<BatchList>,
     threads: Vec<JoinHandle<()>>,
 }

@@ -210,6 +210,7 @@ impl<S: Suite> Sessions<S> {
                 phase => SessionEvent::Established { id, is_initiator: phase == Phase::Connecting },
             };
             self.events.push_back(event);
+            state.event_count += 1;
             state.previous = None;
             state.remote_incarnation = remote.incarnation;
             state.remote_sequence = 0;

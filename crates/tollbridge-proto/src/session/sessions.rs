@@ -187,8 +187,11 @@ impl<S: Suite> Sessions<S> {
         if self.table.get(id).is_some() {
             self.table.terminate(id);
             self.schedule_timer(id);
+            // Many sessions may end at once, and each is closed after its own event is polled.
+            if self.table[id].state.event_count > 0 {
+                self.events.retain(|event| event.get_id() != id);
+            }
             self.table.release(id);
-            self.events.retain(|event| event.get_id() != id);
         }
     }
 
@@ -265,7 +268,7 @@ impl<S: Suite> Sessions<S> {
     /// Returns the next change in the state of a session.
     #[inline]
     pub fn poll_event(&mut self) -> Option<SessionEvent> {
-        self.events.pop_front()
+        self.events.pop_front().inspect(|event| self.table[event.get_id()].state.event_count -= 1)
     }
 
     /// Returns the session of `contact.key` in any phase, or a new one in [`Phase::Accepting`].
@@ -285,6 +288,7 @@ impl<S: Suite> Sessions<S> {
     pub(super) fn terminate_session(&mut self, event: SessionEvent) {
         self.table.terminate(event.get_id());
         self.schedule_timer(event.get_id());
+        self.table[event.get_id()].state.event_count += 1;
         self.events.push_back(event);
     }
 

@@ -74,6 +74,8 @@ pub(super) struct SessionState<S: SessionCrypto> {
     pub rekey_at: Instant,
     /// The deadline under which the session is in the timer queue.
     pub scheduled_at: Instant,
+    /// The session's events that the caller has not polled.
+    pub event_count: u32,
     pub outgoing: Option<Box<OutgoingHandshake<S>>>,
     /// In order of arrival.
     pub incoming: Vec<IncomingHandshake<S>>,
@@ -175,6 +177,7 @@ impl<S: SessionCrypto> Session<S> {
             round_trip: None,
             rekey_at: Instant::NEVER,
             scheduled_at: Instant::NEVER,
+            event_count: 0,
             outgoing: None,
             incoming: Vec::new(),
             previous: None,

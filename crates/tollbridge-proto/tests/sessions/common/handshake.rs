@@ -82,6 +82,17 @@ fn id_is_reused_only_after_close() {
 }
 
 #[test]
+fn close_forgets_only_its_own_unpolled_event() {
+    let mut network = Network::new([0, 1, 2].map(create_config));
+    let ids = [1, 2].map(|remote| network.connect(0, remote));
+    let sessions = &mut network.nodes[0].sessions;
+    sessions.handle_timeout(network.now + Duration::from_secs(2));
+    sessions.close(ids[0]);
+    assert_eq!(sessions.poll_event(), Some(SessionEvent::ConnectFailed { id: ids[1] }));
+    assert_eq!(sessions.poll_event(), None);
+}
+
+#[test]
 fn retransmitted_initiation_gets_the_same_response() {
     let mut network = Network::create_pair();
     network.delay = Duration::from_millis(300);
