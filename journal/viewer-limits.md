@@ -91,9 +91,9 @@ the firewall. Real processes on loopback, one origin, 60 s, three runs with 0, 8
 Loopback has no loss and no churn, so 30 is a lower bound. The minimum is 50 kbit/s, the uplink from which the checker
 holds a viewer to promise 3. Exempting control traffic from the limit would have made the cap false again.
 
-A flag or a configuration with less is refused, because raising it would exceed what the user has just asked for. The
-check runs when a viewer starts, not in the flag's parser, so an origin that shares the file still starts. A saved limit
-is raised with a warning: the page wrote it, and without a running viewer there is no page to correct it in.
+A flag or a variable with less is refused, because raising it would exceed what the user has just asked for. A saved limit
+is raised with a warning: the page wrote it, and without a running viewer there is no page to correct it in. So is a
+value in the configuration file. Refusing it was the first choice, and stopped viewers on files that a release had accepted.
 
 ## Which file
 

@@ -6,6 +6,8 @@ mod controller;
 mod location;
 mod store;
 
+use std::fmt::Display;
+
 use serde::{Deserialize, Serialize};
 use tollbridge_proto::{Bitrate, LAYER_COUNT, ViewerLimits};
 
@@ -28,6 +30,17 @@ pub struct UploadLimitTooLow(u64);
 /// Returns `kbps` if a viewer can play under that upload limit.
 pub fn validate_upload_limit(kbps: u64) -> Result<u64, UploadLimitTooLow> {
     if kbps < MIN_UPLOAD_LIMIT_KBPS { Err(UploadLimitTooLow(kbps)) } else { Ok(kbps) }
+}
+
+/// Returns `kbps`, or the minimum with a warning if it is lower. `source` names the stored value.
+pub fn raise_upload_limit(kbps: u64, source: impl Display) -> u64 {
+    if kbps < MIN_UPLOAD_LIMIT_KBPS {
+        tracing::warn!(
+            "{source}: the upload limit of {kbps} kbit/s is too low to watch with; \
+             using {MIN_UPLOAD_LIMIT_KBPS} kbit/s"
+        );
+    }
+    kbps.max(MIN_UPLOAD_LIMIT_KBPS)
 }
 
 /// The limits that one source sets. In every field, a lower value is stricter.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tollbridge_proto::ViewerLimits;
 
 use super::location::is_absent;
-use super::{LimitSet, LimitsLocation, LimitsPatch, MIN_UPLOAD_LIMIT_KBPS};
+use super::{LimitSet, LimitsLocation, LimitsPatch, raise_upload_limit};
 use crate::files::{FileError, SECRET_FILE_MODE, parse_toml, read_text_file, replace_file};
 
 const FILE_HEADER: &str = "\
@@ -99,14 +99,8 @@ impl LimitsStore {
 /// running viewer.
 fn read_limits(path: &Path) -> Result<Record, FileError> {
     let Some(mut record): Option<Record> = read_record(path)? else { return Ok(Record::default()) };
-    if let Some(saved_kbps @ ..MIN_UPLOAD_LIMIT_KBPS) = record.saved.max_upload_kbps {
-        record.saved.max_upload_kbps = Some(MIN_UPLOAD_LIMIT_KBPS);
-        tracing::warn!(
-            path = %path.display(),
-            "the saved upload limit of {saved_kbps} kbit/s is too low to watch with; \
-             using {MIN_UPLOAD_LIMIT_KBPS} kbit/s"
-        );
-    }
+    record.saved.max_upload_kbps =
+        record.saved.max_upload_kbps.map(|kbps| raise_upload_limit(kbps, path.display()));
     (record.saved.validate_fields())
         .map_err(|reason| FileError::from_contents(path, format!("saved.{reason}")))?;
     tracing::info!(path = %path.display(), "read the saved limits");

@@ -140,6 +140,8 @@ fn configuration_keys_and_used_state_carry_a_second_broadcast() {
 fn configured_limits_with_a_decimal_point_keep_their_values() {
     let fixtures = Fixtures::copy();
     for (rate, size, kbps, bytes) in [
+        // 1 kbit/s is raised to the minimum.
+        ("'1.500 kbit'", "'1.500 MB'", 50, 1_500_000),
         ("'51.500 kbit'", "'1.500 MB'", 51, 1_500_000),
         ("800.5", "1000.9", 800, 1000),
         ("'512.000'", "'2.010 KiB'", 512, 2058),

@@ -4,8 +4,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Context;
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Command};
 use tollbridge_node::files::{Descriptor, FileError};
-use tollbridge_node::limits::{LimitSet, LimitsLocation, LimitsStore, validate_upload_limit};
+use tollbridge_node::limits::{
+    LimitSet, LimitsLocation, LimitsStore, raise_upload_limit, validate_upload_limit,
+};
 use tollbridge_node::quantity::{parse_rate_setting, parse_size_setting};
 use tollbridge_proto::{Bitrate, LAYER_COUNT, Role};
 
@@ -14,10 +18,8 @@ use crate::node_options::get_http_port;
 /// The flags of a viewer's limits.
 #[derive(Debug, clap::Args)]
 pub struct LimitOptions {
-    /// The highest rate to send at, from 50kbit up, such as 2Mbit [default: the measured uplink]
-    #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE")]
-    #[arg(value_parser = parse_rate_setting)]
-    max_upload: Option<Bitrate>,
+    #[command(flatten)]
+    max_upload: UploadLimitOption,
     /// The highest layer to receive; 0 is the base layer [default: 4]
     #[arg(long, env = "TOLLBRIDGE_MAX_LAYER", value_name = "LAYER")]
     #[arg(value_parser = clap::value_parser!(u8).range(0..=LAYER_COUNT as i64 - 1))]
@@ -41,13 +43,9 @@ impl LimitOptions {
         descriptor: &Descriptor,
         http_address: SocketAddr,
     ) -> anyhow::Result<LimitsStore> {
-        // The value parser would also check the `[view]` section for an origin that shares the file.
-        let max_upload_kbps = (self.max_upload.map(Bitrate::as_kbps).map(validate_upload_limit))
-            .transpose()
-            .context("--max-upload, TOLLBRIDGE_MAX_UPLOAD or view.max_upload")?;
         let configured = LimitSet {
             relay: self.no_relay.then_some(false),
-            max_upload_kbps,
+            max_upload_kbps: self.max_upload.resolve_kbps()?,
             max_layer: self.max_layer.map(usize::from),
             upload_quota_bytes: self.upload_quota,
         };
@@ -58,6 +56,55 @@ impl LimitOptions {
         location.and_then(|location| LimitsStore::open(location, configured)).context(
             "cannot read the saved limits; correct or delete the file, or set --limits-file",
         )
+    }
+}
+
+/// `--max-upload` with the source of its value, which a derived parser discards.
+#[derive(Debug)]
+struct UploadLimitOption {
+    rate: Option<Bitrate>,
+    is_from_config_file: bool,
+}
+
+impl UploadLimitOption {
+    const ID: &str = "max_upload";
+
+    /// A rate below the minimum is an error in a flag or a variable. In the configuration file it is
+    /// raised, because released versions accepted such files.
+    fn resolve_kbps(&self) -> anyhow::Result<Option<u64>> {
+        let Some(kbps) = self.rate.map(Bitrate::as_kbps) else { return Ok(None) };
+        if self.is_from_config_file {
+            return Ok(Some(raise_upload_limit(kbps, "view.max_upload")));
+        }
+        validate_upload_limit(kbps).map(Some).context("--max-upload or TOLLBRIDGE_MAX_UPLOAD")
+    }
+}
+
+impl clap::Args for UploadLimitOption {
+    fn augment_args(command: Command) -> Command {
+        let help = "The highest rate to send at, from 50kbit up, such as 2Mbit \
+                    [default: the measured uplink]";
+        let argument = Arg::new(Self::ID).long("max-upload").env("TOLLBRIDGE_MAX_UPLOAD");
+        command.arg(argument.value_name("RATE").value_parser(parse_rate_setting).help(help))
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        Self::augment_args(command)
+    }
+}
+
+impl clap::FromArgMatches for UploadLimitOption {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        // The configuration file supplies the flag's only default value.
+        let is_from_config_file = matches.value_source(Self::ID) == Some(ValueSource::DefaultValue);
+        Ok(Self { rate: matches.get_one(Self::ID).copied(), is_from_config_file })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        if matches.contains_id(Self::ID) {
+            *self = Self::from_arg_matches(matches)?;
+        }
+        Ok(())
     }
 }
 

@@ -125,13 +125,16 @@ fn damaged_limits_file_stops_the_viewer() {
 }
 
 #[test]
-fn upload_limit_too_low_to_watch_with_is_refused_in_every_form() {
+fn upload_limit_too_low_to_watch_with_is_refused_in_a_flag_a_variable_and_a_request() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let expected = "49 kbit/s is too low to watch with; expected at least 50 kbit/s";
     fs::write(stream.get_path("node.toml"), "[view]\nmax_upload = 49\n").unwrap();
-    let mut commands = ["--max-upload 49", "--config node.toml", ""]
-        .map(|flags| stream.build_command(&format!("view stream.toml {flags}")));
-    commands[2].env("TOLLBRIDGE_MAX_UPLOAD", "49kbit");
+    let mut commands =
+        ["--max-upload 49", "--config node.toml --max-upload 49", "", "--config node.toml"]
+            .map(|flags| stream.build_command(&format!("view stream.toml {flags}")));
+    for command in &mut commands[2..] {
+        command.env("TOLLBRIDGE_MAX_UPLOAD", "49kbit");
+    }
     for mut command in commands {
         let output = command.output().unwrap();
         assert_eq!(output.status.code(), Some(2));
@@ -146,6 +149,20 @@ fn upload_limit_too_low_to_watch_with_is_refused_in_every_form() {
 
     let _nodes = [stream.start_origin(0, "--config node.toml"), stream.start_publisher("")];
     viewer.wait_for_status("the lowest limit plays", |status| status.played_layer_count > 0);
+}
+
+#[test]
+fn upload_limit_too_low_in_the_configuration_file_is_raised_with_a_warning() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    fs::write(stream.get_path("node.toml"), "[view]\nmax_upload = 49\n").unwrap();
+    let log_path = stream.get_path("viewer.log");
+    let mut command = stream.build_command("view stream.toml --config node.toml --log-level warn");
+    command.stderr(fs::File::create(&log_path).unwrap());
+    assert_eq!(get_limits(&NodeProcess::start(command))["max_upload_kbps"], 50);
+    let expected =
+        "view.max_upload: the upload limit of 49 kbit/s is too low to watch with; using 50 kbit/s";
+    let log = fs::read_to_string(log_path).unwrap();
+    assert!(log.contains(expected), "{log}");
 }
 
 #[test]
