@@ -75,6 +75,8 @@ and symbol, and divided by rates that were computed from the bytes sent and rece
 | 982 Mbit/s to 4,000 viewers: about 100,000 datagrams out in 24,000 calls, and 17,000 in | 23.0 % | 33.7 % | 0 |
 | With 2,000 joins a second, at 2,218 Mbit/s | 49.6 % | 71.7 % | 58.5 % |
 
+A later run without `perf`, at commit `862bc74`, was 8 to 14 % lower in every column. The costs keep the higher values.
+
 The split between a send call and its datagrams rests on the earlier 7 µs for a single datagram. The cost of a query
 is the earlier measurement, and those of a tick and of a handshake on the loop are remainders. Loopback has no driver,
 and its send includes the receiver's kernel path.
