@@ -10,9 +10,10 @@ use tollbridge_proto::{Duration, Instant};
 type TestSuite = tollbridge_sim::SimulatedSuite;
 
 /// Returns the round trips that each of `viewer_count` joins in one second needs.
-fn count_round_trips(viewer_count: usize) -> Vec<usize> {
+fn count_round_trips(viewer_count: usize, worker_count: u32) -> Vec<usize> {
     let config = SessionConfig { limits: SessionLimits::ORIGIN, ..create_config(0) };
     let mut origin = create_sessions(config, Instant::ZERO);
+    origin.set_worker_count(worker_count);
     let contact = Contact { key: origin.get_local_key(), address: create_address(0) };
     let join_viewer = |number| {
         let now = Instant::ZERO + Duration::from_secs(1) * number as u64 / viewer_count as u64;
@@ -23,6 +24,9 @@ fn count_round_trips(viewer_count: usize) -> Vec<usize> {
             let (mut request, mut reply) = (Vec::new(), Vec::new());
             assert_eq!(viewer.poll_transmit(now, &mut request), Some(contact.address));
             assert_eq!(origin.handle_datagram(now, create_address(number), &mut request), Ok(None));
+            while let Some(job) = origin.poll_key_exchange() {
+                _ = origin.handle_key_exchange(now, job.run(now));
+            }
             assert_eq!(origin.poll_transmit(now, &mut reply), Some(create_address(number)));
             assert_eq!(viewer.handle_datagram(now, contact.address, &mut reply), Ok(None));
             round_trip_count += 1;
@@ -34,10 +38,15 @@ fn count_round_trips(viewer_count: usize) -> Vec<usize> {
 
 #[test]
 fn origin_admits_1000_joins_a_second_without_cookies() {
-    assert_eq!(count_round_trips(1_000).into_iter().max(), Some(1));
+    assert_eq!(count_round_trips(1_000, 0).into_iter().max(), Some(1));
 }
 
 #[test]
 fn origin_admits_2500_joins_a_second_with_one_more_round_trip() {
-    assert_eq!(count_round_trips(2_500).into_iter().max(), Some(2));
+    assert_eq!(count_round_trips(2_500, 0).into_iter().max(), Some(2));
+}
+
+#[test]
+fn origin_with_four_workers_admits_10000_joins_a_second_with_one_more_round_trip() {
+    assert_eq!(count_round_trips(10_000, 4).into_iter().max(), Some(2));
 }

@@ -146,7 +146,7 @@ mod tests {
     use super::*;
     use crate::StandardSuite;
     use crate::session::packet::Packet;
-    use crate::session::{SecretKey, SessionLimits};
+    use crate::session::{SecretKey, SessionEvent, SessionLimits};
     use crate::stream::VerifyingKey;
 
     type Node = Sessions<StandardSuite>;
@@ -249,6 +249,26 @@ mod tests {
         assert_eq!(reason, Some(DropReason::UnknownSession));
         assert_eq!(responder.get_handshake_counters().key_exchange_count, 0);
         assert!(take_datagrams(&mut responder, START).is_empty());
+    }
+
+    #[test]
+    fn handshake_completes_without_a_mismatch_after_packet_loss() {
+        let mut nodes = [0, 1].map(create_node);
+        nodes[0].connect(START, get_contact(1));
+        let mut datagram_count = 0;
+        for now in (0..40).map(|step| START + Duration::from_millis(50 * step)) {
+            for sender in 0..2 {
+                for mut datagram in take_datagrams(&mut nodes[sender], now) {
+                    datagram_count += 1;
+                    if datagram_count > 3 {
+                        let source = get_contact(sender as u8).address;
+                        let result = nodes[1 - sender].handle_datagram(now, source, &mut datagram);
+                        assert_ne!(result, Err(DropReason::VersionMismatch));
+                    }
+                }
+            }
+        }
+        assert!(matches!(nodes[0].poll_event(), Some(SessionEvent::Established { .. })));
     }
 
     #[test]
