@@ -1,8 +1,8 @@
 //! How soon after their publication a peer holds the segments of each stripe.
 
-use crate::Duration;
 use crate::parameters::Deadlines;
 use crate::stream::MAX_STRIPE_COUNT;
+use crate::{CHUNK_DURATION, Duration};
 
 #[derive(Debug, Clone, Copy, Default)]
 struct StripeLag {
@@ -21,8 +21,10 @@ impl Availability {
         let entry = &mut self.0[stripe];
         entry.newest_chunk = entry.newest_chunk.max(Some(chunk));
         if let Some(age) = age {
-            // It rises faster than it falls, so that it covers keyframes and repairs.
-            entry.lag = entry.lag + (age - entry.lag) / 3 - (entry.lag - age) / 16;
+            // It rises faster than it falls, so that it covers keyframes and repairs. The rise is
+            // bounded, so that the backlog of one failure upstream moves no subtree.
+            let rise = (age - entry.lag).min(CHUNK_DURATION) / 3;
+            entry.lag = entry.lag + rise - (entry.lag - age) / 16;
         }
     }
 

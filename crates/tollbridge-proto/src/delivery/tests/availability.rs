@@ -63,3 +63,13 @@ proptest! {
         prop_assert!(lag.is_none_or(|lag| lag < PLAYOUT_DELAY));
     }
 }
+
+#[test]
+fn one_late_segment_raises_the_lag_little_and_lasting_lateness_fully() {
+    let mut availability = Availability::default();
+    let age = Duration::from_millis(1_500);
+    availability.record_segment(0, 0, Some(age));
+    assert!(availability.get_expected_lag(0) < Duration::from_millis(100));
+    (1..30).for_each(|chunk| availability.record_segment(0, chunk, Some(age)));
+    assert!(availability.get_expected_lag(0) > age.scale_by(0.95));
+}
