@@ -30,35 +30,28 @@ const SCARCE_LINKS: Links =
     Links { origin_uplink: 6_000, uplink: [500, 5_000], downlink: [600, 10_000] };
 
 #[test]
-#[ignore = "unmet gate: on one seed in eight, the played rate is 2 % below the optimum"]
+#[ignore = "unmet gate: on one seed in eight, the played rate is up to 7 % below the optimum"]
 fn played_rate_is_near_the_optimum_with_ample_uplink() {
-    compare_with_optimum(&AMPLE_UPLINK, 1.0, 0);
+    compare_with_optimum(&AMPLE_UPLINK, 1.0);
 }
 
 #[test]
 fn played_rate_is_within_10_percent_of_the_optimum_with_ample_uplink() {
-    compare_with_optimum(&AMPLE_UPLINK, 0.9, 0);
+    compare_with_optimum(&AMPLE_UPLINK, 0.9);
 }
 
 #[test]
 fn played_rate_is_near_the_optimum_with_scarce_uplink() {
-    compare_with_optimum(&SCARCE_UPLINK, 0.80, 0);
+    compare_with_optimum(&SCARCE_UPLINK, 0.80);
 }
 
 #[test]
-#[ignore = "unmet gate: on one seed in eight, two base chunks are skipped"]
 fn played_rate_is_near_the_optimum_with_scarce_uplink_and_downlink() {
-    compare_with_optimum(&SCARCE_LINKS, 0.81, 0);
+    compare_with_optimum(&SCARCE_LINKS, 0.81);
 }
 
-#[test]
-fn played_rate_is_near_the_optimum_with_scarce_uplink_and_downlink_and_few_skips() {
-    compare_with_optimum(&SCARCE_LINKS, 0.81, 10);
-}
-
-/// Requires `min_rate_ratio` of the optimum's total rate, and the base layer for every viewer in all
-/// but `max_skip_count` chunks of all viewers together.
-fn compare_with_optimum(links: &Links, min_rate_ratio: f64, max_skip_count: u32) {
+/// Requires the base layer for every viewer, and `min_rate_ratio` of the optimum's total rate.
+fn compare_with_optimum(links: &Links, min_rate_ratio: f64) {
     check_seeds(&SEEDS, |seed, checks| {
         let scenario = build_scenario(links, seed);
         let measurement = measure_scenario(&scenario, SCORED_SECONDS);
@@ -70,7 +63,7 @@ fn compare_with_optimum(links: &Links, min_rate_ratio: f64, max_skip_count: u32)
         let missing_viewer_count = (played.0[0] - best.0[0]).abs() / layer_kbps[0];
         let chunk_count = SCORED_SECONDS.len() as f64 / CHUNK_DURATION.as_secs_f64();
         let skip_count = (missing_viewer_count * chunk_count).round() as u32;
-        checks.check_value("skipped chunks", skip_count, ..=max_skip_count);
+        checks.check_value("skipped chunks", skip_count, ..=0);
     });
 }
 

@@ -93,17 +93,17 @@ fn assert_gates(arguments: &str, tolerance: Tolerance) {
     assert_no_failure(&evaluate_small_audience(arguments, tolerance).1);
 }
 
-/// Requires the gates of generated audiences, and the efficiencies of the report's `row`.
-fn check_generated_audiences(row: &str, tolerance: Tolerance) {
-    let (report, mut failures) = evaluate_small_audience("", tolerance);
+#[test]
+fn generated_audiences_keep_the_gates_and_their_quality() {
+    let (report, mut failures) = evaluate_small_audience("", Tolerance::NONE);
     for (key, minimum) in [
         ("quality_efficiency", MIN_QUALITY_EFFICIENCY),
         ("steady_efficiency", MIN_STEADY_EFFICIENCY),
     ] {
         let runs = report["runs"].as_array().into_iter().flatten();
         let values: Vec<_> = runs.filter_map(|run| run["check"][key].as_f64()).collect();
-        let value = report[row][key].as_f64();
-        let line = format!("{row} {key} is {value:?} of {values:?}, expected at least {minimum}");
+        let value = report["worst"][key].as_f64();
+        let line = format!("worst {key} is {value:?} of {values:?}, expected at least {minimum}");
         println!("{line}");
         failures.extend((value < Some(minimum)).then_some(line));
     }
@@ -154,17 +154,6 @@ fn check_regressions(is_unmet: bool, tolerance: Tolerance) {
 }
 
 #[test]
-#[ignore = "unmet gate: promise 4, for a few viewers, and a quality of 0.85 in every run"]
-fn generated_audiences_keep_the_gates_and_their_quality() {
-    check_generated_audiences("worst", Tolerance::NONE);
-}
-
-#[test]
-fn generated_audiences_keep_their_mean_quality_with_few_violators() {
-    check_generated_audiences("mean", Tolerance::PROMISE_4);
-}
-
-#[test]
 #[ignore = "unmet gate: promise 4, for a few viewers"]
 fn gates_hold_with_misbehaving_peers() {
     assert_gates("--misbehaving", Tolerance::NONE);
@@ -176,14 +165,8 @@ fn violators_are_few_with_misbehaving_peers() {
 }
 
 #[test]
-#[ignore = "unmet gate: promises 3 and 4, for a few viewers"]
 fn gates_hold_with_near_base_scarcity() {
     assert_gates("--near-base", Tolerance::NONE);
-}
-
-#[test]
-fn violators_are_few_with_near_base_scarcity() {
-    assert_gates("--near-base", Tolerance::PROMISES_3_AND_4);
 }
 
 #[test]
