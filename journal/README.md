@@ -6,6 +6,14 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | Entry | Question |
 |---|---|
 | [Push and pull](push-pull.md) | How do prices, subscriptions and requests hold on audiences with NATs? Supersedes "Allocation", "Base protection" and "Failover". |
+| [Six prototypes](prototypes.md) | What does each fix for long paths, link collapse, cellular links and scarce uplink gain alone? Revises "Push and pull". |
+| [Full downlinks](full-downlinks.md) | How do the lower layers survive on a downlink that is just full? |
+| [Idle uplink](idle-uplink.md) | How does a relay use its uplink before, or without, playing a layer? |
+| [Supplier history](supplier-history.md) | What does a late or failed parent cost, and how much may a subtree weigh? |
+| [Viewer retries](viewer-retries.md) | What may a viewer without a picture cost the origins? |
+| [Partition recovery](partition-recovery.md) | How does a viewer find the base layer within 3 s of a partition? |
+| [Moves after a relay failure](moves-after-a-relay-failure.md) | Why do descendants change their parents when a relay above them fails? |
+| [The viewer's components](viewer-components.md) | How is the viewer's policy separated from its role? |
 | [Allocation](allocation.md) | How do bids, prices and damping divide scarce uplink? |
 | [Layer rates](layer-rates.md) | How does the publisher choose the three middle rates? |
 | [Link measurement](link-measurement.md) | How does a peer estimate its links from media timing? |
@@ -39,5 +47,6 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |
 | [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? |
 | [Scale](scale.md) | What happens with the full audience? |
+| [The full-size run](full-size-run.md) | What happens with the full audience on real processes? |
 | [Side by side with mesh-pull](side-by-side-mesh-pull.md) | How does a tuned pull scheduler compare on the same links? |
 | [Side by side with p2p-media-loader](side-by-side-p2p-media-loader.md) | How does peer-assisted HLS compare? |

@@ -44,6 +44,7 @@ claim, so that `/status` still shows true large subtrees. 64 is where the value'
 | **64** | 0.053 | 0.9418 |
 
 One seed makes most of the difference in quality, and the other four average −0.0003. Larger audiences were not run.
+The limit has since [risen to 512](supplier-history.md#the-weight-of-a-subtree), where these figures were not measured.
 
 ## Offers in a partition
 
