@@ -46,6 +46,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |
 | [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? |
+| [Benchmarks of the second core](second-core-benchmarks.md) | What did release `d4570e1` measure? |
 | [Scale](scale.md) | What happens with the full audience? |
 | [The full-size run](full-size-run.md) | What happens with the full audience on real processes? |
 | [Side by side with mesh-pull](side-by-side-mesh-pull.md) | How does a tuned pull scheduler compare on the same links? |
