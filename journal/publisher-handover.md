@@ -24,6 +24,9 @@ Unless a row has figures, it was rejected by reasoning.
 | | Let viewers restore the timeline's identifier too | One of them could then replay an earlier broadcast. | |
 | Whom does an end stop? | Those with the same broadcast number | Restarted origins count from 0 again, so an old end stops a new match. | Those that started before it, by ages on monotonic clocks. |
 | Who signs the last chunk? | Whoever is live when it learns of the end | A standby from a split would sign it during the next broadcast, and end that one's viewers. | Only the publisher that got the request. Otherwise origins announce the last chunk. |
+| How does an end survive a restart of every origin? | In the memory of publishers | The publisher exits after the 202, and a standby that was cut off went live again. | Each origin syncs it to a file before it answers. The event loop blocks for that one write, which needs no state between received and confirmed. |
+| Which clock gives a stored end's age? | The monotonic clock alone | It restarts at a reboot, and too low an age ends the next broadcast. | The monotonic clock while the boot identifier is the same; otherwise the wall clock plus 10 s. |
+| | The wall clock alone | Any step of it would change the age, even without a reboot. | |
 | How does a healthier standby get on air? | The live publisher stops | Each switch costs 800 ms of skips, and is lost if the standby has just died. | The standby starts a greater epoch. With two keyframe chunks, takeovers for a frozen picture, a priority or a request have no skip in virtual time. |
 | Health or priority first? | Priority | A preferred publisher with a frozen picture stays. | Health, except that priority 0 replaces no moving picture. Otherwise a slate would replace a match that lacks one layer. |
 | Which neighbours are of another epoch? | Any whose advertisement differs | In a takeover all differ for a second, and every viewer would drop every parent. | Those whose epoch has coexisted with the viewer's for 2.5 s. |

@@ -17,6 +17,7 @@ use tollbridge_proto::{
 
 use crate::batcher::Batcher;
 use crate::clock::{read_clock, read_unix_time};
+use crate::files::EndStore;
 use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
 use crate::socket::{DatagramBatch, DatagramSocket, UdpSocket};
@@ -53,6 +54,7 @@ pub struct Node<S = UdpSocket> {
     inbox: Inbox,
     /// Only an origin has them. Any other node has few handshakes, and runs them itself.
     workers: Option<Workers>,
+    end_store: Option<EndStore>,
     batcher: Batcher,
     handle: NodeHandle,
     commands: mpsc::Receiver<Command>,
@@ -92,6 +94,7 @@ impl<S: DatagramSocket> Node<S> {
             socket,
             inbox: Inbox::new(INBOX_CAPACITY),
             workers,
+            end_store: None,
             batcher: Batcher::default(),
             handle,
             commands,
@@ -110,6 +113,15 @@ impl<S: DatagramSocket> Node<S> {
     /// Returns a handle that other threads can use.
     pub fn get_handle(&self) -> NodeHandle {
         self.handle.clone()
+    }
+
+    /// At an origin, restores the end in `store`, and saves each later end before confirming it.
+    /// Call it before the node runs.
+    pub fn set_end_store(&mut self, mut store: EndStore) {
+        if let Some(end) = store.load_end() {
+            self.peer.restore_end(self.now, end);
+        }
+        self.end_store = Some(store);
     }
 
     /// Runs until a drain is complete or, at a viewer, until the broadcast ends.
@@ -137,6 +149,7 @@ impl<S: DatagramSocket> Node<S> {
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(command);
         }
+        self.save_end();
         self.send_datagrams();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
         let is_drained = self.is_draining && self.peer.is_drained();
@@ -242,6 +255,15 @@ impl<S: DatagramSocket> Node<S> {
         }
         while let Some(job) = self.peer.poll_key_exchange() {
             workers.submit_job(job);
+        }
+    }
+
+    /// Blocks once per broadcast, so that no datagram confirms an end that is not on disk.
+    fn save_end(&mut self) {
+        if let Some(store) = &mut self.end_store
+            && let Some(end) = self.peer.get_latest_end(read_clock())
+        {
+            store.save_end(end);
         }
     }
 

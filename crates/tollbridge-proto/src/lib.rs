@@ -33,7 +33,8 @@ pub use config::{Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
 pub use connection::PlaintextHook;
 pub use event::{Event, PlayedChunk, SkipReason, Transmit};
 pub use feed::{
-    DEFAULT_PRIORITY, EndState, RequestError, SigningPermission, SigningState, SourceState,
+    DEFAULT_PRIORITY, EndReport, EndState, RequestError, SigningPermission, SigningState,
+    SourceState,
 };
 pub use role::Peer;
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};

@@ -5,6 +5,7 @@ mod config;
 mod logging;
 mod node_options;
 mod output;
+mod state_directory;
 mod stream_files;
 
 use std::process::ExitCode;

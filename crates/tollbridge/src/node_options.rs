@@ -53,22 +53,8 @@ impl NodeOptions {
         self.start_node_with_store(config, default_udp_port, None)
     }
 
-    /// Runs an origin or a viewer until it stops.
-    pub fn run_node(
-        &self,
-        config: PeerConfig,
-        resolver: OriginResolver,
-        default_udp_port: u16,
-        limits_store: Option<LimitsStore>,
-    ) -> anyhow::Result<()> {
-        let (node, service) = self.start_node_with_store(config, default_udp_port, limits_store)?;
-        resolver.forward_changes(node.get_handle())?;
-        let result = node.run();
-        service.wait_until_finished();
-        result.context("the socket failed")
-    }
-
-    fn start_node_with_store(
+    /// Like [`start_node`](Self::start_node), with the store of a viewer's limits.
+    pub fn start_node_with_store(
         &self,
         config: PeerConfig,
         default_udp_port: u16,
@@ -105,6 +91,14 @@ impl NodeOptions {
         print_line(format_args!("http://{http_address}/"))?;
         Ok((node, service))
     }
+}
+
+/// Runs an origin or a viewer until it stops.
+pub fn run_node(node: Node, service: Service, resolver: OriginResolver) -> anyhow::Result<()> {
+    resolver.forward_changes(node.get_handle())?;
+    let result = node.run();
+    service.wait_until_finished();
+    result.context("the socket failed")
 }
 
 fn find_local_address(flag: Option<&HostPort>, default: SocketAddr) -> anyhow::Result<SocketAddr> {

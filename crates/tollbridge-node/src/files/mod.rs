@@ -1,7 +1,8 @@
-//! The files of a broadcast: its descriptor, its secret keys and the publisher's state.
+//! The files of a broadcast: its descriptor, its secret keys and the servers' state.
 
 mod address;
 mod descriptor;
+mod end_store;
 mod file_set;
 mod host_port;
 mod publisher_state;
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 pub use address::{InvalidAddress, OriginAddress};
 pub use descriptor::{Descriptor, DescriptorError, KeyBytes, Origin};
+pub use end_store::EndStore;
 pub use file_set::{CreatedFiles, NewFile, create_files};
 pub use host_port::{HostPort, InvalidHostPort};
 pub use publisher_state::PublisherState;

@@ -21,6 +21,14 @@ pub struct EndReport {
     pub age: Duration,
 }
 
+impl EndReport {
+    /// Returns the report after `elapsed` has passed on a clock that may drift.
+    #[must_use]
+    pub fn add_elapsed_time(self, elapsed: Duration) -> Self {
+        Self { age: self.age + elapsed.scale_by(1.0 + DRIFT_BOUND), ..self }
+    }
+}
+
 /// The latest end that a node knows.
 #[derive(Debug, Default)]
 pub struct LatestEnd(Option<(Instant, EndReport)>);
@@ -28,8 +36,7 @@ pub struct LatestEnd(Option<(Instant, EndReport)>);
 impl LatestEnd {
     /// Returns the end with its age at `now`.
     pub fn get_report(&self, now: Instant) -> Option<EndReport> {
-        let (made_at, EndReport { id, age }) = self.0?;
-        Some(EndReport { id, age: age + (now - made_at).scale_by(1.0 + DRIFT_BOUND) })
+        self.0.map(|(made_at, report)| report.add_elapsed_time(now - made_at))
     }
 
     /// Handles a `report` that was made no earlier than `made_at`. Returns whether it is of another

@@ -50,6 +50,9 @@ struct Closing {
     last_chunk: Option<u32>,
     /// Whether `last_chunk` is final.
     is_closed: bool,
+    /// Whether the end predates a restart, and no publisher of its broadcast has reported since.
+    /// Another broadcast may then be running.
+    is_restored: bool,
 }
 
 impl PublisherSelector {
@@ -96,6 +99,7 @@ impl PublisherSelector {
             if let Some(end) = status.end {
                 self.record_end(now, sent_at, end);
             }
+            self.closing.is_restored &= status.participation == Participation::Active;
             self.update_closing(now, clock);
             self.select_epoch(now, sent_at, id, status, clock);
         }
@@ -172,10 +176,21 @@ impl PublisherSelector {
         self.end.get_report(now).zip(self.closing.last_chunk).filter(|_| self.closing.is_closed)
     }
 
+    /// Returns the latest end, whether or not its last chunk is final.
+    pub fn get_latest_end(&self, now: Instant) -> Option<EndReport> {
+        self.end.get_report(now)
+    }
+
+    /// Records an `end` from before the origin's restart, with its age at `now`.
+    pub fn restore_end(&mut self, now: Instant, end: EndReport) {
+        self.record_end(now, now, end);
+        self.closing.is_restored = true;
+    }
+
     /// Returns whether a broadcast has ended, and no other has started.
     pub fn has_ended(&self, now: Instant) -> bool {
         match &self.followed {
-            None => self.closing.is_closed,
+            None => self.closing.is_closed && !self.closing.is_restored,
             Some(own) => self.is_excluded(now, &own.status, now - own.status_at),
         }
     }

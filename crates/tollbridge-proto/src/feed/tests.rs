@@ -301,3 +301,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn restored_end_stops_only_the_publishers_that_started_before_it() {
+    let mut model = Model::with_standby();
+    model.publishers[0] = None;
+    let end = EndReport { id: 7, age: Duration::from_secs(1) };
+    for index in 0..NODE_COUNT {
+        model.restart_origin(index);
+        let Origin { selector, clock } = &mut model.origins[index];
+        selector.restore_end(model.now, end);
+        selector.update_closing(model.now + EPOCH_TIMEOUT, clock);
+        assert!(!selector.has_ended(model.now), "another broadcast may be running");
+    }
+    model.start_publisher(2, 100);
+    assert_eq!(model.run_steps(TAKEOVER_STEP_COUNT), [2]);
+    assert_eq!(model.get_phase(1), Phase::Ended);
+    model.assert_only_signer(2);
+}

@@ -17,7 +17,7 @@ use self::publisher::Publisher;
 use self::viewer::Viewer;
 use crate::allocation::HANDOVER_DURATION;
 use crate::connection::{ConnectionEvent, PlaintextHook};
-use crate::feed::SigningElection;
+use crate::feed::{EndReport, SigningElection};
 use crate::link::Link;
 use crate::session::Contact;
 use crate::stream::Segment;
@@ -145,6 +145,20 @@ impl<S: Suite> Peer<S> {
     /// [signing state](Self::get_signing_state) tells when an origin has the end.
     pub fn request_end(&mut self, now: Instant) -> Result<(), RequestError> {
         self.get_election_mut()?.request_end(now)
+    }
+
+    /// At an origin, returns the latest end of a broadcast, with its age at `now`. For an end to
+    /// survive a restart, store it before [`poll_transmit`](Self::poll_transmit) confirms it.
+    pub fn get_latest_end(&self, now: Instant) -> Option<EndReport> {
+        let RoleState::Origin(origin) = &self.role else { return None };
+        origin.get_latest_end(now)
+    }
+
+    /// At an origin, restores a stored `end`. Its age at `now` must not be too low.
+    pub fn restore_end(&mut self, now: Instant, end: EndReport) {
+        if let RoleState::Origin(origin) = &mut self.role {
+            origin.restore_end(now, end);
+        }
     }
 
     /// Makes this publisher take over, and keep the stream while no other is healthier.

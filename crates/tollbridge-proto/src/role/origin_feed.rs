@@ -6,7 +6,7 @@ use super::core::PeerCore;
 use crate::allocation::{Need, Supplier};
 use crate::connection::PeerKind;
 use crate::delivery::{Availability, DownloadScheduler, StripePlan};
-use crate::feed::{AudienceClock, FeedStatus, PublisherSelector};
+use crate::feed::{AudienceClock, EndReport, FeedStatus, PublisherSelector};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::{InsertOutcome, Segment};
@@ -36,6 +36,14 @@ impl OriginFeed {
 
     pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
         self.unix_time = Some((now, unix_time));
+    }
+
+    pub fn get_latest_end(&self, now: Instant) -> Option<EndReport> {
+        self.selector.get_latest_end(now)
+    }
+
+    pub fn restore_end(&mut self, now: Instant, end: EndReport) {
+        self.selector.restore_end(now, end);
     }
 
     /// Returns the session of the followed publisher.

@@ -5,12 +5,13 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use tollbridge_node::OriginResolver;
-use tollbridge_node::files::read_key_file;
+use tollbridge_node::files::{EndStore, read_key_file};
 use tollbridge_node::quantity::parse_rate_setting;
 use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::{Bitrate, Mechanisms, PeerConfig, Role, ViewerLimits};
 
-use crate::node_options::NodeOptions;
+use crate::node_options::{NodeOptions, run_node};
+use crate::state_directory::{format_key_prefix, get_state_directory};
 use crate::stream_files::derive_session_key;
 
 const EXAMPLES: &str = "\
@@ -50,6 +51,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         limits: ViewerLimits { max_upload: arguments.max_upload, ..ViewerLimits::default() },
         mechanisms: Mechanisms::default(),
     };
-    arguments.node.run_node(config, resolver, origin.address.get_port(), None)?;
+    let (mut node, service) = arguments.node.start_node(config, origin.address.get_port())?;
+    let [stream_id, origin_id] = [descriptor.verifying_key.0, key.0].map(format_key_prefix);
+    let end_path = get_state_directory().join(format!("end-{stream_id}-{origin_id}.toml"));
+    node.set_end_store(EndStore::open(end_path));
+    run_node(node, service, resolver)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -199,6 +200,74 @@ fn end_is_accepted_only_by_an_origin_and_applies_after_an_outage() {
     for node in [&mut first, &mut second, &mut viewer] {
         assert!(node.wait_for_exit().success());
     }
+}
+
+/// Starts the only origin, and returns it with a function that reads its log.
+fn start_origin_with_log(stream: &Stream) -> (NodeProcess, impl Fn() -> String) {
+    let path = stream.get_path("origin.log");
+    let mut command = stream.build_command("origin stream.toml --key origin-0.key");
+    command.stderr(fs::File::create(&path).unwrap());
+    (NodeProcess::start(command), move || fs::read_to_string(&path).unwrap())
+}
+
+fn find_end_file(stream: &Stream) -> PathBuf {
+    let entries = fs::read_dir(stream.get_path("state/tollbridge")).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    paths.find(|path| path.file_name().unwrap().to_str().unwrap().starts_with("end-")).unwrap()
+}
+
+#[test]
+fn confirmed_end_survives_an_origin_restart_and_spares_the_next_broadcast() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = stream.start_origin(0, "");
+    let first = stream.start_publisher("--seed 1");
+    wait_for_phase(&first, Phase::Live);
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let mut standby = start_publisher_behind_proxy(&stream, 0, &is_cut, 2);
+    wait_for_phase(&standby, Phase::Standby);
+    is_cut.store(true, Ordering::Relaxed);
+    wait_for_phase(&standby, Phase::Unreachable);
+    assert_eq!(first.send_request("POST", "/end", &[], "").status(), 202);
+    drop((origin, first));
+
+    let origin = stream.start_origin(0, "");
+    is_cut.store(false, Ordering::Relaxed);
+    assert!(standby.wait_for_exit().success());
+    drop(origin);
+
+    // The next broadcast starts while the origin is down, first in the same boot, then in another.
+    let path = find_end_file(&stream);
+    for boot_id_prefix in ["", "previous-"] {
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replace("boot_id = \"", &format!("boot_id = \"{boot_id_prefix}")))
+            .unwrap();
+        let _publisher = stream.start_publisher("--seed 3");
+        let viewer = stream.start_viewer("--max-layer 0");
+        let mut player = Player::read_digests(&viewer);
+        let (_origin, read_log) = start_origin_with_log(&stream);
+        assert_eq!(player.read_until("a chunk plays", |line| line.skip.is_none()).seed, Some(3));
+        assert_eq!(read_log(), "");
+    }
+}
+
+#[test]
+fn origin_logs_a_corrupt_or_unwritable_end_file_and_serves() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let run_broadcast = || {
+        let (_origin, read_log) = start_origin_with_log(&stream);
+        assert!(stream.start_publisher("--duration 2s").wait_for_exit().success());
+        read_log()
+    };
+    assert_eq!(run_broadcast(), "");
+    let path = find_end_file(&stream);
+    let assert_error = |log: String, expected: &str| {
+        assert!(log.contains(expected) && log.contains(path.to_str().unwrap()), "{log}");
+    };
+    fs::write(&path, "id = ").unwrap();
+    assert_error(run_broadcast(), "ignoring the stored end");
+    fs::remove_dir_all(stream.get_path("state")).unwrap();
+    fs::write(stream.get_path("state"), "").unwrap();
+    assert_error(run_broadcast(), "cannot store the end");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use tollbridge_node::quantity::{parse_rate_setting, parse_size_setting};
 use tollbridge_proto::{Bitrate, LAYER_COUNT, Role};
 
 use crate::node_options::get_http_port;
+use crate::state_directory::{format_key_prefix, get_state_directory};
 
 /// The flags of a viewer's limits.
 #[derive(Debug, clap::Args)]
@@ -116,8 +117,7 @@ fn select_default_location(
 ) -> Result<LimitsLocation, FileError> {
     let directory = get_state_directory();
     let (ip, port) = (http_address.ip(), http_address.port());
-    let stream_id = u64::from_be_bytes(std::array::from_fn(|i| descriptor.verifying_key.0[i]));
-    let stem = format!("limits-{stream_id:016x}-{ip}-{port}");
+    let stem = format!("limits-{}-{ip}-{port}", format_key_prefix(descriptor.verifying_key.0));
     match port {
         0 => LimitsLocation::select_unused_file(directory.join(stem)),
         _ if port == get_http_port(Role::Viewer)
@@ -127,11 +127,4 @@ fn select_default_location(
         }
         _ => Ok(LimitsLocation::select_file(directory.join(stem + ".toml"))),
     }
-}
-
-/// The XDG Base Directory Specification says to ignore a relative `XDG_STATE_HOME`.
-fn get_state_directory() -> PathBuf {
-    (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute()))
-        .unwrap_or_else(|| std::env::home_dir().unwrap_or_default().join(".local/state"))
-        .join("tollbridge")
 }

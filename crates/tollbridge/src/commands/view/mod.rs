@@ -11,7 +11,7 @@ use tollbridge_node::files::{normalize_pasted_text, read_text_file};
 use tollbridge_proto::session::ViewerToken;
 use tollbridge_proto::{PeerConfig, Role};
 
-use crate::node_options::NodeOptions;
+use crate::node_options::{NodeOptions, run_node};
 use limit_options::LimitOptions;
 
 const EXAMPLES: &str = "\
@@ -49,7 +49,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let limits = store.get_initial_limits();
     let resolver = OriginResolver::start(&descriptor);
     let defaults = tollbridge_node::create_viewer_config(resolver.get_stream_descriptor())?;
-    arguments.node.run_node(PeerConfig { token, limits, ..defaults }, resolver, 0, Some(store))?;
+    let config = PeerConfig { token, limits, ..defaults };
+    let (node, service) = arguments.node.start_node_with_store(config, 0, Some(store))?;
+    run_node(node, service, resolver)?;
     Ok(ExitCode::SUCCESS)
 }
 
