@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 
+use super::report::DelaySample;
 use super::stamp::{Request, SEQUENCE_MODULUS};
 use super::{Link, LinkLoad, LinkPath, PacketKind, Priority, Report, Stamp};
 use crate::{Bitrate, Duration, Instant};
@@ -70,6 +71,37 @@ fn requested_report_is_returned_once() {
     assert_eq!([report.first, report.last].map(|sample| sample.unwrap().sequence), [0, 2]);
     assert!(postcard::to_stdvec(&report).unwrap().len() <= 16);
     assert_eq!(child.take_report(now, &mut to_parent), None);
+}
+
+/// Probes eight children every 500 ms, whose downlinks each delay a probe by 250 ms. They report
+/// until `report_end_ms`. Returns when admission first stops between 5 and 10 s.
+fn find_admission_stop_ms(report_end_ms: u64) -> Option<u64> {
+    const PROBE_INTERVAL_MS: u64 = 500;
+    const REPORT_OFFSET_MS: u64 = 300;
+    let downlink_delay = Duration::from_millis(250);
+    let mut link = Link::new(Instant::ZERO);
+    let mut children: [(LinkPath, Report); 8] = Default::default();
+    (0..10_000).step_by(Link::UPDATE_INTERVAL.as_millis() as usize).find(|&now_ms| {
+        let now = Instant::ZERO + Duration::from_millis(now_ms);
+        link.update(now, &LinkLoad::default());
+        let is_stopped = link.get_uplink_budget().admission_limit == Bitrate::ZERO;
+        for (path, report) in &mut children {
+            if now_ms % PROBE_INTERVAL_MS == 0 {
+                path.request_report();
+                let sequence = link.stamp_packet(now, path, 50, PacketKind::Control).get_sequence();
+                report.last = Some(DelaySample::new(sequence, downlink_delay, downlink_delay));
+            } else if now_ms % PROBE_INTERVAL_MS == REPORT_OFFSET_MS && now_ms < report_end_ms {
+                link.handle_report(now, path, report);
+            }
+        }
+        is_stopped && now_ms >= 5_000
+    })
+}
+
+#[test]
+fn reports_that_slow_downlinks_delay_are_no_silence_and_missing_reports_are() {
+    assert_eq!(find_admission_stop_ms(u64::MAX), None);
+    assert_eq!(find_admission_stop_ms(7_000), Some(7_500));
 }
 
 /// Returns the downlink estimate 350 ms after a new neighbour's padding train starts to arrive at
