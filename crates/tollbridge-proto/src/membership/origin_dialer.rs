@@ -29,6 +29,8 @@ pub enum OriginSearch {
     Normal,
     /// It has none, and lacks the base layer.
     Urgent,
+    /// The same, and it receives no packet at all, so one origin may be its only supplier.
+    Isolated,
 }
 
 /// An attempt to reach the origin with this index in the descriptor.
@@ -78,6 +80,10 @@ impl OriginDialer {
             OriginSearch::Urgent if self.pending_dials.has_token(now, 1) => {
                 (URGENT_PROBE_COUNT, origin_count)
             }
+            // A second round replaces a lost probe, which would wait for all other origins' turns.
+            OriginSearch::Isolated if self.pending_dials.has_token(now, 1) => {
+                (URGENT_PROBE_COUNT, origin_count + origin_count.saturating_sub(1))
+            }
             _ => (1, 1),
         };
         self.refusals.retain(|(_, retry_at)| now < *retry_at);
@@ -117,6 +123,6 @@ impl OriginDialer {
 fn get_dial_burst(search: OriginSearch) -> usize {
     match search {
         OriginSearch::Replacement => DIAL_BURST - PARALLEL_DIAL_COUNT,
-        OriginSearch::Normal | OriginSearch::Urgent => DIAL_BURST,
+        OriginSearch::Normal | OriginSearch::Urgent | OriginSearch::Isolated => DIAL_BURST,
     }
 }
