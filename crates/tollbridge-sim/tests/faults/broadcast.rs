@@ -7,8 +7,8 @@ use tollbridge_proto::{Duration, Phase, SkipReason};
 use tollbridge_sim::Options;
 
 use crate::harness::{
-    AllLayersRun, BaseLayerRun, PLAYOUT_DELAY_S, PROMISED_GAP_S, PROMISED_SKIP_COUNT,
-    build_audience, build_join, build_options, check_links, describe_skips, load_audience,
+    AllLayersRun, BaseLayerRun, PLAYOUT_DELAY_S, PROMISED_GAP_S, build_audience, build_join,
+    build_options, check_links, load_audience,
 };
 use crate::logged_peer::{BlockedSources, Line};
 use crate::seeds::{Checks, SEEDS, check_seeds};
@@ -16,18 +16,11 @@ use crate::seeds::{Checks, SEEDS, check_seeds};
 const EVENT_S: f64 = 15.0;
 
 #[test]
-#[ignore = "unmet gate: up to 15 of 100 viewers change their base parent"]
 fn publisher_outage_is_a_run_of_explicit_skips_that_leaves_the_trees_intact() {
-    check_seeds(&SEEDS, |seed, checks| check_publisher_outage(seed, checks, 10));
+    check_seeds(&SEEDS, check_publisher_outage);
 }
 
-#[test]
-fn publisher_outage_is_a_run_of_explicit_skips_without_a_stampede() {
-    check_seeds(&SEEDS, |seed, checks| check_publisher_outage(seed, checks, 33));
-}
-
-/// `max_move_count` of the 100 viewers may change their base parent.
-fn check_publisher_outage(seed: u64, checks: &mut Checks, max_move_count: usize) {
+fn check_publisher_outage(seed: u64, checks: &mut Checks) {
     let restart_s = EVENT_S + 10.0;
     let mut run = AllLayersRun::new(&build_audience(seed, 100, 40.0), build_options());
     run.run_until(EVENT_S);
@@ -55,7 +48,7 @@ fn check_publisher_outage(seed: u64, checks: &mut Checks, max_move_count: usize)
     let bid_share = (count_bids(&run) - bid_count) as f64 / subscription_count as f64;
     checks.check_value("bids per subscription", bid_share, ..=0.25);
     let moves = base_parents.iter().zip(list_base_parents(&run)).filter(|(old, new)| *old != new);
-    checks.check_value("viewers with a new base parent", moves.count(), ..=max_move_count);
+    checks.check_value("viewers with a new base parent", moves.count(), ..=10);
 
     run.play_until(restart_s + 6.0);
     check_links(checks, "the outage is 50 NoFeed skips", &viewers, |link| {
@@ -170,19 +163,7 @@ fn check_broadcast_end(seed: u64, checks: &mut Checks) {
 }
 
 #[test]
-#[ignore = "unmet gate: a viewer whose downlink barely holds its layers skips a chunk"]
 fn layout_change_causes_no_skip() {
-    check_layout_change(0);
-}
-
-/// A fault in the change of a layout affects many viewers at once.
-#[test]
-fn layout_change_causes_no_skip_at_nine_in_ten_viewers() {
-    check_layout_change(4);
-}
-
-/// `max_skipping_count` of the 40 viewers may skip, within promise 3.
-fn check_layout_change(max_skipping_count: usize) {
     // The last seed is the scenario's own.
     check_seeds(&[1, 2, 3, 4, 5, 6, 7, 15], |seed, checks| {
         let text = include_str!("../../../../scenarios/rate-mismatch.toml");
@@ -194,13 +175,6 @@ fn check_layout_change(max_skipping_count: usize) {
         check_links(checks, "has a new layout", &viewers, |link| {
             run.get_status(link).layer_kbps != scenario.layer_kbps
         });
-        let interval_s = 55.0..75.0;
-        let logs = viewers.iter().map(|&link| (link, run.get_log(link)));
-        let skipping: Vec<_> = (logs.filter(|(_, log)| log.count_unplayed_chunks(&interval_s) > 0))
-            .map(|(link, log)| describe_skips(link, &log, &interval_s))
-            .collect();
-        let count = [(skipping.join(", "), skipping.len())];
-        checks.check_each("viewers that skip", count, ..=max_skipping_count);
-        run.check_skips(checks, &viewers, interval_s, PROMISED_SKIP_COUNT);
+        run.check_no_skip(checks, &viewers, 55.0..75.0);
     });
 }

@@ -102,7 +102,6 @@ struct Limits {
 
 impl Limits {
     const HIDDEN: Self = Self { max_gap_s: 1.5, max_skip_count: 0, max_move_ratio: 2.0 };
-    const NO_SKIP: Self = Self { max_gap_s: 2.0, ..Self::HIDDEN };
     const PROMISE_3: Self = Self {
         max_gap_s: PROMISED_GAP_S,
         max_skip_count: PROMISED_SKIP_COUNT,
@@ -214,25 +213,13 @@ fn check_failure(failure: Operation, options: Options, links: Links, limits: Lim
 }
 
 #[test]
-#[ignore = "unmet gate: a leaf's lag and gap add up to 1.56 s on one seed in eight"]
 fn crash_is_hidden_from_all_descendants() {
     check_failure(Operation::Crash, build_options(), Links::AMPLE, Limits::HIDDEN);
 }
 
 #[test]
-#[ignore = "unmet gate: a leaf's lag and gap add up to 1.56 s on one seed in eight"]
 fn pause_is_hidden_from_all_descendants() {
     check_failure(PAUSE, build_options(), Links::AMPLE, Limits::HIDDEN);
-}
-
-#[test]
-fn crash_costs_no_skip_and_moves_few_descendants() {
-    check_failure(Operation::Crash, build_options(), Links::AMPLE, Limits::NO_SKIP);
-}
-
-#[test]
-fn pause_costs_no_skip_and_moves_few_descendants() {
-    check_failure(PAUSE, build_options(), Links::AMPLE, Limits::NO_SKIP);
 }
 
 /// The stricter targets above are not met on such links: see `journal/base-protection.md`.

@@ -8,19 +8,9 @@ use crate::seeds::{SEEDS, check_seeds};
 
 const EVENT_S: f64 = 15.0;
 
+/// Isolates each origin with one viewer.
 #[test]
-#[ignore = "unmet gate: about one of 150 such viewers skips a chunk"]
 fn origin_that_is_cut_off_from_its_children_serves_the_viewer_on_its_side() {
-    check_partition(0);
-}
-
-#[test]
-fn viewer_that_is_cut_off_with_one_origin_skips_at_most_1_s() {
-    check_partition(5);
-}
-
-/// Isolates each origin with one viewer, which may skip `max_skip_count` chunks.
-fn check_partition(max_skip_count: usize) {
     check_seeds(&SEEDS, |seed, checks| {
         let mut run = AllLayersRun::new(&build_audience(seed, 100, 30.0), build_options());
         run.run_until(EVENT_S);
@@ -34,6 +24,6 @@ fn check_partition(max_skip_count: usize) {
 
         let interval_s = EVENT_S - 1.0..EVENT_S + 8.0;
         run.play_until(interval_s.end);
-        run.check_skips(checks, viewers, interval_s, max_skip_count);
+        run.check_no_skip(checks, viewers, interval_s);
     });
 }

@@ -14,17 +14,11 @@ const BASE_LINK_KBPS: u64 = 350;
 const MAX_REPORT_DELAY_MS: u64 = 4_000;
 
 #[test]
-#[ignore = "unmet gate: on one seed in eight, under 80 % of the slots serve a viewer without a skip"]
 fn most_viewers_that_fit_play_steadily_and_the_others_report_no_capacity() {
-    check_seeds(&SEEDS, |seed, checks| check_shortage(seed, checks, 0.8));
+    check_seeds(&SEEDS, check_shortage);
 }
 
-#[test]
-fn two_thirds_of_the_viewers_that_fit_play_steadily_and_the_others_report_no_capacity() {
-    check_seeds(&SEEDS, |seed, checks| check_shortage(seed, checks, 2.0 / 3.0));
-}
-
-fn check_shortage(seed: u64, checks: &mut Checks, min_served_share: f64) {
+fn check_shortage(seed: u64, checks: &mut Checks) {
     let text = include_str!("../../../../scenarios/base-shortage.toml");
     let mut scenario = load_audience(text, seed, 400, 50.0);
     scenario.origins.count = 2;
@@ -42,7 +36,7 @@ fn check_shortage(seed: u64, checks: &mut Checks, min_served_share: f64) {
         .partition(|&link| run.get_log(link).count_unplayed_chunks(&interval_s) == 0);
     checks.check_value("precondition: slots", slot_count, ..u64::from(scenario.viewers) * 3 / 4);
     let served_share = served.len() as f64 / slot_count as f64;
-    checks.check_value("viewers without a skip per slot", served_share, min_served_share..);
+    checks.check_value("viewers without a skip per slot", served_share, 0.8..);
     check_links(checks, "has a recent base segment, or reports NoCapacity", &others, |link| {
         let status = run.get_status(link);
         let is_recent = status.base_age_ms.is_some_and(|age_ms| age_ms < MAX_REPORT_DELAY_MS);
