@@ -49,3 +49,15 @@ I narrowed the second round after seeing this, so the eight seeds are developmen
 
 `tollbridge evaluate --first-seed 1 --count 12 --viewers 400`, with all changes but the second round, scores 0.9446
 against 0.9435 at `2cc465f`. Neither breaks a gate.
+
+## Confirmation on new seeds
+
+`tollbridge evaluate --first-seed 9201 --count 48 --viewers 1000`, in the simulator:
+
+| Commit | Efficiency, mean / worst | Steady | Violators of promise 3 / 4 | Longest base gap, mean of the runs |
+|---|---|---|---|---|
+| `2cc465f` | 0.950 / 0.872 | 0.979 | 0 / 4, in one run | 1.82 s |
+| `17b6b34`, with all changes | 0.950 / 0.881 | 0.979 | 0 / 1 | 1.89 s |
+
+At `17b6b34`, `search --first-seed 20001 --count 300` fails no schedule, and 18 with `--minimum-links`, against 20 before.
+`partition-stale-offers` breaks no promise on seeds 101 to 108. The changes have not run with 40,000 viewers.
