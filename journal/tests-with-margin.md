@@ -86,3 +86,10 @@ the first failed on 8 of 8 seeds.
 On a machine with every core busy: 20 to 30 core-minutes for the fault tests, 5 for the optimum, about 30 for the
 generated audiences, 50 for the regression scenarios and 10 for the rest. The two regression scenarios of 1,000
 viewers run at 200. Eight seeds of the nine named scenarios would add about 50, so they keep one each.
+
+## The test of scan costs
+
+`costs_that_grow_with_the_children_saturate_an_origin_that_flat_costs_do_not` ran one seed at a `cpu_factor` of 0.02, which is
+where scan costs begin to saturate the loop. At `17b6b34`, seeds 1 to 8 gave 1, 8, 8, 4, 3, 5, 6 and 8 saturated seconds, against a
+limit of 3, so seed 1 failed. It now runs eight seeds with the same limits at 0.015. That makes its claim about flat costs
+harder to meet, and its claim about scan costs easier.

@@ -94,17 +94,21 @@ fn audience_recovers_from_an_outage_with_more_dials_than_the_origin_can_answer()
 #[test]
 fn costs_that_grow_with_the_children_saturate_an_origin_that_flat_costs_do_not() {
     let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 6 }";
-    let scenario = build_scenario(1, 10, "cpu_factor = 0.02", events);
-    let count_with_costs = |costs| {
-        let options = Options { origin_costs: Some(costs), ..Options::default() };
-        count_saturated_seconds(&run_scenario(&scenario, options), 0.0..11.0)
-    };
     let flat_costs = CpuCosts::default();
-    assert_eq!(count_with_costs(flat_costs), 0);
     // What an origin pays if each bid scans all children and all waiting transfers.
     let scan_costs =
         CpuCosts { new_bid_per_child_us: 0.088, bids_per_backlog_mb_us: 1.7, ..flat_costs };
-    assert!(count_with_costs(scan_costs) >= 3);
+    for seed in SEEDS {
+        // At this factor, flat costs use up to two thirds of the event loop.
+        let scenario = build_scenario(seed, 10, "cpu_factor = 0.015", events);
+        let count_with_costs = |costs| {
+            let options = Options { origin_costs: Some(costs), ..Options::default() };
+            count_saturated_seconds(&run_scenario(&scenario, options), 0.0..11.0)
+        };
+        assert_eq!(count_with_costs(flat_costs), 0, "seed {seed}");
+        let saturated_count = count_with_costs(scan_costs);
+        assert!(saturated_count >= 3, "seed {seed}: {saturated_count}");
+    }
 }
 
 #[test]
