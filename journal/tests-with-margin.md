@@ -92,4 +92,5 @@ viewers run at 200. Eight seeds of the nine named scenarios would add about 50, 
 `costs_that_grow_with_the_children_saturate_an_origin_that_flat_costs_do_not` ran one seed at a `cpu_factor` of 0.02, which is
 where scan costs begin to saturate the loop. At `17b6b34`, seeds 1 to 8 gave 1, 8, 8, 4, 3, 5, 6 and 8 saturated seconds, against a
 limit of 3, so seed 1 failed. It now runs eight seeds with the same limits at 0.015. That makes its claim about flat costs
-harder to meet, and its claim about scan costs easier.
+harder to meet, and its claim about scan costs easier, so the median at 0.02 must also reach 3. At 0.015, seeds 1 to 24
+give 8 or 9 saturated seconds with scan costs, and none with flat costs.

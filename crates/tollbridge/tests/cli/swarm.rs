@@ -120,7 +120,10 @@ mod real_time {
         assert!((0..2).all(has_packets));
         // The third host runs only origins, whose datagrams count as their own load.
         assert!(records.hosts.iter().any(|row| row.host == 2));
-        assert!(records.origin_loads.iter().any(|row| row.datagram_count > 0));
+        let loads = &records.origin_loads;
+        let table = std::fs::read_to_string(directory.path().join("2/origin_load.csv")).unwrap();
+        assert_eq!(table.lines().skip(1).count(), loads.len());
+        assert!(loads.iter().any(|row| row.datagram_count > row.socket_drop_count));
     }
 
     #[test]
