@@ -45,6 +45,7 @@ pub fn generate_scenario(seed: u32, variants: Variants) -> Scenario {
         core_delay_ms: [2.0, random.draw_integer(10..=30).into()].into(),
         origins: ORIGINS,
         classes: classes::draw_classes(&mut random),
+        delay_episodes: Vec::new(),
         events: events::draw_events(&mut random),
     };
     variants.apply_to(&mut scenario, seed);

@@ -1,6 +1,7 @@
 //! The scenario file: an audience, its access links and what happens to them.
 
 mod class;
+mod delay_episode;
 mod event;
 mod run_info;
 mod serialization;
@@ -16,6 +17,7 @@ use tollbridge_proto::session::MAX_WORKER_COUNT;
 use tollbridge_proto::{CHUNK_DURATION, Instant, LAYER_COUNT};
 
 pub use class::{LinkClass, NatShares, Range};
+pub use delay_episode::{DelayEpisode, EpisodeScope};
 pub use event::{
     Amount, Direction, Event, EventKind, MISBEHAVIOUR_MODES, Operation, Select, Selector,
 };
@@ -63,6 +65,9 @@ pub struct Scenario {
     /// The kinds of access link in the audience.
     #[serde(rename = "class")]
     pub classes: Vec<LinkClass>,
+    /// Extra delay in the core. Only the simulator applies it.
+    #[serde(rename = "delay_episode", default, skip_serializing_if = "Vec::is_empty")]
+    pub delay_episodes: Vec<DelayEpisode>,
     /// The events, in file order.
     #[serde(rename = "event")]
     pub events: Vec<Event>,
@@ -230,6 +235,11 @@ impl Scenario {
                 .map_err(|error| error.prepend_table("class", index))?;
         }
         check_unit_sum("class.share", self.classes.iter().map(|class| class.share))?;
+        for (index, episode) in self.delay_episodes.iter().enumerate() {
+            episode
+                .validate_values()
+                .map_err(|error| error.prepend_table("delay_episode", index))?;
+        }
         for (index, event) in self.events.iter().enumerate() {
             event.validate_values(self).map_err(|error| error.prepend_table("event", index))?;
         }

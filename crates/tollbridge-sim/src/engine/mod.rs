@@ -68,7 +68,7 @@ impl<P: SimulatedPeer> Engine<P> {
         let min_delay = LinkProfile::get_min_delay(scenario);
         let min_latency = min_delay * 2 + core.get_min_delay();
         let create_shard = || Shard::new(shard_map, min_delay, RunRecords::new(run.clone()));
-        let create_router = || Router::new(core, MIN_LOOKAHEAD - min_latency, shard_map);
+        let create_router = || Router::new(scenario, MIN_LOOKAHEAD - min_latency, shard_map);
         let create_pool = || ThreadPoolBuilder::new().num_threads(thread_count).build();
         Ok(Self {
             shard_map,

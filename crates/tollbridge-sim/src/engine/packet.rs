@@ -3,7 +3,8 @@
 use std::mem::offset_of;
 use std::net::SocketAddrV4;
 
-use tollbridge_netem::{CoreNetwork, LinkId};
+use tollbridge_netem::scenario::DelayEpisode;
+use tollbridge_netem::{CoreNetwork, LinkId, Scenario, SeedPurpose, derive_seed};
 use tollbridge_proto::{Duration, Instant};
 
 /// A block with elided payload fits, its manifest included. Larger datagrams spill to the heap.
@@ -94,6 +95,8 @@ impl ShardMap {
 #[derive(Debug)]
 pub struct Router {
     core: CoreNetwork,
+    /// Each series of episodes, with its seed.
+    episodes: Vec<(DelayEpisode, u64)>,
     /// Added to every core delay, if the scenario's delays leave too little lookahead.
     extra_delay: Duration,
     shard_map: ShardMap,
@@ -107,9 +110,20 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn new(core: CoreNetwork, extra_delay: Duration, shard_map: ShardMap) -> Self {
+    pub fn new(scenario: &Scenario, extra_delay: Duration, shard_map: ShardMap) -> Self {
         let outboxes = (0..1 << shard_map.shard_bits).map(|_| Vec::new()).collect();
-        Self { core, extra_delay, shard_map, outboxes, datagram: Vec::new(), pool: Vec::new() }
+        let core = CoreNetwork::new(scenario);
+        let seeds = (1..).map(|index| derive_seed(scenario.seed, SeedPurpose::CoreDelay, index));
+        let episodes = scenario.delay_episodes.iter().copied().zip(seeds).collect();
+        Self {
+            core,
+            episodes,
+            extra_delay,
+            shard_map,
+            outboxes,
+            datagram: Vec::new(),
+            pool: Vec::new(),
+        }
     }
 
     /// Moves the content of [`datagram`](Self::datagram) into a packet.
@@ -144,6 +158,9 @@ impl Router {
         destination: LinkId,
         packet: Box<Packet>,
     ) {
+        let time = self.episodes.iter().fold(time, |time, (episode, seed)| {
+            episode.get_release_time(*seed, time, source, destination)
+        });
         let time = time + self.core.get_delay(source, destination) + self.extra_delay;
         let (shard_index, _) = self.shard_map.locate_link(destination);
         self.outboxes[shard_index].push(Envelope { time, source, destination, packet });
