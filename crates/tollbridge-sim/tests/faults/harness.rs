@@ -1,6 +1,7 @@
 //! Queries and checks over a simulation of [`LoggedPeer`]s.
 //!
-//! With one test, one seed and `--nocapture`, `TOLLBRIDGE_TRACE_LINK=37` prints that peer's state.
+//! With one test, one seed and `--nocapture`, `TOLLBRIDGE_TRACE_LINK=37` prints that peer's state,
+//! and `TOLLBRIDGE_TRACE_MESSAGES=1` the messages of every peer.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -33,6 +34,11 @@ pub struct Run<const MAX_LAYER_COUNT: usize> {
 
 impl<const MAX_LAYER_COUNT: usize> Run<MAX_LAYER_COUNT> {
     pub fn new(scenario: &Scenario, options: Options) -> Self {
+        if std::env::var_os("TOLLBRIDGE_TRACE_MESSAGES").is_some() {
+            let logger = tracing_subscriber::fmt().with_max_level(tracing::Level::DEBUG);
+            // Only the first run of the process installs it.
+            _ = logger.without_time().with_ansi(false).with_target(false).try_init();
+        }
         let traced_link = std::env::var("TOLLBRIDGE_TRACE_LINK").ok().map(|text| {
             LinkId(text.parse().expect("TOLLBRIDGE_TRACE_LINK must be the number of a link"))
         });
