@@ -24,3 +24,16 @@ The header test alone misses the commonest set-up. With nginx 1.22 in front of a
 
 The last row cannot be told from a local program, and neither can an SSH tunnel. The manual tells the operator to add the
 header or to pass only `GET`.
+
+## A safe default for the last row
+None exists while the documented `curl -X POST http://127.0.0.1:7482/end` works, because a TCP forwarder delivers a remote
+client's copy of that request unchanged, from a loopback address. These were rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| Accept only `Host: 127.0.0.1` or `localhost` for changes | nginx sends the address in `proxy_pass` by default, and a remote client can send any `Host`. |
+| Accept only connections whose socket belongs to root or the node's user | The packaged service has its own user, so the operator's `curl` would need `sudo`. A proxy in a container often runs as root. |
+| Refuse `Connection: close`, which nginx adds | Python's `urllib` sends it too, and a proxy with keep-alive does not. |
+
+The manual had called the interface read-only behind any reverse proxy. It now states the exception in the operator's guide and
+the threat model too, with a configuration and a harmless test of it.
