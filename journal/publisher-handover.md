@@ -19,7 +19,7 @@ Unless a row has figures, it was rejected by reasoning.
 |---|---|---|---|
 | Which timeline wins? | The later stream time | A wall clock that is a year fast wins. | The older one, while it runs. |
 | | The older one, always | An origin that kept a rehearsal's clock resets the match. | |
-| Every server restarts with a wrong clock? | Renumber at the viewer | Numbers would never jump, but two viewers would show different bytes for one `epoch` and `chunk`. | Viewers report their time, which can replace only a timeline that has not settled. |
+| Every server restarts with a wrong clock? | Only renumber at the viewer | Viewers that joined before and after would name every chunk differently. It is the [last resort](#renumbering). | Viewers report their time, which can replace only a timeline that has not settled. |
 | | Wait for viewers before the first chunk | Every start loses 2 to 3 s of its feed. | |
 | | Let viewers restore the timeline's identifier too | One of them could then replay an earlier broadcast. | |
 | Whom does an end stop? | Those with the same broadcast number | Restarted origins count from 0 again, so an old end stops a new match. | Those that started before it, by ages on monotonic clocks. |
@@ -63,7 +63,22 @@ which proved little: with seniority disabled they passed too, until the generato
 Four kinds of failure were errors of the checker. Two of them narrowed a claim: a publisher that starts between an end and its last
 chunk may be ended too, and a restored timeline is junior to one that started before it in a split.
 
+## Renumbering
+With the rules above, numbers still jumped at a viewer that was cut off or paused while servers lost the clock, and at one that
+joined the junior side of a split. No rule for servers removes that: if both sides of a split have viewers and their clocks differ
+by an hour, one side's signed numbers must change by 18,000 when it heals.
+
+| Option | Assessment |
+|---|---|
+| Fill a forward step with skips, and wait out a backward one | A wall clock that is a year wrong costs 158 million lines, or a year without a picture. |
+| Servers move to the latest clock that any viewer reports | Any viewer could move a running clock, and the others would have the forward step. |
+| End the response | The reader reconnects and sees the same jump. |
+| Renumber, and keep `epoch` | Two viewers would show different bytes for one `epoch` and `chunk`. |
+| **Renumber, shift `epoch` equally, and add the signed pair** | Chosen. A reader that compares by `epoch` and `chunk` sees an epoch that it does not know, and never a conflict. |
+
+The test network now asserts consecutive numbers and unique identities for every line of every test. The former conditions for
+a jump remain as conditions for renumbering, so it cannot hide a reset of the clock.
+
 ## Limits
-Chunk numbers can still jump: at a viewer that was cut off or paused while servers lost the clock, and at one that joined the
-junior side of a split. Only renumbering would remove that. Whoever holds most of an origin's viewer sessions, or 32, in the first 3 s of a new
+Whoever holds most of an origin's viewer sessions, or 32, in the first 3 s of a new
 timeline can choose its first number. The first rule needed no majority, and the hostile-neighbour test moved a clock with one message.

@@ -18,7 +18,7 @@ pub struct Transmit {
 }
 
 /// An output for the player. From its first chunk on, a viewer reports every chunk once, in order.
-/// Numbers jump only if the stream clock was lost at the publisher and at every origin at once.
+/// If it has had to change to another stream clock, its numbers differ from the signed ones.
 #[derive(Debug, Clone)]
 pub enum Event {
     /// A chunk is due, and at least its base layer is present.
@@ -37,7 +37,7 @@ pub enum Event {
 /// The verified layers of one chunk.
 #[derive(Debug, Clone)]
 pub struct PlayedChunk {
-    /// The chunk number.
+    /// The chunk number, which exceeds that of the previous event by 1.
     pub chunk: u32,
     /// Number of layers, from 1. It rises only at a switch point of each added layer.
     pub layer_count: usize,
@@ -45,7 +45,7 @@ pub struct PlayedChunk {
     pub segments: Vec<Arc<Segment>>,
     /// When the base layer became complete, on the caller's clock.
     pub base_received_at: Instant,
-    /// The same moment on the stream clock.
+    /// The same moment on the stream clock, shifted as `chunk` is from the signed number.
     pub base_received_stream_time: Duration,
 }
 
@@ -53,6 +53,18 @@ impl PlayedChunk {
     /// Returns the epoch in which the chunk was signed.
     pub fn get_epoch(&self) -> Epoch {
         self.segments[0].get_header().epoch
+    }
+
+    /// Returns the number under which the chunk was signed.
+    pub fn get_signed_chunk(&self) -> u32 {
+        self.segments[0].get_chunk()
+    }
+
+    /// Returns the number that, with `chunk`, identifies the content at every viewer. It is that of
+    /// the epoch, shifted as `chunk` is, so it is as unlikely to collide as two epochs are.
+    pub fn get_reported_epoch(&self) -> u64 {
+        let chunk_offset = self.chunk.wrapping_sub(self.get_signed_chunk());
+        self.get_epoch().number.wrapping_add(chunk_offset.into())
     }
 }
 

@@ -77,8 +77,13 @@ fn format_line(report: &ChunkReport, encoding: PayloadEncoding) -> String {
     let skip = match report {
         ChunkReport::Played(played) => {
             // Neither encoding needs escaping, so the payload is not scanned and copied again.
-            let (chunk, epoch) = (played.chunk, played.get_epoch().number);
-            let mut line = format!(r#"{{"chunk":{chunk},"epoch":{epoch},"layers":["#);
+            let (chunk, epoch) = (played.chunk, played.get_reported_epoch());
+            let mut line = format!(r#"{{"chunk":{chunk},"epoch":{epoch},"#);
+            if chunk != played.get_signed_chunk() {
+                let (chunk, epoch) = (played.get_signed_chunk(), played.get_epoch().number);
+                line += &format!(r#""signed":{{"chunk":{chunk},"epoch":{epoch}}},"#);
+            }
+            line += r#""layers":["#;
             line.reserve(encoding.get_line_capacity(played));
             for layer in 0..played.layer_count {
                 line += if layer == 0 { "\"" } else { ",\"" };
@@ -108,6 +113,37 @@ impl PayloadEncoding {
         match self {
             Self::Base64 => base64::prelude::BASE64_STANDARD.encode_string(payload, line),
             Self::Sha256 => *line += &hex::encode(Sha256::digest(payload)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+    use tollbridge_proto::stream::{Layout, SigningKey, SyntheticSource};
+    use tollbridge_proto::{Duration, Instant, StandardSuite};
+
+    use super::*;
+
+    #[test]
+    fn renumbered_line_has_another_epoch_and_names_the_signed_identity() {
+        let source = SyntheticSource::<StandardSuite>::new(1, Duration::from_secs(1), 1.0);
+        let header = source.build_header(5, Layout::default());
+        let segments = source.generate_segments(&SigningKey([1; 32]), &header).unwrap();
+        for (chunk, epoch, signed) in
+            [(5, 0, Value::Null), (905, 900, json!({"chunk": 5, "epoch": 0}))]
+        {
+            let report = ChunkReport::Played(PlayedChunk {
+                chunk,
+                layer_count: 1,
+                segments: segments.clone(),
+                base_received_at: Instant::ZERO,
+                base_received_stream_time: Duration::ZERO,
+            });
+            let line: Value =
+                serde_json::from_str(&format_line(&report, PayloadEncoding::Sha256)).unwrap();
+            assert_eq!([&line["chunk"], &line["epoch"]], [chunk, epoch]);
+            assert_eq!(line["signed"], signed);
         }
     }
 }

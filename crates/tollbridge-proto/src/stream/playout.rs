@@ -11,7 +11,8 @@ const MAX_LATENESS: Duration = Duration::from_millis(250);
 /// Reports every chunk once and in order, from the first keyframe whose base layer is on time.
 ///
 /// The position is a chunk number that only increments, so a correction of the stream clock can
-/// delay a report or turn it into a skip, but cannot repeat or omit one.
+/// delay a report or turn it into a skip, but cannot repeat or omit one. After a change to another
+/// stream clock, the reported numbers continue, and so differ from the signed ones.
 ///
 /// The epoch changes only at a keyframe. A broadcast that had ended at the first poll is ignored.
 #[derive(Debug, Clone)]
@@ -26,6 +27,8 @@ pub struct Playout {
     state: State,
     /// The next chunk to report; while waiting, the oldest chunk that is still playable.
     next_chunk: u32,
+    /// The reported number of a chunk minus its signed number, modulo 2^32.
+    chunk_offset: u32,
     /// Number of layers that are unbroken since their switch points.
     decodable_layer_count: usize,
     /// The last chunk of this viewer's broadcast, as it was signed and as an origin announced it.
@@ -60,6 +63,7 @@ impl Playout {
             min_start_chunk: 0,
             state: State::WaitingForKeyframe,
             next_chunk: 0,
+            chunk_offset: 0,
             decodable_layer_count: 0,
             signed_last_chunk: None,
             announced_last_chunk: None,
@@ -69,10 +73,18 @@ impl Playout {
         }
     }
 
-    /// Waits for a keyframe again, because chunk numbers now refer to another stream clock.
-    pub fn restart_at_keyframe(&mut self) {
-        if matches!(self.state, State::WaitingForKeyframe | State::Playing) {
-            *self = Self { max_layer_count: self.max_layer_count, ..Self::new(self.playout_delay) };
+    /// Continues with `next_chunk` of another stream clock, which is reported under the number that
+    /// was next. Chunks are skipped until a keyframe of that clock is held.
+    pub fn switch_clock(&mut self, next_chunk: u32) {
+        let initial =
+            Self { max_layer_count: self.max_layer_count, ..Self::new(self.playout_delay) };
+        match self.state {
+            State::WaitingForKeyframe => *self = initial,
+            State::Playing => {
+                let chunk_offset = self.get_reported_chunk().wrapping_sub(next_chunk);
+                *self = Self { state: State::Playing, next_chunk, chunk_offset, ..initial };
+            }
+            State::Ending | State::Ended => {}
         }
     }
 
@@ -107,7 +119,7 @@ impl Playout {
         self.earlier_last_chunk = Some(chunk);
     }
 
-    /// Returns the next chunk to report, once the first has been played.
+    /// Returns the signed number of the next chunk to report, once the first has been played.
     pub fn get_next_chunk(&self) -> Option<u32> {
         (self.state != State::WaitingForKeyframe).then_some(self.next_chunk)
     }
@@ -165,26 +177,26 @@ impl Playout {
             self.state = State::Ended;
             return Some(Event::Ended);
         }
-        let chunk = self.next_chunk;
+        let (chunk, reported_chunk) = (self.next_chunk, self.get_reported_chunk());
         let due_time = self.get_due_time(chunk);
         if self.state != State::Playing || stream_time < due_time {
             return None;
         }
-        match chunk.checked_add(1) {
-            Some(next_chunk) if last_chunk != Some(chunk) => self.next_chunk = next_chunk,
-            _ => self.state = State::Ending,
+        match last_chunk == Some(chunk) || chunk.max(reported_chunk) == u32::MAX {
+            true => self.state = State::Ending,
+            false => self.next_chunk += 1,
         }
         if stream_time - due_time > MAX_LATENESS {
-            return Some(self.skip_chunk(chunk, SkipReason::Suspended));
+            return Some(self.skip_chunk(reported_chunk, SkipReason::Suspended));
         }
         let Some((header, base_received_at)) =
             store.get_header(chunk).zip(store.get_base_received_at(chunk))
         else {
-            return Some(self.skip_chunk(chunk, skip_reason));
+            return Some(self.skip_chunk(reported_chunk, skip_reason));
         };
         if self.epoch != Some(header.epoch) {
             if !header.is_keyframe() {
-                return Some(self.skip_chunk(chunk, SkipReason::EpochChange));
+                return Some(self.skip_chunk(reported_chunk, SkipReason::EpochChange));
             }
             (self.epoch, self.decodable_layer_count) = (Some(header.epoch), 0);
         }
@@ -194,13 +206,18 @@ impl Playout {
         let mut segments = Vec::with_capacity(stripes.len());
         segments
             .extend(stripes.filter_map(|stripe| store.get_segment(chunk, stripe)).map(Arc::clone));
+        let reported_time = stream_time + get_chunk_time(reported_chunk) - get_chunk_time(chunk);
         Some(Event::Played(PlayedChunk {
-            chunk,
+            chunk: reported_chunk,
             layer_count,
             segments,
             base_received_at,
-            base_received_stream_time: stream_time - (now - base_received_at),
+            base_received_stream_time: reported_time - (now - base_received_at),
         }))
+    }
+
+    fn get_reported_chunk(&self) -> u32 {
+        self.next_chunk.wrapping_add(self.chunk_offset)
     }
 
     fn start_if_due<S: StreamCrypto>(&mut self, store: &SegmentStore<S>, stream_time: Duration) {

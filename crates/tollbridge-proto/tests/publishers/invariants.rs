@@ -1,6 +1,7 @@
 //! What must hold after every random schedule.
 //!
-//! The network itself checks that no two processes share an epoch, and every played byte.
+//! The network itself checks that no two processes share an epoch, every played byte, that each
+//! viewer's chunk numbers are consecutive, and that no two contents are reported under one identity.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -59,7 +60,7 @@ fn check_schedule(schedule: &Schedule) -> Verdict {
     })?;
     check_only_ends_stop(&run)?;
     check_running_timeline_survives(&run)?;
-    check_chunk_numbers(&run, schedule)
+    check_renumberings(&run, schedule)
 }
 
 fn wait_until(run: &mut Run, timeout_s: f64, check: impl Fn(&Run) -> Verdict) -> Verdict {
@@ -181,9 +182,9 @@ fn check_running_timeline_survives(run: &Run) -> Verdict {
     Ok(())
 }
 
-/// Whatever restarts, chunk numbers are consecutive. Behind a cut or a pause they may jump, but only
-/// to an older timeline or after 5 s without a chunk.
-fn check_chunk_numbers(run: &Run, schedule: &Schedule) -> Verdict {
+/// Whatever restarts, viewers report the signed chunk numbers. Behind a cut or a pause they may
+/// renumber, but only for an older timeline or after 5 s without a chunk.
+fn check_renumberings(run: &Run, schedule: &Schedule) -> Verdict {
     let is_restart = |(action, _): &(Action, f64)| {
         matches!(
             action,
@@ -193,7 +194,7 @@ fn check_chunk_numbers(run: &Run, schedule: &Schedule) -> Verdict {
                 | Action::KillServers
         )
     };
-    let may_jump = !schedule.is_connected && schedule.actions.iter().any(is_restart);
+    let may_renumber = !schedule.is_connected && schedule.actions.iter().any(is_restart);
     let (offsets_s, times) = (&run.network.offsets_s, &run.network.publication_times);
     // A timeline that continues the numbers of another is as young as its own first chunk.
     let is_older = |new: Epoch, old: Epoch| {
@@ -205,17 +206,11 @@ fn check_chunk_numbers(run: &Run, schedule: &Schedule) -> Verdict {
             .any(|timeline| times[&new.timeline][0] < times[timeline][0])
     };
     for index in run.network.topology.viewers.clone() {
-        let lines = &run.network.nodes[&index].lines;
-        for (position, [earlier, later]) in lines.array_windows().enumerate() {
-            if later.chunk == earlier.chunk + 1 {
-                continue;
-            }
-            let played = lines[..=position].iter().rfind(|line| line.epoch.is_some());
-            let is_explained = played.is_some_and(|played| {
-                later.epoch.zip(played.epoch).is_some_and(|(new, old)| is_older(new, old))
-                    || later.time_s - (played.time_s - PLAYOUT_DELAY_S) > 5.0
-            });
-            if !may_jump || !is_explained {
+        for [earlier, later] in run.network.nodes[&index].list_renumberings() {
+            let is_explained =
+                later.epoch.zip(earlier.epoch).is_some_and(|(new, old)| is_older(new, old))
+                    || later.time_s - (earlier.time_s - PLAYOUT_DELAY_S) > 5.0;
+            if !may_renumber || !is_explained {
                 return Err(format!("viewer {index}: {later:?} follows {earlier:?}"));
             }
         }

@@ -60,13 +60,12 @@ fn assert_playback(network: &mut Network, publisher: usize) {
     }
 }
 
-/// Asserts that each viewer's chunk numbers are consecutive except at `jump_count` lines.
+/// Asserts that each viewer has renumbered its chunks `expected_count` times.
 #[track_caller]
-fn assert_jump_count(network: &Network, jump_count: usize) {
+fn assert_renumbering_count(network: &Network, expected_count: usize) {
     for viewer in VIEWERS {
-        let pairs = network.nodes[&viewer].lines.array_windows();
-        let jumps = pairs.filter(|[earlier, later]| later.chunk != earlier.chunk + 1);
-        assert_eq!(jumps.count(), jump_count, "viewer {viewer}");
+        let renumberings = network.nodes[&viewer].list_renumberings();
+        assert_eq!(renumberings.len(), expected_count, "viewer {viewer}");
     }
 }
 
@@ -79,7 +78,7 @@ fn standby_with_any_clock_takes_over_from_a_crash_and_keeps_the_stream() {
         network.start_publisher(PRIMARY, DAY_S);
         assert_playback(&mut network, STANDBY);
         assert_eq!(network.get_phase(PRIMARY), Phase::Standby);
-        assert_jump_count(&network, 0);
+        assert_renumbering_count(&network, 0);
     }
 }
 
@@ -93,7 +92,7 @@ fn paused_publisher_stands_by_when_it_wakes() {
         network.run_for(RECOVERY_S + PLAYOUT_DELAY_S - pause_s);
         assert_playback(&mut network, STANDBY);
         assert_eq!(network.get_phase(PRIMARY), Phase::Standby);
-        assert_jump_count(&network, 0);
+        assert_renumbering_count(&network, 0);
     }
 }
 
@@ -106,7 +105,7 @@ fn split_gives_two_epochs_and_converges_after_the_heal_without_a_ban() {
     network.cuts.clear();
     assert_recovery(&mut network, STANDBY);
     assert_eq!(network.get_phase(PRIMARY), Phase::Standby);
-    assert_jump_count(&network, 0);
+    assert_renumbering_count(&network, 0);
     for (index, node) in &network.nodes {
         assert_eq!(
             node.peer.get_status(Instant::ZERO).counters.corrupt_segment_count,
@@ -171,7 +170,7 @@ fn standby_that_restarts_with_an_origin_in_a_split_does_not_reset_the_clock() {
         assert_eq!(network.get_phase(STANDBY), Phase::Live);
         network.cuts.clear();
         assert_recovery(&mut network, PRIMARY);
-        assert_jump_count(&network, 0);
+        assert_renumbering_count(&network, 0);
     }
 }
 
@@ -198,7 +197,7 @@ fn restart_of_every_origin_keeps_the_publisher_and_the_clock() {
         network.run_for(outage_s);
         network.start_origins();
         assert_recovery(&mut network, PRIMARY);
-        assert_jump_count(&network, 0);
+        assert_renumbering_count(&network, 0);
     }
 }
 
@@ -221,7 +220,7 @@ fn viewers_follow_a_new_clock_after_every_origin_and_publisher_restarts() {
             VIEWERS.for_each(|index| network.resume_node(index));
         }
         assert_recovery(&mut network, PRIMARY);
-        assert_jump_count(&network, usize::from(is_paused && clock_error_s != 0));
+        assert_renumbering_count(&network, usize::from(is_paused && clock_error_s != 0));
         assert!(VIEWERS.into_iter().all(|viewer| network.nodes[&viewer].lines.len() < 400));
     }
 }
@@ -241,7 +240,7 @@ fn origin_with_the_clock_of_an_earlier_broadcast_disturbs_no_viewer() {
     assert_recovery(&mut network, PRIMARY);
     network.cuts.clear();
     assert_playback(&mut network, PRIMARY);
-    assert_jump_count(&network, 0);
+    assert_renumbering_count(&network, 0);
 }
 
 #[test]

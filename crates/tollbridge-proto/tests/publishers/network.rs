@@ -1,4 +1,5 @@
-//! Whole peers in virtual time, on a network whose links can be cut. Every played chunk is checked.
+//! Whole peers in virtual time, on a network whose links can be cut. Every played chunk is checked,
+//! and so is that each viewer's chunk numbers are consecutive.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -62,6 +63,8 @@ pub struct Network<S: Suite = StandardSuite> {
     pub now: Instant,
     /// For each coming step, the datagrams that arrive, with their senders and receivers.
     in_flight: VecDeque<Vec<(usize, usize, Vec<u8>)>>,
+    /// The signed epoch and chunk number of each pair that a viewer has reported.
+    contents_by_identity: BTreeMap<(u64, u32), (Epoch, u32)>,
     start_count: u8,
     seed: u64,
     random: fastrand::Rng,
@@ -103,6 +106,7 @@ impl<S: Suite> Network<S> {
             topology,
             now: Instant::ZERO,
             in_flight: VecDeque::new(),
+            contents_by_identity: BTreeMap::new(),
             start_count: 0,
             seed,
             random: fastrand::Rng::with_seed(seed),
@@ -239,20 +243,40 @@ impl<S: Suite> Network<S> {
         while let Some(event) = node.peer.poll_event() {
             match event {
                 Event::Played(played) => {
-                    let (chunk, epoch) = (played.chunk, played.get_epoch());
+                    let (chunk, epoch) = (played.get_signed_chunk(), played.get_epoch());
                     let (publisher, _) = self.publishers_by_epoch[&epoch];
                     for layer in 0..played.layer_count {
                         let expected =
                             create_source::<S>(publisher).generate_payload(chunk, &layout, layer);
                         assert!(join_layer(&played.segments, layer) == expected, "wrong payload");
                     }
-                    let played = Some((publisher, played.layer_count));
-                    node.lines.push(Line { time_s, chunk, played, epoch: Some(epoch) });
+                    let identity = (played.get_reported_epoch(), played.chunk);
+                    let content = self.contents_by_identity.entry(identity);
+                    assert_eq!(*content.or_insert((epoch, chunk)), (epoch, chunk));
+                    node.lines.push(Line {
+                        time_s,
+                        chunk: played.chunk,
+                        signed_chunk: Some(chunk),
+                        played: Some((publisher, played.layer_count)),
+                        epoch: Some(epoch),
+                    });
                 }
-                Event::Skipped { chunk, .. } => {
-                    node.lines.push(Line { time_s, chunk, played: None, epoch: None })
-                }
+                Event::Skipped { chunk, .. } => node.lines.push(Line {
+                    time_s,
+                    chunk,
+                    signed_chunk: None,
+                    played: None,
+                    epoch: None,
+                }),
                 Event::Ended => node.has_ended = true,
+            }
+            if let [.., earlier, later] = node.lines[..] {
+                let seed = self.seed;
+                assert_eq!(
+                    later.chunk,
+                    earlier.chunk + 1,
+                    "seed {seed}, viewer {index}: {later:?}"
+                );
             }
         }
         Some(())

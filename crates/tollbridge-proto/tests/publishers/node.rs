@@ -37,6 +37,8 @@ pub struct Node<S: Suite> {
 pub struct Line {
     pub time_s: f64,
     pub chunk: u32,
+    /// The number under which a played chunk was signed.
+    pub signed_chunk: Option<u32>,
     /// The publisher and the number of layers, or `None` for a skip.
     pub played: Option<(usize, usize)>,
     pub epoch: Option<Epoch>,
@@ -57,6 +59,14 @@ impl<S: Suite> Node<S> {
             due_chunk: None,
             is_keyframe_requested: false,
         }
+    }
+
+    /// Returns the pairs of successive played lines between which the viewer renumbered its chunks.
+    pub fn list_renumberings(&self) -> Vec<[Line; 2]> {
+        let get_offset =
+            |line: &Line| line.signed_chunk.map(|chunk| line.chunk.wrapping_sub(chunk));
+        let played: Vec<_> = self.lines.iter().copied().filter(|l| l.played.is_some()).collect();
+        played.array_windows().filter(|[a, b]| get_offset(a) != get_offset(b)).copied().collect()
     }
 
     /// Does what `POST /end` does at a publisher whose source holds `buffered_count` chunks.

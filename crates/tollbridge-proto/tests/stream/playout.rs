@@ -84,6 +84,32 @@ fn playout_does_not_start_at_an_abandoned_keyframe() {
 }
 
 #[test]
+fn numbers_continue_on_an_earlier_or_a_later_clock() {
+    for next_chunk in [3, 53] {
+        let mut viewer = Viewer::new();
+        (20..22).for_each(|chunk| viewer.receive_stripes(&create_header(chunk), 1));
+        assert_eq!(viewer.play_on_time(2), "11");
+        viewer.store = create_store();
+        viewer.playout.switch_clock(next_chunk);
+        let chunks = next_chunk..next_chunk + 3;
+        chunks.clone().for_each(|chunk| viewer.receive_stripes(&create_header(chunk), 1));
+        let events: Vec<_> = chunks
+            .flat_map(|chunk| viewer.poll_events(viewer.playout.get_due_time(chunk)))
+            .collect();
+        let [
+            Event::Skipped { chunk: 22, .. },
+            Event::Skipped { chunk: 23, .. },
+            Event::Played(played),
+        ] = &events[..]
+        else {
+            panic!("expected two skips and a keyframe, got {events:?}")
+        };
+        assert_eq!((played.chunk, played.get_signed_chunk()), (24, next_chunk + 2));
+        assert_ne!(played.get_reported_epoch(), played.get_epoch().number);
+    }
+}
+
+#[test]
 fn next_broadcast_does_not_undo_an_end() {
     for is_signed in [true, false] {
         let mut viewer = Viewer::new();
