@@ -1,7 +1,5 @@
 //! What a peer is told at its start. No field describes the capacity of a link.
 
-use std::collections::BTreeSet;
-
 use crate::session::{Contact, PublicKey, SecretKey, ViewerToken};
 use crate::stream::VerifyingKey;
 use crate::{Bitrate, Duration, LAYER_COUNT};
@@ -20,15 +18,6 @@ pub struct StreamDescriptor {
     pub playout_delay: Duration,
     /// Verifies viewer tokens. If present, a viewer without a valid token gets no session.
     pub token_key: Option<VerifyingKey>,
-}
-
-impl StreamDescriptor {
-    /// Removes the entries without an address, and returns the number of distinct origins before.
-    pub(crate) fn remove_unresolved_origins(&mut self) -> u32 {
-        let keys: BTreeSet<_> = self.origins.iter().map(|origin| origin.key).collect();
-        self.origins.retain(|origin| !origin.address.ip().is_unspecified());
-        keys.len() as u32
-    }
 }
 
 /// The part that a peer plays in the overlay.

@@ -9,12 +9,12 @@ use crate::{Instant, Suite};
 impl<S: Suite> Peer<S> {
     /// Returns the priority of `datagram`, without decrypting it.
     pub fn classify_datagram(&self, datagram: &[u8]) -> InputClass {
-        let id = match self.core.endpoint.get_sessions().identify_sender(datagram) {
+        let id = match self.endpoint.get_sessions().identify_sender(datagram) {
             Sender::Session(id) => id,
             Sender::Publisher => return InputClass::Feed,
             Sender::Unknown => return InputClass::Unknown,
         };
-        let is_supplier = match self.core.endpoint.connections.get(id).map(|c| c.get_kind()) {
+        let is_supplier = match self.endpoint.get_connections().get(id).map(|c| c.get_kind()) {
             Some(PeerKind::Publisher | PeerKind::Origin) => true,
             Some(PeerKind::Viewer) => {
                 matches!(&self.role, RoleState::Viewer(viewer) if viewer.is_supplier(id))
@@ -27,33 +27,33 @@ impl<S: Suite> Peer<S> {
     /// Sets whether the driver is behind with its sessions' datagrams. While it is, the peer refuses
     /// every handshake but a publisher's.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
-        self.core.endpoint.get_sessions_mut().set_overloaded(is_overloaded);
+        self.endpoint.get_sessions_mut().set_overloaded(is_overloaded);
     }
 
     /// See [`Sessions::set_worker_count`](crate::session::Sessions::set_worker_count).
     pub fn set_worker_count(&mut self, worker_count: u32) {
-        self.core.endpoint.get_sessions_mut().set_worker_count(worker_count);
+        self.endpoint.get_sessions_mut().set_worker_count(worker_count);
     }
 
     /// See [`Sessions::scale_budget`](crate::session::Sessions::scale_budget).
     pub fn scale_handshake_budget(&mut self, factor: f64) {
-        self.core.endpoint.get_sessions_mut().scale_budget(factor);
+        self.endpoint.get_sessions_mut().scale_budget(factor);
     }
 
     /// Returns the next job for the workers. Drain it after each datagram and each result.
     pub fn poll_key_exchange(&mut self) -> Option<KeyExchange<S>> {
-        self.core.endpoint.get_sessions_mut().poll_key_exchange()
+        self.endpoint.get_sessions_mut().poll_key_exchange()
     }
 
     /// Continues the handshake of `result`.
     pub fn handle_key_exchange(&mut self, now: Instant, result: KeyExchangeResult<S>) {
-        let result = self.core.endpoint.get_sessions_mut().handle_key_exchange(now, result);
+        let result = self.endpoint.get_sessions_mut().handle_key_exchange(now, result);
         let is_malformed = result.is_err_and(|reason| reason.is_malformed());
-        self.core.endpoint.counters.dropped_datagram_count += u64::from(is_malformed);
+        self.endpoint.get_counters_mut().dropped_datagram_count += u64::from(is_malformed);
     }
 
     /// Returns the totals of the handshakes that others have initiated.
     pub fn get_handshake_counters(&self) -> HandshakeCounters {
-        self.core.endpoint.get_sessions().get_handshake_counters()
+        self.endpoint.get_sessions().get_handshake_counters()
     }
 }

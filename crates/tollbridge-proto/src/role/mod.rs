@@ -1,6 +1,5 @@
 //! The peer state machine: three roles, which own their components and wire them together.
 
-mod core;
 mod load;
 mod origin;
 mod origin_feed;
@@ -11,16 +10,17 @@ mod viewer;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use self::core::PeerCore;
 use self::origin::Origin;
 use self::publisher::Publisher;
 use self::viewer::Viewer;
 use crate::allocation::HANDOVER_DURATION;
-use crate::connection::{ConnectionEvent, PlaintextHook};
+use crate::connection::{ConnectionEvent, Endpoint, PlaintextHook};
+use crate::delivery::StreamState;
 use crate::feed::{EndReport, SigningElection};
 use crate::link::Link;
 use crate::session::Contact;
-use crate::stream::Segment;
+use crate::stream::{HashDomain, Segment};
+use crate::wire::PeerTag;
 use crate::{
     Duration, Event, Instant, PeerConfig, Phase, RequestError, Role, SigningState, SourceState,
     Status, Suite, Transmit, ViewerLimits,
@@ -32,8 +32,12 @@ use crate::{
 /// [`poll_event`](Self::poll_event) until each returns `None`, then arm a timer for
 /// [`poll_timeout`](Self::poll_timeout).
 pub struct Peer<S: Suite> {
-    core: PeerCore<S>,
+    endpoint: Endpoint<S>,
+    stream: StreamState<S>,
     role: RoleState,
+    limits: ViewerLimits,
+    /// When a drain ends at the latest.
+    drain_deadline: Option<Instant>,
     ticked_at: Instant,
 }
 
@@ -57,53 +61,72 @@ macro_rules! dispatch {
 impl<S: Suite> Peer<S> {
     /// Creates a peer. Outside a simulator, `seed` must come from the operating system.
     pub fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self {
-        let mut core = PeerCore::new(config, seed, now);
-        let role = match core.config.role {
+        let endpoint = Endpoint::new(&config, seed, now);
+        let descriptor = &config.descriptor;
+        let mut stream = StreamState::new(descriptor.verifying_key, descriptor.playout_delay);
+        // Neighbours can observe these choices, so they must not reveal the sessions' seed.
+        let digest = S::compute_hash(HashDomain::Seed, &[&seed]);
+        let random = fastrand::Rng::with_seed(u128::from_le_bytes(digest) as u64);
+        let role = match config.role {
             Role::Publisher { stream_time } => {
-                RoleState::Publisher(Box::new(Publisher::new(&mut core, now, stream_time)))
+                let (origins, clock) =
+                    (endpoint.get_directory().get_origins(), stream.get_clock_mut());
+                RoleState::Publisher(Box::new(Publisher::new(
+                    now,
+                    origins,
+                    clock,
+                    stream_time,
+                    random,
+                )))
             }
-            Role::Origin => RoleState::Origin(Box::new(Origin::new(&mut core))),
-            Role::Viewer => RoleState::Viewer(Box::new(Viewer::new(&mut core, now))),
+            Role::Origin => RoleState::Origin(Box::new(Origin::new(&config, random))),
+            Role::Viewer => {
+                let tag = PeerTag::from(&endpoint.get_local_key());
+                RoleState::Viewer(Box::new(Viewer::new(&config, tag, now, random)))
+            }
         };
-        Self { core, role, ticked_at: now - Link::UPDATE_INTERVAL }
+        Self {
+            endpoint,
+            stream,
+            role,
+            limits: config.limits,
+            drain_deadline: None,
+            ticked_at: now - Link::UPDATE_INTERVAL,
+        }
     }
 
     /// Processes a datagram that arrived at `now`, and decrypts it in place.
     pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
-        let packet = self.core.endpoint.receive_datagram(now, source, datagram);
+        let packet = self.endpoint.receive_datagram(now, source, datagram);
         self.process_connection_events(now);
-        while let Some(answer) = self.core.endpoint.poll_probe_answer() {
+        while let Some(answer) = self.endpoint.poll_probe_answer() {
             if let RoleState::Viewer(viewer) = &mut self.role {
-                viewer.handle_probe_answer(&mut self.core, now, answer);
+                viewer.handle_probe_answer(&mut self.endpoint, now, answer);
             }
             self.process_connection_events(now);
         }
         let Some(mut packet) = packet else { return };
-        while let Some(message) = self.core.endpoint.read_message(now, &mut packet) {
-            dispatch!(&mut self.role, role => role.handle_message(&mut self.core, now, packet.id, message));
+        while let Some(message) = self.endpoint.read_message(now, &mut packet) {
+            dispatch!(&mut self.role, role => role.handle_message(&mut self.endpoint, &mut self.stream,  now, packet.id, message));
         }
         self.process_connection_events(now);
     }
 
     /// Runs the timers that are due at `now`.
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.core.endpoint.handle_timeout(now);
+        self.endpoint.handle_timeout(now);
         self.process_connection_events(now);
         if self.ticked_at + Link::UPDATE_INTERVAL <= now {
             let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
             self.run_tick(now, elapsed);
         }
-        dispatch!(&mut self.role, role => role.handle_timeout(&mut self.core, now));
+        dispatch!(&mut self.role, role => role.handle_timeout(&mut self.endpoint, &mut self.stream,  now));
         self.process_connection_events(now);
     }
 
     /// Appends the next datagram to `buffer`, if the pacer allows one at `now`.
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        let role = &self.role;
-        self.core.poll_transmit(now, buffer, |stripe| match role {
-            RoleState::Viewer(viewer) => viewer.get_child_path(stripe),
-            RoleState::Publisher(_) | RoleState::Origin(_) => Default::default(),
-        })
+        dispatch!(&mut self.role, role => role.poll_transmit(&mut self.endpoint, now, buffer))
     }
 
     /// Returns the next output for the player.
@@ -117,21 +140,21 @@ impl<S: Suite> Peer<S> {
     /// Returns when [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn poll_timeout(&self) -> Instant {
         let role_timeout = dispatch!(&self.role, role => role.poll_timeout());
-        role_timeout.min(self.core.poll_timeout()).min(self.ticked_at + Link::UPDATE_INTERVAL)
+        role_timeout.min(self.endpoint.poll_timeout()).min(self.ticked_at + Link::UPDATE_INTERVAL)
     }
 
     /// At the publisher, sends the signed segments of one chunk to the origins. Returns false, and
     /// sends nothing, unless the [signing state](Self::get_signing_state) permits the chunk.
     pub fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) -> bool {
         let RoleState::Publisher(publisher) = &mut self.role else { return false };
-        publisher.publish_chunk(&mut self.core, now, segments)
+        publisher.publish_chunk(&mut self.endpoint, &mut self.stream, now, segments)
     }
 
     /// At a publisher, returns whether it may sign its next chunk, in which epoch, and the stream
     /// time by which to number it.
     pub fn get_signing_state(&self, now: Instant) -> Option<SigningState> {
         let RoleState::Publisher(publisher) = &self.role else { return None };
-        Some(publisher.get_signing_state(&self.core, now))
+        Some(publisher.get_signing_state(&self.stream, now))
     }
 
     /// At a publisher, records what its source has yielded. Call it once per chunk interval.
@@ -168,16 +191,21 @@ impl<S: Suite> Peer<S> {
 
     /// Replaces the user's limits. The upload limit applies at once.
     pub fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
-        self.core.config.limits = limits;
-        self.core.endpoint.set_max_upload(now, limits.max_upload);
+        self.limits = limits;
+        self.endpoint.set_max_upload(now, limits.max_upload);
+        match &mut self.role {
+            RoleState::Publisher(_) => {}
+            RoleState::Origin(origin) => origin.set_limits(limits),
+            RoleState::Viewer(viewer) => viewer.set_limits(limits),
+        }
     }
 
     /// Replaces the origins of the descriptor. A handshake with a removed address is abandoned; an
     /// established session stays for as long as its origin answers.
     pub fn set_origins(&mut self, now: Instant, origins: Vec<Contact>) {
-        self.core.set_origins(origins);
+        self.endpoint.set_origins(origins);
         if let RoleState::Publisher(publisher) = &mut self.role {
-            publisher.set_origins(&self.core.config.descriptor.origins);
+            publisher.set_origins(self.endpoint.get_directory().get_origins());
         }
         self.process_connection_events(now);
     }
@@ -187,35 +215,44 @@ impl<S: Suite> Peer<S> {
         if let RoleState::Origin(origin) = &mut self.role {
             origin.set_unix_time(now, unix_time);
         }
-        self.core.endpoint.set_unix_time(now, unix_time);
+        self.endpoint.set_unix_time(now, unix_time);
     }
 
     /// Lets `hook` change or drop each outgoing plaintext, for a testbed that injects faults.
     #[doc(hidden)]
     pub fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
-        self.core.endpoint.set_hook(hook);
+        self.endpoint.set_hook(hook);
     }
 
     /// Starts to hand children over. Keep driving the peer until it [is drained](Self::is_drained).
     pub fn start_drain(&mut self, now: Instant) {
-        self.core.drain_deadline.get_or_insert(now + HANDOVER_DURATION);
+        self.drain_deadline.get_or_insert(now + HANDOVER_DURATION);
+        match &mut self.role {
+            RoleState::Publisher(_) => {}
+            RoleState::Origin(origin) => origin.start_drain(),
+            RoleState::Viewer(viewer) => viewer.start_drain(),
+        }
     }
 
     /// Returns whether the drain is complete, which takes at most 3 s.
     pub fn is_drained(&self) -> bool {
-        self.core.drain_deadline.is_some() && self.core.endpoint.connections.get_count() == 0
+        self.drain_deadline.is_some() && self.endpoint.get_connections().get_count() == 0
     }
 
     /// Returns the time since the publication of chunk 0, once the clock is synchronized.
     pub fn get_stream_time(&self, now: Instant) -> Option<Duration> {
-        self.core.clock.get_time(now)
+        self.stream.get_clock().get_time(now)
     }
 
     /// Returns a snapshot of the peer.
     pub fn get_status(&self, now: Instant) -> Status {
-        let mut status = self.core.get_status(now);
-        dispatch!(&self.role, role => role.complete_status(&self.core, now, &mut status));
-        if self.core.drain_deadline.is_some() && status.phase != Phase::Ended {
+        let mut status = Status::default();
+        self.endpoint.complete_status(&mut status);
+        self.stream.complete_status(now, &mut status);
+        status.quota_used_bytes =
+            self.limits.get_quota_used_bytes(status.counters.sent.get_total());
+        dispatch!(&self.role, role => role.complete_status(&self.endpoint, &self.stream,  now, &mut status));
+        if self.drain_deadline.is_some() && status.phase != Phase::Ended {
             status.phase = Phase::Draining;
         }
         status
@@ -229,27 +266,23 @@ impl<S: Suite> Peer<S> {
     }
 
     fn run_tick(&mut self, now: Instant, elapsed: Duration) {
-        let core = &mut self.core;
-        core.advance_window(now);
-        let is_idle = !dispatch!(&self.role, role => role.has_receivers())
-            && core.uploads.peek_transfer().is_none();
-        if core.drain_deadline.is_some_and(|deadline| now >= deadline || is_idle) {
-            core.endpoint.close_connections(now, |_| true);
+        dispatch!(&mut self.role, role => role.advance_window(&mut self.stream,  now));
+        let is_idle = !dispatch!(&self.role, role => role.has_receivers());
+        if self.drain_deadline.is_some_and(|deadline| now >= deadline || is_idle) {
+            self.endpoint.close_connections(now, |_| true);
         } else {
-            dispatch!(&mut self.role, role => role.run_tick(core, now, elapsed));
-            for id in core.endpoint.connections.list_expired(now) {
-                core.endpoint.close_connection(now, id);
-            }
+            dispatch!(&mut self.role, role => role.run_tick(&mut self.endpoint, &self.stream,  now, elapsed));
+            self.endpoint.close_expired_connections(now);
         }
         self.process_connection_events(now);
     }
 
     fn process_connection_events(&mut self, now: Instant) {
-        while let Some(event) = self.core.endpoint.poll_event() {
+        while let Some(event) = self.endpoint.poll_event() {
             if let ConnectionEvent::Removed { id, .. } = event {
-                self.core.remove_connection_state(id);
+                self.stream.remove_source(id);
             }
-            dispatch!(&mut self.role, role => role.handle_connection_event(&mut self.core, now, event));
+            dispatch!(&mut self.role, role => role.handle_connection_event(&mut self.endpoint, &self.stream,  now, event));
         }
     }
 }

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use super::core::PeerCore;
 use crate::allocation::{Need, Supplier};
-use crate::connection::PeerKind;
-use crate::delivery::{Availability, DownloadScheduler, StripePlan};
+use crate::connection::{Endpoint, PeerKind};
+use crate::delivery::{Availability, DownloadScheduler, StreamState, StripePlan};
 use crate::feed::{AudienceClock, EndReport, FeedStatus, PublisherSelector};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
@@ -22,11 +21,14 @@ pub struct OriginFeed {
     downloads: DownloadScheduler,
     /// A wall clock reading, and when it was taken.
     unix_time: Option<(Instant, Duration)>,
+    /// Whether viewers need the wall clock, to check each other's tokens.
+    has_tokens: bool,
 }
 
 impl OriginFeed {
-    pub fn new(random: fastrand::Rng) -> Self {
+    pub fn new(has_tokens: bool, random: fastrand::Rng) -> Self {
         Self {
+            has_tokens,
             selector: PublisherSelector::default(),
             audience_clock: AudienceClock::default(),
             downloads: DownloadScheduler::new(random),
@@ -69,25 +71,21 @@ impl OriginFeed {
     /// Handles a message of the publisher `id`. Returns the segment that it completes, if any.
     pub fn handle_message<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
         now: Instant,
         id: SessionId,
         message: Message<'_>,
         availability: &mut Availability,
     ) -> Option<Arc<Segment>> {
         match message {
-            Message::Block(block) => return self.handle_block(core, now, id, &block, availability),
+            Message::Block(block) => {
+                return self.handle_block(endpoint, stream, now, id, &block, availability);
+            }
             Message::Decline { stripe, chunk, is_held } => {
                 self.downloads.record_decline(now, id, (chunk, stripe.into()), is_held);
             }
-            Message::Feed(status) => {
-                self.answer_status(core, now, id, &status);
-                if core.apply_clock(now) {
-                    self.selector.forget_chunks();
-                    *availability = Availability::default();
-                    self.downloads = DownloadScheduler::new(core.random.fork());
-                }
-            }
+
             _ => {}
         }
         None
@@ -96,24 +94,25 @@ impl OriginFeed {
     /// Returns the answer to a viewer's ping.
     pub fn build_pong<S: Suite>(
         &self,
-        core: &PeerCore<S>,
+        stream: &StreamState<S>,
         now: Instant,
         ping_sent_at: Duration,
     ) -> Pong {
-        let newest_header = core.store.get_newest_header();
+        let newest_header = stream.get_store().get_newest_header();
         let newest_chunk = newest_header.map_or(0, |header| header.chunk);
         let is_keyframe = |age: &u32| {
-            let header =
-                newest_chunk.checked_sub(*age).and_then(|chunk| core.store.get_header(chunk));
+            let header = newest_chunk
+                .checked_sub(*age)
+                .and_then(|chunk| stream.get_store().get_header(chunk));
             header.is_some_and(|header| header.is_keyframe())
         };
         Pong {
             ping_sent_at,
-            clock: core.clock.get_report(now),
+            clock: stream.get_clock().get_report(now),
             unix_time: (self.unix_time)
-                .filter(|_| core.config.descriptor.token_key.is_some())
+                .filter(|_| self.has_tokens)
                 .map(|(read_at, unix_time)| unix_time + (now - read_at)),
-            is_feed_stalled: core.get_base_age(now) > FEED_TIMEOUT,
+            is_feed_stalled: stream.get_base_age(now) > FEED_TIMEOUT,
             has_ended: self.selector.has_ended(now),
             end: self.selector.get_end(now),
             newest_chunk,
@@ -123,52 +122,66 @@ impl OriginFeed {
         }
     }
 
-    pub fn complete_status<S: Suite>(&self, core: &PeerCore<S>, now: Instant, status: &mut Status) {
-        status.feed = self.selector.get_summary(now, &core.clock);
-        status.phase = match core.store.get_newest_header() {
+    pub fn complete_status<S: Suite>(
+        &self,
+        stream: &StreamState<S>,
+        now: Instant,
+        status: &mut Status,
+    ) {
+        status.feed = self.selector.get_summary(now, stream.get_clock());
+        status.phase = match stream.get_store().get_newest_header() {
             _ if self.selector.has_ended(now) => Phase::Ended,
             None => Phase::Joining,
-            Some(_) if core.get_base_age(now) > FEED_TIMEOUT * 3 => Phase::Stalled,
+            Some(_) if stream.get_base_age(now) > FEED_TIMEOUT * 3 => Phase::Stalled,
             Some(_) => Phase::Live,
         };
     }
 
-    fn answer_status<S: Suite>(
+    /// Drops all state that holds a chunk number.
+    pub fn reset_chunk_state(&mut self, random: fastrand::Rng) {
+        self.selector.forget_chunks();
+        self.downloads = DownloadScheduler::new(random);
+    }
+
+    /// Answers the publisher `id`. The caller then applies the clock.
+    pub fn answer_status<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
         now: Instant,
         id: SessionId,
         status: &FeedStatus,
     ) {
         let previous_count = self.selector.get_takeover_count();
-        let mut answer = self.selector.handle_status(now, id, status, &mut core.clock);
-        if let Some(contact) = core.endpoint.get_contact(id)
+        let mut answer = self.selector.handle_status(now, id, status, stream.get_clock_mut());
+        if let Some(contact) = endpoint.get_contact(id)
             && previous_count != self.selector.get_takeover_count()
         {
             let epoch = answer.epoch.map(|(epoch, _)| epoch.number);
             tracing::info!(publisher = %contact.address, epoch, "a new epoch has taken over");
         }
         let viewers =
-            core.endpoint.connections.iter().filter(|other| other.get_kind() == PeerKind::Viewer);
+            endpoint.get_connections().iter().filter(|other| other.get_kind() == PeerKind::Viewer);
         answer.audience_time =
             (status.clock.filter(|report| !report.is_settled)).and_then(|report| {
                 self.audience_clock.get_correction(now, report.stream_time, viewers)
             });
         let checked_chunk = status.checked_chunk.filter(|&chunk| {
-            self.selector.is_expected(id, chunk) && core.store.get_window().contains(&chunk)
+            self.selector.is_expected(id, chunk) && stream.get_store().get_window().contains(&chunk)
         });
         answer.complete_layer_count = checked_chunk.map(|chunk| {
             let (header, mask) =
-                (core.store.get_header(chunk), core.store.get_complete_mask(chunk));
+                (stream.get_store().get_header(chunk), stream.get_store().get_complete_mask(chunk));
             header.map_or(0, |header| header.layout.count_complete_layers(mask) as u8)
         });
-        core.endpoint.connections[id].renew_lease(now);
-        core.endpoint.send_message(now, id, &Message::FeedAnswer(Box::new(answer)));
+        endpoint.renew_lease(now, id);
+        endpoint.send_message(now, id, &Message::FeedAnswer(Box::new(answer)));
     }
 
     fn handle_block<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
         now: Instant,
         id: SessionId,
         block: &Block<'_>,
@@ -178,12 +191,12 @@ impl OriginFeed {
         if !self.selector.is_accepted(now, id, chunk) {
             return None;
         }
-        let outcome = core.insert_block(now, id, block);
+        let outcome = stream.insert_block(now, id, block, endpoint.get_counters_mut());
         // A block that has waited in a paused process's socket says nothing about the feed.
-        if core.get_deadlines(now).is_some_and(|d| chunk >= d.get_first_useful_chunk()) {
+        if stream.get_deadlines(now).is_some_and(|d| chunk >= d.get_first_useful_chunk()) {
             // The stored segment may be that of the previous epoch.
-            match stripe == 0 && core.store.has_segment(chunk, stripe) {
-                true => self.selector.record_chunk(now, chunk, &mut core.clock),
+            match stripe == 0 && stream.get_store().has_segment(chunk, stripe) {
+                true => self.selector.record_chunk(now, chunk, stream.get_clock_mut()),
                 false => self.selector.record_block(now, chunk),
             }
         }
@@ -197,16 +210,16 @@ impl OriginFeed {
                     (true, u64::from(!is_last)),
                 );
                 if let Some(round_trip) = answer.round_trip {
-                    core.endpoint.connections[id].record_round_trip(round_trip);
+                    endpoint.record_answer(now, id, round_trip);
                 }
             }
             InsertOutcome::Complete(segment) => {
                 if segment.get_header().is_last {
-                    self.selector.record_last_chunk(now, segment.get_header(), &core.clock);
+                    self.selector.record_last_chunk(now, segment.get_header(), stream.get_clock());
                 }
                 self.downloads.record_segment(now, chunk, stripe);
                 let is_newest = availability.get_newest_chunk(stripe) < Some(chunk);
-                let age = core.get_deadlines(now).filter(|_| is_newest).map(|d| d.get_age(chunk));
+                let age = stream.get_deadlines(now).filter(|_| is_newest).map(|d| d.get_age(chunk));
                 availability.record_segment(stripe, chunk, age);
                 return Some(segment);
             }
@@ -218,13 +231,14 @@ impl OriginFeed {
     /// Requests from the publisher what its pushes have not delivered.
     pub fn request_repairs<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
         now: Instant,
         availability: &Availability,
     ) {
-        self.selector.update_closing(now, &core.clock);
-        let Some(deadlines) = core.get_deadlines(now) else { return };
-        let (layout, publisher) = (core.get_layout(), self.selector.get_publisher());
+        self.selector.update_closing(now, stream.get_clock());
+        let Some(deadlines) = stream.get_deadlines(now) else { return };
+        let (layout, publisher) = (stream.get_layout(), self.selector.get_publisher());
         let mut advertisement = Advertisement::default();
         advertisement.budget_kbps = u32::MAX;
         let plans: Vec<_> = (0..layout.get_stripe_count())
@@ -252,8 +266,8 @@ impl OriginFeed {
             })
             .collect();
         // Without a feed, the missing chunks do not exist.
-        let connection = publisher.and_then(|id| core.endpoint.connections.get(id));
-        let has_feed = core.get_base_age(now) < FEED_TIMEOUT || self.selector.is_signing(now);
+        let connection = publisher.and_then(|id| endpoint.get_connections().get(id));
+        let has_feed = stream.get_base_age(now) < FEED_TIMEOUT || self.selector.is_signing(now);
         let mut supplier = connection.filter(|_| has_feed).map(|connection| Supplier {
             timeout: connection.get_round_trip().get_timeout(),
             spare: Bitrate::MAX,
@@ -262,12 +276,12 @@ impl OriginFeed {
         let schedule = self.downloads.schedule_requests(
             now,
             &deadlines,
-            (&core.store, &plans),
+            (stream.get_store(), &plans),
             supplier.as_mut_slice(),
             Some(u64::MAX),
         );
         for (id, request) in &schedule.requests {
-            core.endpoint.send_message(now, *id, request);
+            endpoint.send_message(now, *id, request);
         }
     }
 }

@@ -3,18 +3,18 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::core::PeerCore;
 use crate::audience::aggregation::PublisherAggregator;
-use crate::connection::{ConnectionEvent, PeerKind};
-use crate::delivery::Transfer;
+use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
+use crate::delivery::{StreamState, Transfer, Transmitter, UploadScheduler};
 use crate::feed::{DeliveryMonitor, FeedAnswer, FeedStatus, SigningElection};
 use crate::link::LinkLoad;
 use crate::parameters::get_layers_wire_rate;
 use crate::session::{Contact, SessionId};
 use crate::stream::{Segment, Timeline};
-use crate::wire::Message;
+use crate::wire::{Message, TreePath};
 use crate::{
     CHUNK_DURATION, Duration, Instant, LAYER_COUNT, SigningState, Status, StreamClock, Suite,
+    Transmit,
 };
 
 /// The publisher redials an origin that has been silent for this long at an outdated address.
@@ -31,51 +31,79 @@ pub struct Publisher {
     /// The segments that are not yet sent, by release time. The stripes of a chunk leave evenly
     /// spread over its period, so that they do not reach a viewer's downlink as one burst.
     scheduled_segments: VecDeque<(Instant, Arc<Segment>)>,
+    uploads: UploadScheduler,
+    transmitter: Transmitter,
+    random: fastrand::Rng,
 }
 
 impl Publisher {
-    pub fn new<S: Suite>(core: &mut PeerCore<S>, now: Instant, stream_time: Duration) -> Self {
-        core.clock = StreamClock::start_timeline(now, Timeline(core.random.u32(..)), stream_time);
+    /// Starts `clock` on a new timeline at `stream_time`.
+    pub fn new(
+        now: Instant,
+        origins: &[Contact],
+        clock: &mut StreamClock,
+        stream_time: Duration,
+        mut random: fastrand::Rng,
+    ) -> Self {
+        *clock = StreamClock::start_timeline(now, Timeline(random.u32(..)), stream_time);
         Self {
-            election: SigningElection::new(
-                now,
-                &core.config.descriptor.origins,
-                core.random.u64(..),
-            ),
+            election: SigningElection::new(now, origins, random.u64(..)),
             delivery: DeliveryMonitor::default(),
             aggregator: PublisherAggregator::default(),
             scheduled_segments: VecDeque::new(),
+            uploads: UploadScheduler::default(),
+            // A feed that fits its uplink is spread by its staggered stripes.
+            transmitter: Transmitter::new(false),
+            random,
         }
+    }
+
+    pub fn advance_window<S: Suite>(&mut self, stream: &mut StreamState<S>, now: Instant) {
+        stream.advance_window(now, &mut self.uploads);
+    }
+
+    pub fn poll_transmit<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.transmitter
+            .poll_transmit(endpoint, &mut self.uploads, now, buffer, |_| TreePath::default())
     }
 
     pub fn set_origins(&mut self, origins: &[Contact]) {
         self.election.set_origins(origins);
     }
 
-    pub fn get_signing_state<S: Suite>(&self, core: &PeerCore<S>, now: Instant) -> SigningState {
-        self.election.get_signing_state(now, &core.clock)
+    pub fn get_signing_state<S: Suite>(
+        &self,
+        stream: &StreamState<S>,
+        now: Instant,
+    ) -> SigningState {
+        self.election.get_signing_state(now, stream.get_clock())
     }
 
     pub fn has_receivers(&self) -> bool {
-        !self.scheduled_segments.is_empty()
+        !self.scheduled_segments.is_empty() || self.uploads.peek_transfer().is_some()
     }
 
     pub fn publish_chunk<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
         now: Instant,
         segments: Vec<Arc<Segment>>,
     ) -> bool {
-        if !segments
-            .first()
-            .is_some_and(|base| self.election.admit_chunk(now, base.get_header(), &core.clock))
-        {
+        if !segments.first().is_some_and(|base| {
+            self.election.admit_chunk(now, base.get_header(), stream.get_clock())
+        }) {
             return false;
         }
-        core.clock.record_chunk(now);
+        stream.get_clock_mut().record_chunk(now);
         self.delivery.record_chunk(now, segments[0].get_chunk());
-        self.send_statuses(core, now);
-        core.advance_window(now);
+        self.send_statuses(endpoint, stream, now);
+        self.advance_window(stream, now);
         let spacing = CHUNK_DURATION / segments.len() as u64;
         for (index, segment) in (0..).zip(segments) {
             let release_at = now + spacing * index;
@@ -83,71 +111,85 @@ impl Publisher {
                 self.scheduled_segments.partition_point(|(other, _)| *other <= release_at);
             self.scheduled_segments.insert(position, (release_at, segment));
         }
-        self.handle_timeout(core, now);
+        self.handle_timeout(endpoint, stream, now);
         true
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        self.scheduled_segments.front().map_or(Instant::NEVER, |(release_at, _)| *release_at)
+        let release_at = self.scheduled_segments.front().map_or(Instant::NEVER, |(at, _)| *at);
+        release_at.min(self.transmitter.poll_timeout())
     }
 
-    pub fn handle_timeout<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+    pub fn handle_timeout<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
+        now: Instant,
+    ) {
         while let Some((_, segment)) = self.scheduled_segments.pop_front_if(|(at, _)| *at <= now) {
-            core.store.insert_segment(now, Arc::clone(&segment));
-            core.record_segment(now, &segment);
+            stream.insert_segment(now, &segment);
             // A full queue drops the last transfers, which must not always be one origin's.
-            let mut ids = list_origins(core);
+            let mut ids = list_origins(endpoint);
             let offset = (segment.get_chunk() as usize + segment.get_stripe()) % ids.len().max(1);
             ids.rotate_left(offset);
             for id in ids {
-                queue_transfer(core, Transfer::for_push(id, &segment));
+                self.queue_transfer(Transfer::for_push(id, &segment));
             }
         }
     }
 
-    pub fn run_tick<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant, _elapsed: Duration) {
-        self.update_uplink(core, now);
-        let origins = &core.config.descriptor.origins;
+    pub fn run_tick<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        _elapsed: Duration,
+    ) {
+        self.update_uplink(endpoint, stream, now);
+        let origins = endpoint.get_directory().get_origins().to_vec();
         // The random offset lets each address of an origin with several be tried first.
-        let offset = core.random.usize(..=origins.len());
+        let offset = self.random.usize(..=origins.len());
         let ids: Vec<_> = (origins.iter().cycle().skip(offset).take(origins.len()))
-            .filter_map(|&origin| core.endpoint.connect(now, origin))
+            .filter_map(|&origin| endpoint.connect(now, origin))
             .collect();
         // A silent origin may only be slow, and a new handshake would add to its load. One that has
         // restarted answers with a reset, and any other session expires.
         for id in ids {
-            let is_listed = core.endpoint.get_contact(id).is_some_and(|own| origins.contains(&own));
-            match core.endpoint.connections.get_mut(id) {
+            let is_listed = endpoint.get_contact(id).is_some_and(|own| origins.contains(&own));
+            match endpoint.get_connections().get(id) {
                 Some(origin) if !is_listed && origin.get_silence(now) > MOVED_ORIGIN_TIMEOUT => {
-                    core.endpoint.remove_connection(id)
+                    endpoint.remove_connection(id)
                 }
-                Some(origin) => origin.renew_lease(now),
-                None => {}
+                _ => endpoint.renew_lease(now, id),
             }
         }
-        self.send_statuses(core, now);
-        let is_open = |id| core.endpoint.connections.get(id).is_some();
-        if let Some(total) = self.aggregator.poll_total(now, core.count_origins(), is_open) {
-            for id in list_origins(core) {
-                core.endpoint.send_message(now, id, &Message::Audience(Box::new(total)));
+        self.send_statuses(endpoint, stream, now);
+        let is_open = |id| endpoint.get_connections().get(id).is_some();
+        if let Some(total) =
+            self.aggregator.poll_total(now, endpoint.get_directory().get_origin_count(), is_open)
+        {
+            for id in list_origins(endpoint) {
+                endpoint.send_message(now, id, &Message::Audience(Box::new(total)));
             }
         }
     }
 
     pub fn handle_connection_event<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
         now: Instant,
         event: ConnectionEvent,
     ) {
         match event {
             ConnectionEvent::Established { id, .. } => {
-                match core.endpoint.connections.get(id).map(|c| c.get_kind()) {
-                    Some(PeerKind::Origin) => self.send_statuses(core, now),
-                    _ => core.endpoint.remove_connection(id),
+                match endpoint.get_connections().get(id).map(|c| c.get_kind()) {
+                    Some(PeerKind::Origin) => self.send_statuses(endpoint, stream, now),
+                    _ => endpoint.remove_connection(id),
                 }
             }
             ConnectionEvent::Removed { id, .. } => {
+                self.uploads.remove_receiver(id);
                 self.election.remove_session(id);
                 self.delivery.remove_session(id);
             }
@@ -156,23 +198,24 @@ impl Publisher {
 
     pub fn handle_message<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
         now: Instant,
         id: SessionId,
         message: Message<'_>,
     ) {
         match message {
-            Message::FeedAnswer(answer) => self.handle_answer(core, now, id, &answer),
+            Message::FeedAnswer(answer) => self.handle_answer(endpoint, stream, now, id, &answer),
             Message::Request { demand, chunk, blocks } => {
-                match core.store.get_segment(chunk, demand.stripe.into()) {
+                match stream.get_store().get_segment(chunk, demand.stripe.into()) {
                     Some(segment) => {
                         let transfer = Transfer::for_request(id, segment, blocks);
-                        queue_transfer(core, transfer);
+                        self.queue_transfer(transfer);
                     }
                     None => {
                         let decline =
                             Message::Decline { stripe: demand.stripe, chunk, is_held: false };
-                        core.endpoint.send_message(now, id, &decline);
+                        endpoint.send_message(now, id, &decline);
                     }
                 }
             }
@@ -181,7 +224,14 @@ impl Publisher {
         }
     }
 
-    pub fn complete_status<S: Suite>(&self, _: &PeerCore<S>, now: Instant, status: &mut Status) {
+    pub fn complete_status<S: Suite>(
+        &self,
+        _: &Endpoint<S>,
+        _: &StreamState<S>,
+        now: Instant,
+        status: &mut Status,
+    ) {
+        status.backlog_bytes = self.uploads.get_backlog_bytes();
         status.phase = self.election.get_phase(now);
         status.feed = Some(self.election.get_summary(now));
         status.audience = *self.aggregator.get_summary();
@@ -189,57 +239,68 @@ impl Publisher {
 
     fn handle_answer<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
         now: Instant,
         id: SessionId,
         answer: &FeedAnswer,
     ) {
-        self.election.handle_answer(now, id, answer, &mut core.clock);
+        self.election.handle_answer(now, id, answer, stream.get_clock_mut());
         self.delivery.record_answer(now, id, answer);
-        if core.apply_clock(now) {
+        if stream.apply_clock(now, &mut self.uploads) {
             self.scheduled_segments.clear();
         }
-        self.send_statuses(core, now);
+        self.send_statuses(endpoint, stream, now);
     }
 
     /// Paces the feed while the origins lack parts of it. The pacer keeps the uplink full, so its
     /// estimate follows a recovery.
-    fn update_uplink<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
+    fn update_uplink<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+    ) {
         if let Some(layer_count) = self.delivery.update(now) {
             self.election.record_delivery(now, layer_count);
         }
-        core.is_paced = self.delivery.is_paced(now);
-        let feed_rate = get_layers_wire_rate(&core.get_layout(), LAYER_COUNT);
-        let granted = feed_rate.scale_by(list_origins(core).len() as f64);
+        let is_paced = self.delivery.is_paced(now);
+        self.transmitter.set_paced(is_paced);
+        let feed_rate = get_layers_wire_rate(&stream.get_layout(), LAYER_COUNT);
+        let granted = feed_rate.scale_by(list_origins(endpoint).len() as f64);
         let load = LinkLoad {
-            granted: granted.min(core.endpoint.link.get_uplink_capacity()),
+            granted: granted.min(endpoint.get_link().get_uplink_capacity()),
             ..LinkLoad::default()
         };
-        core.endpoint.link.update(now, &load);
-        if let Some(deadlines) = core.get_deadlines(now).filter(|_| core.is_paced) {
-            core.uploads.cancel_expired_transfers(deadlines.get_first_chunk_within(MAX_PACED_AGE));
+        endpoint.update_link(now, &load, &[]);
+        if let Some(deadlines) = stream.get_deadlines(now).filter(|_| is_paced) {
+            self.uploads.cancel_expired_transfers(deadlines.get_first_chunk_within(MAX_PACED_AGE));
         }
     }
 
-    fn send_statuses<S: Suite>(&mut self, core: &mut PeerCore<S>, now: Instant) {
-        for id in list_origins(core) {
-            if let Some(status) = self.election.poll_status(now, id, &core.clock) {
+    /// Queues `transfer` behind those of lower layers.
+    fn queue_transfer(&mut self, transfer: Transfer) {
+        let value = LAYER_VALUE * (LAYER_COUNT - transfer.segment.get_layer()) as u16;
+        self.uploads.push_transfer(transfer, value);
+    }
+
+    fn send_statuses<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+    ) {
+        for id in list_origins(endpoint) {
+            if let Some(status) = self.election.poll_status(now, id, stream.get_clock()) {
                 let status =
                     FeedStatus { checked_chunk: self.delivery.get_checked_chunk(now), ..status };
-                core.endpoint.send_message(now, id, &Message::Feed(Box::new(status)));
+                endpoint.send_message(now, id, &Message::Feed(Box::new(status)));
             }
         }
     }
 }
 
-/// Queues `transfer` behind those of lower layers.
-fn queue_transfer<S: Suite>(core: &mut PeerCore<S>, transfer: Transfer) {
-    let layer = transfer.segment.get_header().layout.get_layer(transfer.segment.get_stripe());
-    let value = LAYER_VALUE * (LAYER_COUNT - layer) as u16;
-    core.uploads.push_transfer(transfer, value);
-}
-
-fn list_origins<S: Suite>(core: &PeerCore<S>) -> Vec<SessionId> {
-    let established = core.endpoint.connections.iter().filter(|origin| origin.is_established());
+fn list_origins<S: Suite>(endpoint: &Endpoint<S>) -> Vec<SessionId> {
+    let established = endpoint.get_connections().iter().filter(|origin| origin.is_established());
     established.map(|origin| origin.get_id()).collect()
 }

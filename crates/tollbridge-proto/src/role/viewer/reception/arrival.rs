@@ -1,8 +1,8 @@
 //! Passes arriving blocks and answers to the components that wait for them.
 
 use super::Reception;
-use crate::connection::PeerKind;
-use crate::role::core::PeerCore;
+use crate::connection::{Endpoint, PeerKind};
+use crate::delivery::StreamState;
 use crate::role::relay::Relay;
 use crate::session::SessionId;
 use crate::stream::{InsertOutcome, MAX_BLOCK_BYTES};
@@ -13,7 +13,8 @@ impl Reception {
     /// Stores a block, and returns whether it has completed a segment.
     pub fn handle_block<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
         relay: &mut Relay,
         now: Instant,
         id: SessionId,
@@ -23,31 +24,31 @@ impl Reception {
         let is_parent = self.subscriptions.parents.is_parent(stripe, id);
         let is_expected = self.subscriptions.parents.is_supplier(stripe, id)
             || self.downloads.is_source(id, chunk, stripe);
-        if !is_expected && core.endpoint.connections[id].get_idle_time(now) > CHUNK_DURATION {
+        if !is_expected && endpoint.get_connections()[id].get_idle_time(now) > CHUNK_DURATION {
             // The message that released the stripe may have been lost.
-            self.send_bids(core, now, id);
+            self.send_bids(endpoint, now, id);
         }
         let received = self.subscriptions.get_received_stripes();
         if !is_expected && !received.contains(stripe) {
-            core.endpoint.counters.unused_block_count += 1;
+            endpoint.get_counters_mut().unused_block_count += 1;
             return false;
         }
         if is_parent && block.index == 0 {
             self.subscriptions.set_path(now, stripe, &block.path);
         }
-        if (self.count_deliverable_layers(core, now))
+        if (self.count_deliverable_layers(endpoint, stream, now))
             .is_some_and(|count| count < self.subscriptions.count_pushed_layers())
         {
             self.request_schedule(now);
         }
-        let outcome = core.insert_block(now, id, block);
+        let outcome = stream.insert_block(now, id, block, endpoint.get_counters_mut());
         if is_expected && matches!(outcome, InsertOutcome::Pending | InsertOutcome::Complete(_)) {
             let remaining_bytes =
                 u64::from(block.block_count - block.index - 1) * MAX_BLOCK_BYTES as u64;
             let answer =
                 self.downloads.record_block(now, id, (chunk, stripe), (is_parent, remaining_bytes));
             if let Some(round_trip) = answer.round_trip {
-                core.endpoint.record_answer(now, id, round_trip);
+                endpoint.record_answer(now, id, round_trip);
             }
             if answer.is_parent_late {
                 self.subscriptions.parents.record_delivery(stripe, false);
@@ -65,19 +66,19 @@ impl Reception {
                 }
                 let is_typical =
                     is_pushed || self.subscriptions.parents.get_parent(stripe).is_none();
-                let age = core.get_deadlines(now).map(|deadlines| deadlines.get_age(chunk));
+                let age = stream.get_deadlines(now).map(|deadlines| deadlines.get_age(chunk));
                 relay.availability.record_segment(stripe, chunk, age.filter(|_| is_typical));
-                relay.forward_segment(core, &segment);
+                relay.forward_segment(&segment);
                 if segment.get_header().is_keyframe() {
                     self.subscriptions.layers.record_keyframe(chunk);
                 }
                 return true;
             }
             InsertOutcome::Corrupt { sole_source: Some(_) } | InsertOutcome::Malformed => {
-                if core.endpoint.connections[id].get_kind() == PeerKind::Viewer {
-                    relay.neighbours.ban_key(*core.endpoint.connections[id].get_key());
+                if endpoint.get_connections()[id].get_kind() == PeerKind::Viewer {
+                    relay.neighbours.ban_key(*endpoint.get_connections()[id].get_key());
                 }
-                core.endpoint.close_connection(now, id);
+                endpoint.close_connection(now, id);
             }
             _ => {}
         }
@@ -87,13 +88,13 @@ impl Reception {
     /// Handles the answer to a bid or a request, or the end of a subscription.
     pub fn handle_answer<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
         relay: &mut Relay,
         now: Instant,
         id: SessionId,
         message: Message<'_>,
     ) {
-        let counters = &mut core.endpoint.counters;
+        let counters = endpoint.get_counters_mut();
         let round_trip = match message {
             Message::Grant { stripe, path } => {
                 let stripe = usize::from(stripe);
@@ -137,7 +138,7 @@ impl Reception {
             _ => None,
         };
         if let Some(round_trip) = round_trip {
-            core.endpoint.record_answer(now, id, round_trip);
+            endpoint.record_answer(now, id, round_trip);
         }
         self.request_schedule(now);
     }

@@ -7,14 +7,15 @@ mod round;
 use smallvec::SmallVec;
 
 use crate::allocation::Subscriptions;
+use crate::connection::Endpoint;
 use crate::delivery::{
     Availability, CreditController, DownlinkState, DownloadScheduler, ReceiveWindow, Recovery,
+    StreamState,
 };
 use crate::feed::EpochFilter;
-use crate::role::core::PeerCore;
 use crate::session::{PublicKey, SessionId};
 use crate::wire::{Message, PeerTag, StripeSet};
-use crate::{Bitrate, Duration, Instant, Suite};
+use crate::{Bitrate, Duration, Instant, Mechanisms, Suite};
 
 /// A paused stripe loses its children at this lag.
 const MAX_PAUSED_LAG: Duration = Duration::from_secs(1);
@@ -26,22 +27,44 @@ pub struct Reception {
     credit: CreditController,
     downloads: DownloadScheduler,
     epochs: EpochFilter,
+    tag: PeerTag,
+    mechanisms: Mechanisms,
+    max_layer_count: usize,
     /// When an event has made a round of scheduling due.
     schedule_at: Instant,
 }
 
 impl Reception {
-    pub fn new<S: Suite>(core: &mut PeerCore<S>) -> Self {
-        let tag = PeerTag::from(&core.endpoint.get_local_key());
+    pub fn new(
+        tag: PeerTag,
+        mechanisms: Mechanisms,
+        max_layer_count: usize,
+        random: &mut fastrand::Rng,
+    ) -> Self {
         Self {
-            subscriptions: Subscriptions::new(tag, &mut core.random),
+            tag,
+            mechanisms,
+            max_layer_count,
+            subscriptions: Subscriptions::new(tag, random),
             recovery: Recovery::default(),
             window: ReceiveWindow::default(),
             credit: CreditController::default(),
-            downloads: DownloadScheduler::new(core.random.fork()),
+            downloads: DownloadScheduler::new(random.fork()),
             epochs: EpochFilter::default(),
             schedule_at: Instant::NEVER,
         }
+    }
+
+    /// Drops all state that holds a chunk number.
+    pub fn reset_stripe_state(&mut self, random: &mut fastrand::Rng) {
+        let recovery = std::mem::take(&mut self.recovery);
+        *self =
+            Self { recovery, ..Self::new(self.tag, self.mechanisms, self.max_layer_count, random) };
+        self.recovery.reset_parent_state();
+    }
+
+    pub fn set_max_layer_count(&mut self, max_layer_count: usize) {
+        self.max_layer_count = max_layer_count;
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -62,18 +85,18 @@ impl Reception {
     }
 
     /// Returns the delay that the viewer's own queues add to a round trip.
-    pub fn get_queue_delay<S: Suite>(&self, core: &PeerCore<S>) -> Duration {
-        self.window.get_queue_delay() + core.endpoint.link.get_uplink_queue_delay()
+    pub fn get_queue_delay<S: Suite>(&self, endpoint: &Endpoint<S>) -> Duration {
+        self.window.get_queue_delay() + endpoint.get_link().get_uplink_queue_delay()
     }
 
     /// Returns the received stripes whose children stay.
     pub fn get_relayed_stripes<S: Suite>(
         &self,
-        core: &PeerCore<S>,
+        stream: &StreamState<S>,
         availability: &Availability,
         now: Instant,
     ) -> StripeSet {
-        let deadlines = core.get_deadlines(now);
+        let deadlines = stream.get_deadlines(now);
         let is_relayed = |&stripe: &usize| {
             !self.subscriptions.is_paused(stripe)
                 || (deadlines.and_then(|deadlines| availability.get_lag(stripe, &deadlines)))
@@ -83,25 +106,28 @@ impl Reception {
     }
 
     /// Queues all bids at `id`, which also keeps its session open.
-    pub fn send_bids<S: Suite>(&self, core: &mut PeerCore<S>, deadline: Instant, id: SessionId) {
+    pub fn send_bids<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        deadline: Instant,
+        id: SessionId,
+    ) {
         let message = Message::Bids(self.subscriptions.build_bids(id));
-        core.endpoint.connections.send_message(deadline, id, &message);
-        if let Some(connection) = core.endpoint.connections.get_mut(id) {
-            connection.renew_lease(deadline);
-        }
+        endpoint.send_message(deadline, id, &message);
+        endpoint.renew_lease(deadline, id);
     }
 
     /// Adapts the window to the downlink. `round_trip` is a typical neighbour's.
     pub fn update_window<S: Suite>(
         &mut self,
-        core: &PeerCore<S>,
+        endpoint: &Endpoint<S>,
         now: Instant,
         round_trip: Duration,
     ) {
         let subscriptions = &self.subscriptions;
         let pushed =
             subscriptions.get_needs().iter().filter(|need| subscriptions.is_pushed(need.stripe));
-        let link = &core.endpoint.link;
+        let link = endpoint.get_link();
         let headroom = link.get_downlink_capacity() - pushed.map(|need| need.rate).sum::<Bitrate>();
         self.window.update(
             link.get_downlink_queue_delay(now),
@@ -113,16 +139,17 @@ impl Reception {
     /// Returns the number of layers that may be pushed into an overloaded or silent downlink.
     fn count_deliverable_layers<S: Suite>(
         &self,
-        core: &PeerCore<S>,
+        endpoint: &Endpoint<S>,
+        stream: &StreamState<S>,
         now: Instant,
     ) -> Option<usize> {
-        let link = &core.endpoint.link;
+        let link = endpoint.get_link();
         let downlink = DownlinkState {
             capacity: link.get_downlink_capacity(),
             queue_delay: self.window.get_queue_delay(),
             silence: link.get_downlink_silence(now),
             is_congested: link.is_downlink_congested(now),
         };
-        downlink.count_deliverable_layers(&core.get_layout())
+        downlink.count_deliverable_layers(&stream.get_layout())
     }
 }

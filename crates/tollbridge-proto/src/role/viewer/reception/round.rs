@@ -4,9 +4,9 @@ use smallvec::SmallVec;
 
 use super::Reception;
 use crate::allocation::{Need, RelayState, SchedulingContext, Supplier};
-use crate::delivery::{CreditInput, LinkState, MIN_WINDOW_BYTES, StripePlan};
+use crate::connection::Endpoint;
+use crate::delivery::{CreditInput, LinkState, MIN_WINDOW_BYTES, StreamState, StripePlan};
 use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
-use crate::role::core::PeerCore;
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
 use crate::wire::Reachability;
 use crate::{CHUNK_DURATION, Duration, Instant, Suite};
@@ -27,31 +27,39 @@ impl RelayState for Relay {
 
 impl Reception {
     /// Runs the round that an event or a deadline has made due.
-    pub fn run_due_round<S: Suite>(&mut self, core: &mut PeerCore<S>, relay: &Relay, now: Instant) {
-        if let Some(mut context) = self.start_round(core, relay, now) {
-            self.finish_round(core, &mut context);
+    pub fn run_due_round<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        relay: &Relay,
+        now: Instant,
+    ) {
+        if let Some(mut context) = self.start_round(endpoint, stream, relay, now) {
+            self.finish_round(endpoint, stream, &mut context);
         }
     }
 
     /// Takes the periodic steps of the allocation: layers, parents, and the requests that follow.
     pub fn run_periodic_round<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
         relay: &Relay,
         now: Instant,
         has_feed: bool,
+        random: &mut fastrand::Rng,
     ) {
-        let Some(mut context) = self.start_round(core, relay, now) else { return };
+        let Some(mut context) = self.start_round(endpoint, stream, relay, now) else { return };
         let subscriptions = &mut self.subscriptions;
         let has_feed = has_feed && !self.window.is_closed();
-        subscriptions.evaluate_due_chunks(now, &context.deadlines, &core.store, has_feed);
-        let upgrade = (core.store.get_newest_layout())
-            .and_then(|_| subscriptions.update_upgrade(&context, &mut core.random));
+        subscriptions.evaluate_due_chunks(now, &context.deadlines, stream.get_store(), has_feed);
+        let upgrade = (stream.get_store().get_newest_layout())
+            .and_then(|_| subscriptions.update_upgrade(&context, random));
         subscriptions.update_forwarding(&context);
         subscriptions.update_needs(&context);
-        self.try_switch_parent(core, &mut context);
-        self.finish_round(core, &mut context);
-        self.subscriptions.update_unmet_need(upgrade, core.get_base_layer(now).is_silent());
+        self.try_switch_parent(endpoint, stream, &mut context, random);
+        self.finish_round(endpoint, stream, &mut context);
+        self.subscriptions.update_unmet_need(upgrade, stream.get_base_layer(now).is_silent());
         let has_parent = self.subscriptions.parents.has_working_parent(0);
         self.recovery.record_base_parent(now, has_parent || !context.mechanisms.push);
     }
@@ -59,25 +67,26 @@ impl Reception {
     /// Starts a round of decisions, once the clock is known.
     fn start_round<'a, S: Suite>(
         &mut self,
-        core: &PeerCore<S>,
+        endpoint: &Endpoint<S>,
+        stream: &StreamState<S>,
         relay: &'a Relay,
         now: Instant,
     ) -> Option<SchedulingContext<'a>> {
         self.schedule_at = Instant::NEVER;
-        let link = &core.endpoint.link;
+        let link = endpoint.get_link();
         let mut context = SchedulingContext {
             now,
-            deadlines: core.get_deadlines(now)?,
-            layout: core.get_layout(),
-            mechanisms: core.config.mechanisms,
-            max_layer_count: core.config.limits.max_layer_count,
+            deadlines: stream.get_deadlines(now)?,
+            layout: stream.get_layout(),
+            mechanisms: self.mechanisms,
+            max_layer_count: self.max_layer_count,
             downlink_capacity: link.get_downlink_capacity(),
             downlink_limit: link.get_downlink_limit(),
             spare: relay.get_spare(),
             is_behind_symmetric_nat: relay.advertisement.reachability == Reachability::Symmetric,
             is_refused: self.recovery.is_refused(),
             relay,
-            suppliers: relay.neighbours.list_suppliers(now, &core.endpoint.connections),
+            suppliers: relay.neighbours.list_suppliers(now, endpoint.get_connections()),
         };
         let pushed_count = self.subscriptions.count_pushed_layers();
         if pushed_count > 1
@@ -87,14 +96,15 @@ impl Reception {
             self.window.record_overload();
         }
         self.subscriptions.update_needs(&context);
-        self.filter_suppliers(core, &mut context);
+        self.filter_suppliers(endpoint, stream, &mut context);
         Some(context)
     }
 
     /// Keeps the suppliers that are likely to answer, and adds the viewer's own queues to their times.
     fn filter_suppliers<S: Suite>(
         &mut self,
-        core: &PeerCore<S>,
+        endpoint: &Endpoint<S>,
+        stream: &StreamState<S>,
         context: &mut SchedulingContext<'_>,
     ) {
         let (now, horizon) = (context.now, context.deadlines.get_horizon());
@@ -104,13 +114,13 @@ impl Reception {
         let segment_time =
             context.downlink_capacity.get_transfer_time(segment_bytes).min(CHUNK_DURATION);
         let (queue_delay, parents) =
-            (self.get_queue_delay(core), self.subscriptions.list_parents());
-        let (answer_lag, base) = (core.endpoint.get_answer_lag(now), core.get_base_layer(now));
+            (self.get_queue_delay(endpoint), self.subscriptions.list_parents());
+        let (answer_lag, base) = (endpoint.get_answer_lag(now), stream.get_base_layer(now));
         // A parent is silent once it has missed two heartbeats.
         let max_silence =
             HEARTBEAT_INTERVAL * 5 / 2 + self.window.get_queue_delay().max(answer_lag);
         let suppliers = &mut context.suppliers;
-        self.epochs.set_base_epoch(core.store.get_epoch_tag(), base.age);
+        self.epochs.set_base_epoch(stream.get_store().get_epoch_tag(), base.age);
         suppliers.retain(|other| self.epochs.admit_supplier(now, other.advertisement.epoch));
         suppliers.retain_mut(|supplier| {
             supplier.timeout += segment_time;
@@ -133,16 +143,18 @@ impl Reception {
     /// Looks for a cheaper supply of a random stripe, unless the downlink would delay the answer.
     fn try_switch_parent<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
         context: &mut SchedulingContext<'_>,
+        random: &mut fastrand::Rng,
     ) {
-        if let Some(need) = core.random.choice(self.subscriptions.get_needs()).copied()
+        if let Some(need) = random.choice(self.subscriptions.get_needs()).copied()
             && self.subscriptions.get_received_stripes().contains(need.stripe)
             && !self.window.is_queued()
             && !self.window.is_closed()
-            && !core.get_base_layer(context.now).is_silent()
+            && !stream.get_base_layer(context.now).is_silent()
         {
-            self.place_bid(core, context, &need);
+            self.place_bid(endpoint, context, &need);
             if context.mechanisms.pull {
                 self.subscriptions.update_pull(context, &need);
             }
@@ -153,30 +165,31 @@ impl Reception {
     /// changed bids.
     fn finish_round<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
         context: &mut SchedulingContext<'_>,
     ) {
         let (now, layout) = (context.now, context.layout);
-        let base = core.get_base_layer(now);
+        let base = stream.get_base_layer(now);
         // Without the base layer, the control traffic for the others would only delay its recovery.
         let max_count = if base.is_silent() { 1 } else { usize::MAX };
         let needs: SmallVec<[Need; 16]> =
             self.subscriptions.get_needs().iter().take(max_count).copied().collect();
         let plans: SmallVec<[StripePlan; 16]> =
-            needs.iter().filter_map(|need| self.plan_stripe(core, context, need)).collect();
+            needs.iter().filter_map(|need| self.plan_stripe(endpoint, context, need)).collect();
         let received_count = self.subscriptions.layers.get_layer_count();
         let lower_count = self
             .subscriptions
-            .is_lower_layer_late(context, &core.store)
+            .is_lower_layer_late(context, stream.get_store())
             .then(|| received_count - 1);
         self.downloads.set_link_state(LinkState {
-            answer_lag: core.endpoint.get_answer_lag(now),
+            answer_lag: endpoint.get_answer_lag(now),
             min_base_window_bytes: (!self.subscriptions.is_pushed(0)).then_some(MIN_WINDOW_BYTES),
             is_overloaded: self.window.is_closed(),
             end_stripe: lower_count.map(|count| layout.get_cumulative_stripe_count(count)),
         });
-        let blocked_stripe = self.send_requests(core, context, &plans);
-        let deliverable_count = self.count_deliverable_layers(core, now);
+        let blocked_stripe = self.send_requests(endpoint, stream, context, &plans);
+        let deliverable_count = self.count_deliverable_layers(endpoint, stream, now);
         let input = CreditInput {
             received_count,
             deliverable_count: deliverable_count.into_iter().chain(lower_count).min(),
@@ -193,21 +206,22 @@ impl Reception {
             window_bytes = ?self.window.get_limit(),
             queue_ms = self.window.get_queue_delay().as_millis(),
             downlink_kbps = context.downlink_capacity.as_kbps(),
-            answer_lag_ms = core.endpoint.get_answer_lag(now).as_millis(),
+            answer_lag_ms = endpoint.get_answer_lag(now).as_millis(),
             supplier_count = context.suppliers.len(),
             "scheduled"
         );
         self.subscriptions
             .set_credit(context, credit, |stripe| self.downloads.get_newest_chunk(stripe));
         while let Some(id) = self.subscriptions.parents.poll_changed_supplier() {
-            self.send_bids(core, now, id);
+            self.send_bids(endpoint, now, id);
         }
     }
 
     /// Requests what is missing of `plans`, and returns the lowest stripe that waits for the window.
     fn send_requests<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
         context: &mut SchedulingContext<'_>,
         plans: &[StripePlan],
     ) -> Option<usize> {
@@ -216,45 +230,45 @@ impl Reception {
         let schedule = self.downloads.schedule_requests(
             *now,
             deadlines,
-            (&core.store, plans),
+            (stream.get_store(), plans),
             suppliers,
             limit,
         );
         for (id, request) in &schedule.requests {
-            core.endpoint.send_message(*now, *id, request);
-            core.endpoint.expect_answer(*now, *id);
-            core.endpoint.connections[*id].renew_lease(*now);
+            endpoint.send_message(*now, *id, request);
+            endpoint.expect_answer(*now, *id);
+            endpoint.renew_lease(*now, *id);
         }
         for (id, sent_at) in schedule.timeouts {
-            core.endpoint.connections[id].record_timeout(sent_at);
+            endpoint.record_timeout(id, sent_at);
         }
         schedule.blocked_stripe
     }
 
     fn place_bid<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
         context: &mut SchedulingContext<'_>,
         need: &Need,
     ) {
         let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
         if let Some(id) = self.subscriptions.place_bid(context, need, requested_chunk) {
-            core.endpoint.counters.bid_count += 1;
-            core.endpoint.expect_answer(context.now, id);
+            endpoint.get_counters_mut().bid_count += 1;
+            endpoint.expect_answer(context.now, id);
         }
     }
 
     /// Replaces the parent of `need` if it has failed, and returns how its segments will arrive.
     fn plan_stripe<S: Suite>(
         &mut self,
-        core: &mut PeerCore<S>,
+        endpoint: &mut Endpoint<S>,
         context: &mut SchedulingContext<'_>,
         need: &Need,
     ) -> Option<StripePlan> {
         let (stripe, parents) = (need.stripe, &mut self.subscriptions.parents);
-        let answer_time = context.now - core.endpoint.get_answer_lag(context.now);
+        let answer_time = context.now - endpoint.get_answer_lag(context.now);
         if let Some((id, sent_at)) = parents.expire_bid(answer_time, stripe) {
-            core.endpoint.connections[id].record_timeout(sent_at);
+            endpoint.record_timeout(id, sent_at);
         }
         let parent = context
             .suppliers
@@ -263,7 +277,7 @@ impl Reception {
             .copied();
         parents.set_responsive(stripe, parent.is_some());
         if !parents.has_working_parent(stripe) && (stripe == 0 || !self.window.is_closed()) {
-            self.place_bid(core, context, need);
+            self.place_bid(endpoint, context, need);
         }
         let subscriptions = &self.subscriptions;
         let is_stalled =
@@ -284,7 +298,7 @@ impl Reception {
                 true => Duration::ZERO,
                 false => StripePlan::compute_request_age(need, &context.deadlines),
             },
-            may_pull: core.config.mechanisms.pull,
+            may_pull: self.mechanisms.pull,
         })
     }
 }

@@ -1,0 +1,171 @@
+//! The stream as one peer has it: the clock, and the segments between playout and publication.
+
+use std::sync::Arc;
+
+use super::{BaseLayer, UploadScheduler};
+use crate::clock::StreamClock;
+use crate::parameters::{Deadlines, MAX_HORIZON, get_layers_wire_rate};
+use crate::session::SessionId;
+use crate::stream::{self, InsertOutcome, Layout, Segment, SegmentStore, VerifyingKey};
+use crate::wire::Block;
+use crate::{Bitrate, Counters, Duration, Instant, Status, Suite};
+
+/// Chunks that the store keeps on either side of the useful ones, for the error of the clock.
+const WINDOW_MARGIN_CHUNK_COUNT: u32 = 6;
+/// A downlink with less than this beyond the base layer has no room for children's feedback.
+const MIN_RELAY_HEADROOM: Bitrate = Bitrate::from_kbps(170);
+
+/// Keeps the store's window and timeline in step with the clock.
+pub struct StreamState<S: Suite> {
+    store: SegmentStore<S>,
+    clock: StreamClock,
+    playout_delay: Duration,
+    /// When the last base segment was verified or published.
+    base_received_at: Option<Instant>,
+}
+
+impl<S: Suite> StreamState<S> {
+    pub fn new(verifying_key: VerifyingKey, playout_delay: Duration) -> Self {
+        Self {
+            store: SegmentStore::new(verifying_key),
+            clock: StreamClock::default(),
+            playout_delay,
+            base_received_at: None,
+        }
+    }
+
+    pub fn get_store(&self) -> &SegmentStore<S> {
+        &self.store
+    }
+
+    pub fn get_clock(&self) -> &StreamClock {
+        &self.clock
+    }
+
+    /// A new reading takes effect in [`apply_clock`](Self::apply_clock).
+    pub fn get_clock_mut(&mut self) -> &mut StreamClock {
+        &mut self.clock
+    }
+
+    pub fn get_playout_delay(&self) -> Duration {
+        self.playout_delay
+    }
+
+    /// Returns whether a downlink of `capacity` barely holds the base layer.
+    pub fn is_slow_downlink(&self, capacity: Bitrate) -> bool {
+        capacity < get_layers_wire_rate(&self.get_layout(), 1) + MIN_RELAY_HEADROOM
+    }
+
+    pub fn get_horizon(&self) -> Duration {
+        self.playout_delay.min(MAX_HORIZON)
+    }
+
+    /// Returns the deadlines at `now`, once the clock is synchronized.
+    pub fn get_deadlines(&self, now: Instant) -> Option<Deadlines> {
+        let stream_time = self.clock.get_time(now)?;
+        Some(Deadlines { stream_time, playout_delay: self.playout_delay })
+    }
+
+    /// Returns the layout of the newest chunk. Until one arrives, only stripe 0 is used, which the
+    /// default layout shares with any other.
+    pub fn get_layout(&self) -> Layout {
+        self.store.get_newest_layout().unwrap_or_default()
+    }
+
+    /// Returns the time since the last base segment, or the maximum before the first.
+    pub fn get_base_age(&self, now: Instant) -> Duration {
+        self.base_received_at.map_or(Duration::MAX, |received_at| now - received_at)
+    }
+
+    pub fn get_base_layer(&self, now: Instant) -> BaseLayer {
+        BaseLayer::new(self.get_base_age(now), self.get_horizon())
+    }
+
+    /// Moves the store to the chunks between playout and publication, and drops the transfers that
+    /// would arrive too late.
+    pub fn advance_window(&mut self, now: Instant, uploads: &mut UploadScheduler) {
+        let Some(deadlines) = self.get_deadlines(now) else { return };
+        let first_chunk = deadlines.get_first_useful_chunk();
+        uploads.cancel_expired_transfers(first_chunk);
+        self.store.set_window(
+            first_chunk.saturating_sub(WINDOW_MARGIN_CHUNK_COUNT),
+            deadlines.get_live_chunk().saturating_add(WINDOW_MARGIN_CHUNK_COUNT),
+        );
+    }
+
+    /// Applies a new reading of the clock. Returns whether it has jumped to another timeline, after
+    /// which the role must drop all state that holds a chunk number.
+    pub fn apply_clock(&mut self, now: Instant, uploads: &mut UploadScheduler) -> bool {
+        let has_jumped = self.clock.take_jump();
+        if has_jumped {
+            self.store.clear_segments();
+            uploads.cancel_all_transfers();
+        }
+        self.store.set_timeline(self.clock.get_timeline());
+        self.advance_window(now, uploads);
+        has_jumped
+    }
+
+    /// Stores a block from `id`, and counts the outcome.
+    pub fn insert_block(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        block: &Block<'_>,
+        counters: &mut Counters,
+    ) -> InsertOutcome {
+        let newest_chunk = self.store.get_newest_header().map(|header| header.chunk);
+        let stored = stream::Block {
+            chunk: block.chunk,
+            stripe: block.stripe.into(),
+            index: block.index.into(),
+            block_count: block.block_count.into(),
+            bytes: block.body,
+        };
+        let outcome = self.store.insert_block(now, id.get_index() as u32, stored);
+        let deadlines = self.get_deadlines(now);
+
+        match &outcome {
+            InsertOutcome::Pending => {}
+            InsertOutcome::Complete(segment) => {
+                tracing::debug!(session = id.get_index(), block.stripe, block.chunk, "verified");
+                // A block that has waited in a paused process's socket says nothing about the feed.
+                let is_useful =
+                    deadlines.is_some_and(|d| segment.get_chunk() >= d.get_first_useful_chunk());
+                if is_useful && newest_chunk < Some(segment.get_chunk()) {
+                    self.clock.record_chunk(now);
+                }
+                self.record_segment(now, segment);
+            }
+            InsertOutcome::Corrupt { .. } | InsertOutcome::Malformed => {
+                counters.corrupt_segment_count += 1
+            }
+            _ => counters.unused_block_count += 1,
+        }
+        outcome
+    }
+
+    /// Stores a segment that this peer has signed.
+    pub fn insert_segment(&mut self, now: Instant, segment: &Arc<Segment>) {
+        self.store.insert_segment(now, Arc::clone(segment));
+        self.record_segment(now, segment);
+    }
+
+    /// Drops the incomplete segments from `id`.
+    pub fn remove_source(&mut self, id: SessionId) {
+        self.store.remove_source(id.get_index() as u32);
+    }
+
+    pub fn complete_status(&self, now: Instant, status: &mut Status) {
+        let layout = self.store.get_newest_layout();
+        status.stream_time_ms = self.clock.get_time(now).map(Duration::as_millis);
+        status.base_age_ms = self.base_received_at.map(|time| (now - time).as_millis());
+        status.layer_kbps = layout.map(|layout| layout.get_cumulative_kbps()).unwrap_or_default();
+    }
+
+    fn record_segment(&mut self, now: Instant, segment: &Arc<Segment>) {
+        if segment.get_stripe() == 0 {
+            self.base_received_at = Some(now);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Chooses each packet that leaves: the endpoint's control or the upload queue's next block.
+
+use super::UploadScheduler;
+use crate::connection::{ControlShare, Endpoint};
+use crate::link::{PacketKind, Priority};
+use crate::wire::{Block, TreePath};
+use crate::{Instant, Suite, Transmit};
+
+#[derive(Debug)]
+pub struct Transmitter {
+    is_paced: bool,
+    /// When the pacer lets the next block leave.
+    transmit_at: Instant,
+    control_share: ControlShare,
+}
+
+impl Transmitter {
+    pub fn new(is_paced: bool) -> Self {
+        Self { is_paced, transmit_at: Instant::NEVER, control_share: ControlShare::default() }
+    }
+
+    /// Sets whether the pacer applies to blocks.
+    pub fn set_paced(&mut self, is_paced: bool) {
+        self.is_paced = is_paced;
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.transmit_at
+    }
+
+    /// Appends the next datagram: control first, up to its share, then the blocks that the pacer
+    /// allows. `get_path` returns the path that the children of a stripe are told.
+    pub fn poll_transmit<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        uploads: &mut UploadScheduler,
+        now: Instant,
+        buffer: &mut Vec<u8>,
+        get_path: impl Fn(usize) -> TreePath,
+    ) -> Option<Transmit> {
+        if self.control_share.is_media_turn()
+            && let Some(transmit) = self.poll_block(endpoint, uploads, now, buffer, &get_path)
+        {
+            return Some(transmit);
+        }
+        if let Some(transmit) = endpoint.poll_transmit(now, buffer) {
+            self.control_share.record_control_packet();
+            return Some(transmit);
+        }
+        let transmit = self.poll_block(endpoint, uploads, now, buffer, &get_path);
+        if transmit.is_none() {
+            self.control_share.end_burst();
+        }
+        transmit
+    }
+
+    fn poll_block<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        uploads: &mut UploadScheduler,
+        now: Instant,
+        buffer: &mut Vec<u8>,
+        get_path: impl Fn(usize) -> TreePath,
+    ) -> Option<Transmit> {
+        while self.is_block_due(endpoint, uploads, now) {
+            let outgoing = uploads.pop_block()?;
+            let (transfer, index) = (outgoing.transfer, outgoing.index);
+            let segment = &transfer.segment;
+            let block = Block {
+                stripe: segment.get_stripe() as u8,
+                chunk: segment.get_chunk(),
+                index: index as u8,
+                block_count: segment.get_block_count() as u8,
+                path: if index == 0 { get_path(segment.get_stripe()) } else { TreePath::default() },
+                body: segment.get_block(index),
+            };
+            let kind = PacketKind::Media { is_first: outgoing.is_first, is_last: outgoing.is_last };
+            let content = (block, segment.get_elided_bytes(index));
+            let transmit = endpoint.write_block_packet(
+                now,
+                transfer.id,
+                content,
+                (kind, transfer.is_requested),
+                buffer,
+            );
+            if transmit.is_some() {
+                self.control_share.record_block();
+                return transmit;
+            }
+        }
+        None
+    }
+
+    /// Returns whether the pacer lets the next block leave, and arms the timer if it does not.
+    fn is_block_due<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        uploads: &UploadScheduler,
+        now: Instant,
+    ) -> bool {
+        self.transmit_at =
+            uploads.peek_transfer().map_or(Instant::NEVER, |(transfer, is_continuation)| {
+                let priority = match transfer.segment.get_stripe() {
+                    _ if !self.is_paced => None,
+                    0 => Some(Priority::Base),
+                    _ => Some(Priority::Enhancement),
+                };
+                endpoint.get_send_time(now, priority, is_continuation)
+            });
+        self.transmit_at <= now
+    }
+}

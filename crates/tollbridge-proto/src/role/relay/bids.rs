@@ -1,0 +1,100 @@
+//! Starts, renews and ends the subscriptions of children.
+
+use super::Relay;
+use crate::allocation::Child;
+use crate::connection::Endpoint;
+use crate::delivery::StreamState;
+use crate::session::SessionId;
+use crate::wire::{Bid, Message, StripeSet, TreePath};
+use crate::{Instant, Suite};
+
+impl Relay {
+    pub(super) fn handle_bids<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        bids: &[Bid],
+        get_path: impl Fn(usize) -> Option<TreePath>,
+    ) {
+        let stripes: StripeSet = bids.iter().map(|bid| usize::from(bid.demand.stripe)).collect();
+        for stripe in (self.allocator.get_stripes(id) - stripes).iter() {
+            self.allocator.release_child(id, stripe);
+            self.end_subscription(id, stripe as u8);
+        }
+        let silent = self.check_receiver(endpoint, now, id);
+        let subscribable = self.advertiser.get_subscribable_stripes();
+        let mut has_answered = false;
+        for bid in bids.iter().filter(|bid| !silent.contains(bid.demand.stripe.into())) {
+            let stripe = bid.demand.stripe;
+            let is_subscribable = subscribable.contains(stripe.into());
+            let previous = self.allocator.renew_child(now, id, bid);
+            let path = get_path(stripe.into());
+            let is_held = previous.is_some()
+                || (path.is_some()
+                    && is_subscribable
+                    && self.grant_bid(endpoint, stream, now, id, bid));
+            match (previous.and_then(|child| child.first_chunk), bid.first_chunk) {
+                (None, Some(first_chunk)) if is_held => {
+                    self.backfill_credit(stream, now, id, bid.demand, first_chunk)
+                }
+                (Some(old), new) if new != Some(old) => self.uploads.cancel_pushes(id, stripe, new),
+                _ => {}
+            }
+            let answer = match path.filter(|_| is_held) {
+                // Blocks carry the path, but none flows around a loop.
+                Some(_) if bid.max_price.is_none() && is_subscribable => continue,
+                Some(path) => Message::Grant { stripe, path },
+                None => Message::Revoke { stripe, is_draining: false },
+            };
+            endpoint.send_message(now, id, &answer);
+            has_answered = true;
+        }
+        if has_answered {
+            self.send_advertisement(endpoint, stream, now, id);
+        }
+    }
+
+    pub(super) fn revoke_child<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        child: &Child,
+    ) {
+        endpoint.get_counters_mut().revoked_child_count += 1;
+        self.end_subscription(child.id, child.stripe);
+        let revocation = Message::Revoke { stripe: child.stripe, is_draining: false };
+        endpoint.send_message(now, child.id, &revocation);
+        self.send_advertisement(endpoint, stream, now, child.id);
+    }
+
+    fn grant_bid<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        bid: &Bid,
+    ) -> bool {
+        let (price, budget) = (self.price.get_value(), self.budget.get_budget());
+        let Some(revoked) = self.allocator.grant_bid(now, id, bid, price, budget) else {
+            return false;
+        };
+        for child in &revoked {
+            self.revoke_child(endpoint, stream, now, child);
+        }
+        self.advertiser.add_child(now, id);
+        self.feedback.watch_receiver(now, &endpoint.get_connections()[id]);
+        true
+    }
+
+    /// Stops serving a subscription that the allocator has released.
+    fn end_subscription(&mut self, id: SessionId, stripe: u8) {
+        self.uploads.cancel_pushes(id, stripe, None);
+        if self.allocator.get_stripes(id).is_empty() {
+            self.advertiser.remove_child(id);
+        }
+    }
+}

@@ -1,0 +1,372 @@
+//! The supplying side of an origin or a viewer. It wires the components that answer bids, requests
+//! and queries to the endpoint and the upload queue.
+
+mod bids;
+mod introductions;
+mod requests;
+
+use std::sync::Arc;
+
+pub use self::introductions::request_dial_backs;
+use crate::allocation::{
+    BudgetController, BudgetInput, Price, UplinkAllocator, estimate_capacity, value,
+};
+use crate::audience::aggregation::UplinkSample;
+use crate::connection::Endpoint;
+pub use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
+use crate::delivery::{
+    Availability, DeclinePacer, FeedbackMonitor, RequestAdmission, StreamState, Transfer,
+    Transmitter, UploadScheduler,
+};
+use crate::link::LinkLoad;
+pub use crate::membership::HEARTBEAT_INTERVAL;
+use crate::membership::{Advertiser, Introducer, Neighbours};
+use crate::parameters::{Deadlines, get_stripe_wire_rate};
+use crate::session::SessionId;
+use crate::stream::Segment;
+use crate::wire::{Demand, Message, Reachability, StripeSet, TreePath};
+use crate::{Bitrate, Duration, Instant, PeerConfig, Role, Status, Suite, Transmit, ViewerLimits};
+
+/// Periodic messages wait this long for a report or a block to carry them, which saves a packet.
+pub const PIGGYBACK_DELAY: Duration = Duration::from_millis(300);
+/// A viewer advertises to each neighbour this often.
+pub const ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(1_200);
+/// An origin advertises to each child this often.
+const ORIGIN_ADVERTISEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The neighbours whose unmet demand one price update counts, at most.
+const DEMAND_SAMPLE_COUNT: usize = 96;
+
+/// What a role lets its relay supply.
+#[derive(Debug, Clone, Copy)]
+pub struct Supply {
+    /// The stripes whose children stay.
+    pub received: StripeSet,
+    /// The stripes that take further children.
+    pub subscribable: StripeSet,
+    /// Whether the peer may send media at all.
+    pub is_enabled: bool,
+    /// The delay that the peer's own downlink adds to its children's acknowledgements.
+    pub queue_delay: Duration,
+}
+
+/// The fields of the advertisement that the role sets.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct RoleAdvertisement {
+    pub unmet: Option<Demand>,
+    pub reachability: Reachability,
+}
+
+pub struct Relay {
+    pub allocator: UplinkAllocator,
+    pub availability: Availability,
+    pub neighbours: Neighbours,
+    pub advertisement: RoleAdvertisement,
+    admission: RequestAdmission,
+    advertiser: Advertiser,
+    budget: BudgetController,
+    declines: DeclinePacer,
+    feedback: FeedbackMonitor,
+    introducer: Introducer,
+    price: Price,
+    uploads: UploadScheduler,
+    transmitter: Transmitter,
+    limits: ViewerLimits,
+    is_origin: bool,
+    is_draining: bool,
+}
+
+impl Relay {
+    pub fn new(config: &PeerConfig, min_price: u16, random: fastrand::Rng) -> Self {
+        let is_origin = config.role == Role::Origin;
+        Self {
+            is_origin,
+            limits: config.limits,
+            is_draining: false,
+            uploads: UploadScheduler::default(),
+            transmitter: Transmitter::new(true),
+            allocator: UplinkAllocator::new(is_origin),
+            availability: Availability::default(),
+            neighbours: Neighbours::default(),
+            advertisement: RoleAdvertisement::default(),
+            admission: RequestAdmission::default(),
+            advertiser: Advertiser::new(is_origin.then_some(ORIGIN_ADVERTISEMENT_INTERVAL)),
+            budget: BudgetController::default(),
+            declines: DeclinePacer::default(),
+            feedback: FeedbackMonitor::default(),
+            introducer: Introducer::new(random),
+            price: if config.mechanisms.prices { Price::new(min_price) } else { Price::FREE },
+        }
+    }
+
+    pub fn set_limits(&mut self, limits: ViewerLimits) {
+        self.limits = limits;
+    }
+
+    /// Hands all children over, and takes no others.
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
+    /// Returns whether the peer has a child or a waiting transfer.
+    pub fn has_receivers(&self) -> bool {
+        self.allocator.get_child_count() > 0 || self.uploads.peek_transfer().is_some()
+    }
+
+    /// See [`StreamState::advance_window`].
+    pub fn advance_window<S: Suite>(&mut self, stream: &mut StreamState<S>, now: Instant) {
+        stream.advance_window(now, &mut self.uploads);
+    }
+
+    /// See [`StreamState::apply_clock`].
+    pub fn apply_clock<S: Suite>(&mut self, stream: &mut StreamState<S>, now: Instant) -> bool {
+        stream.apply_clock(now, &mut self.uploads)
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.transmitter.poll_timeout()
+    }
+
+    /// See [`Transmitter::poll_transmit`].
+    pub fn poll_transmit<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        buffer: &mut Vec<u8>,
+        get_path: impl Fn(usize) -> TreePath,
+    ) -> Option<Transmit> {
+        self.transmitter.poll_transmit(endpoint, &mut self.uploads, now, buffer, get_path)
+    }
+
+    pub fn get_spare(&self) -> Bitrate {
+        self.budget.get_budget() - self.allocator.get_granted()
+    }
+
+    pub fn get_uplink_sample(&self) -> UplinkSample {
+        UplinkSample { budget: self.budget.get_budget(), granted: self.allocator.get_granted() }
+    }
+
+    /// Returns the uplink's part of the load.
+    pub fn get_link_load<S: Suite>(&self, endpoint: &Endpoint<S>, may_pad: bool) -> LinkLoad {
+        LinkLoad {
+            granted: self.allocator.get_granted(),
+            is_in_demand: self.price.has_unmet_demand(),
+            may_relay: may_pad && self.is_relaying_allowed(endpoint),
+            max_upload: endpoint.get_max_upload(),
+            ..LinkLoad::default()
+        }
+    }
+
+    pub fn complete_status(&self, status: &mut Status) {
+        status.budget_kbps = self.budget.get_budget().as_kbps();
+        status.granted_kbps = self.allocator.get_granted().as_kbps();
+        status.is_in_demand = self.price.has_unmet_demand();
+        status.backlog_bytes = self.uploads.get_backlog_bytes();
+        status.price = self.price.get_value();
+        status.child_count = self.allocator.get_child_count();
+    }
+
+    pub fn remove_neighbour(&mut self, id: SessionId) {
+        for stripe in self.allocator.get_stripes(id).iter() {
+            self.allocator.release_child(id, stripe);
+        }
+        self.uploads.remove_receiver(id);
+        self.admission.remove_requester(id);
+        self.advertiser.remove_child(id);
+        self.declines.remove_requester(id);
+        self.feedback.remove_receiver(id);
+        self.neighbours.remove_neighbour(id);
+    }
+
+    /// Follows the uplink: updates the budget, the children, the price and the advertisement.
+    pub fn run_tick<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        elapsed: Duration,
+        supply: Supply,
+        random: &mut fastrand::Rng,
+    ) {
+        let Some(deadlines) = stream.get_deadlines(now) else { return };
+        self.feedback.set_queue_delay(supply.queue_delay);
+        for id in self.feedback.take_due_receivers(now) {
+            self.check_receiver(endpoint, now, id);
+        }
+        self.update_budget(endpoint, now, elapsed, &deadlines, supply.is_enabled);
+        let budget = self.budget.get_budget();
+        let held = if budget > Bitrate::ZERO { supply.received } else { StripeSet::EMPTY };
+        let withdrawn = self.advertiser.update_stripes(
+            &deadlines,
+            &self.availability,
+            held,
+            supply.subscribable,
+        );
+        let limits = (budget, self.budget.get_shedding_limit());
+        for child in self.allocator.update(now, stream.get_layout(), supply.received, limits) {
+            self.revoke_child(endpoint, stream, now, &child);
+        }
+        if let Some(limit) = self.budget.poll_handover(now) {
+            for (id, stripe) in self.allocator.list_excess_children(limit) {
+                let notice = Message::Revoke { stripe: stripe as u8, is_draining: true };
+                endpoint.send_message(now, id, &notice);
+            }
+        }
+        self.update_price(endpoint, stream, now, elapsed, random);
+        self.advertise_to_children(endpoint, stream, now, withdrawn);
+    }
+
+    /// Queues the advertisement, with the spare uplink and the price of this moment.
+    pub fn send_advertisement<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        deadline: Instant,
+        id: SessionId,
+    ) {
+        let mut advertisement = self.advertiser.describe_stripes();
+        advertisement.budget_kbps = self.budget.get_budget().as_kbps() as u32;
+        advertisement.spare_kbps = self.get_spare().as_kbps() as u32;
+        advertisement.price = self.price.get_value();
+        advertisement.lowest_value = self.allocator.get_lowest_value();
+        advertisement.debt_ms = self.uploads.get_debt().as_millis().try_into().unwrap_or(u16::MAX);
+        advertisement.unmet = self.advertisement.unmet;
+        advertisement.reachability = self.advertisement.reachability;
+        advertisement.unseeded = self.allocator.get_unseeded_stripes();
+        advertisement.epoch = stream.get_store().get_epoch_tag().unwrap_or_default();
+        let message = Message::Advertisement(advertisement);
+        endpoint.send_message(deadline, id, &message);
+    }
+
+    /// Pushes a verified segment to the children whose credit covers it.
+    pub fn forward_segment(&mut self, segment: &Arc<Segment>) {
+        for child in self.allocator.iter_children(segment.get_stripe()) {
+            if child.has_credit(segment.get_chunk()) {
+                let transfer = Transfer::for_push(child.id, segment);
+                self.uploads.push_transfer(transfer, child.get_push_value());
+            }
+        }
+    }
+
+    /// Handles the messages that ask something of this peer's uplink or neighbours, and ignores the
+    /// others. `get_path` returns the path for a child of a stripe, or `None` if `id` is on it.
+    pub fn handle_message<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        message: Message<'_>,
+        get_path: impl Fn(usize) -> Option<TreePath>,
+    ) {
+        match message {
+            Message::Bids(bids) => self.handle_bids(endpoint, stream, now, id, &bids, get_path),
+            Message::Request { demand, chunk, blocks } => {
+                self.handle_request(endpoint, stream, now, id, (demand, chunk, blocks))
+            }
+            Message::Query(query) => self.handle_query(endpoint, stream, now, id, &query),
+            Message::Introduce { key } => {
+                introductions::forward_introduction(endpoint, now, id, &key)
+            }
+            Message::Advertisement(advertisement) => {
+                return self.neighbours.set_advertisement(id, advertisement);
+            }
+            _ => return,
+        }
+        endpoint.renew_lease(now, id);
+    }
+
+    /// Returns whether the user's limits let the peer take children.
+    fn is_relaying_allowed<S: Suite>(&self, endpoint: &Endpoint<S>) -> bool {
+        self.limits.is_relaying_allowed(endpoint.get_counters().sent.get_total())
+            && !self.is_draining
+    }
+
+    /// Suspends or resumes the stripes of `id` by the age of its feedback, and returns the silent ones.
+    fn check_receiver<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+    ) -> StripeSet {
+        let Some(receiver) = endpoint.get_connections().get(id) else { return StripeSet::EMPTY };
+        let silent = self.feedback.get_silent_stripes(now, receiver);
+        self.allocator.set_silent_stripes(id, silent);
+        if !silent.is_empty() {
+            self.uploads.cancel_enhancements(id);
+        }
+        if !self.allocator.get_stripes(id).is_empty() || self.uploads.has_waiting_transfers(id) {
+            self.feedback.watch_receiver(now, receiver);
+        }
+        silent
+    }
+
+    fn update_budget<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        now: Instant,
+        elapsed: Duration,
+        deadlines: &Deadlines,
+        is_enabled: bool,
+    ) {
+        let (measured, horizon) = (endpoint.get_uplink_budget(), deadlines.get_horizon());
+        let capacity = estimate_capacity(measured);
+        let pushed = self.allocator.get_pushed_rate(deadlines.get_live_chunk());
+        self.uploads.update_debt(now, elapsed, capacity, pushed);
+        // What the uplink cannot send within the horizon would arrive too late.
+        let rate = capacity.max(self.allocator.get_granted());
+        self.uploads.set_max_backlog(rate.get_transfer_bytes(horizon));
+        let input = BudgetInput {
+            measured,
+            debt: self.uploads.get_debt(),
+            horizon,
+            is_enabled,
+            is_allowed: self.is_relaying_allowed(endpoint),
+            max_upload: endpoint.get_max_upload(),
+        };
+        self.budget.update_limits(now, &input);
+    }
+
+    fn update_price<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        elapsed: Duration,
+        random: &mut fastrand::Rng,
+    ) {
+        let (layout, subscribable) =
+            (stream.get_layout(), self.advertiser.get_subscribable_stripes());
+        let unmet = (endpoint.get_connections().sample(random, DEMAND_SAMPLE_COUNT))
+            .filter_map(|connection| self.neighbours.get_unmet_demand(now, connection))
+            .map(|demand| {
+                let value = value::compute_offered_value(demand, &layout, subscribable);
+                (value, get_stripe_wire_rate(&layout, demand.stripe.into()))
+            });
+        self.price.update(elapsed, self.get_spare(), get_stripe_wire_rate(&layout, 0), unmet);
+    }
+
+    /// Advertises to the idle children, to those of the `withdrawn` stripes, and to those in turn.
+    fn advertise_to_children<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        withdrawn: StripeSet,
+    ) {
+        let mut urgent = self.advertiser.poll_heartbeats(now, endpoint.get_connections());
+        let affected = withdrawn.iter().flat_map(|stripe| self.allocator.iter_children(stripe));
+        urgent.extend(affected.map(|child| child.id));
+        urgent.sort_unstable();
+        urgent.dedup();
+        for id in urgent {
+            self.send_advertisement(endpoint, stream, now, id);
+        }
+        for id in self.advertiser.poll_refreshes(now) {
+            self.send_advertisement(endpoint, stream, now + PIGGYBACK_DELAY, id);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Sends the segments that no subscription's rate covers: answers to requests, and backfill.
+
+use super::Relay;
+use crate::allocation::value;
+use crate::connection::Endpoint;
+use crate::delivery::{Requester, StreamState, Transfer, UplinkState};
+use crate::parameters::{BASE_SILENCE_TIMEOUT, get_stripe_wire_rate};
+use crate::session::SessionId;
+use crate::wire::{Demand, Message};
+use crate::{Instant, Suite};
+
+/// The held chunks before the newest that a new credit is sent at most.
+const BACKFILL_CHUNK_COUNT: u32 = 5;
+
+impl Relay {
+    pub(super) fn handle_request<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        (demand, chunk, blocks): (Demand, u32, u64),
+    ) {
+        let (stripe, connection) = (demand.stripe, &endpoint.get_connections()[id]);
+        if self.feedback.get_silent_stripes(now, connection).contains(stripe.into()) {
+            return;
+        }
+        let segment = stream.get_store().get_segment(chunk, stripe.into());
+        let is_held = segment.is_some();
+        // A viewer whose own base layer has stopped keeps its uplink for its recovery.
+        let is_base_recent = stream.get_base_age(now) < BASE_SILENCE_TIMEOUT || self.is_origin;
+        if let Some(segment) = segment.filter(|_| is_base_recent) {
+            let transfer = Transfer::for_request(id, segment, blocks);
+            let value = value::limit_value(demand, &stream.get_layout());
+            let (uplink, requester) =
+                (self.describe_uplink(stream), self.describe_requester(id, stripe));
+            if self.admission.admit_request(now, &uplink, &requester, &transfer, value) {
+                self.uploads.push_extra_transfer(transfer, value);
+                return self.feedback.watch_receiver(now, connection);
+            }
+        }
+        let capacity = self.uploads.get_capacity();
+        let Some(packet) = self.declines.schedule_decline(now, id, capacity) else { return };
+        let decline = Message::Decline { stripe, chunk, is_held };
+        endpoint.send_message(packet.deadline, id, &decline);
+        if packet.is_new {
+            self.send_advertisement(endpoint, stream, packet.deadline, id);
+        }
+    }
+
+    /// Pushes the held segments that a new credit covers.
+    pub(super) fn backfill_credit<S: Suite>(
+        &mut self,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        demand: Demand,
+        first_chunk: u32,
+    ) {
+        let newest_chunk = stream.get_store().get_newest_header().map_or(0, |header| header.chunk);
+        let value = value::limit_value(demand, &stream.get_layout());
+        let requester = self.describe_requester(id, demand.stripe);
+        for chunk in
+            first_chunk.max(newest_chunk.saturating_sub(BACKFILL_CHUNK_COUNT))..=newest_chunk
+        {
+            let Some(segment) = stream.get_store().get_segment(chunk, demand.stripe.into()) else {
+                continue;
+            };
+            let (transfer, uplink) =
+                (Transfer::for_push(id, segment), self.describe_uplink(stream));
+            if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {
+                self.uploads.push_extra_transfer(transfer, value);
+            }
+        }
+    }
+
+    fn describe_uplink<S: Suite>(&self, stream: &StreamState<S>) -> UplinkState {
+        UplinkState {
+            budget: self.budget.get_budget(),
+            debt: self.uploads.get_debt(),
+            lowest_value: self.allocator.get_lowest_value(),
+            base_rate: get_stripe_wire_rate(&stream.get_layout(), 0),
+            horizon: stream.get_horizon(),
+        }
+    }
+
+    fn describe_requester(&self, id: SessionId, stripe: u8) -> Requester {
+        let (pushed_rate, paused_rate) = self.allocator.get_held_rates(id);
+        let is_child = self.allocator.get_stripes(id).contains(stripe.into());
+        Requester { is_child, pushed_rate, paused_rate }
+    }
+}

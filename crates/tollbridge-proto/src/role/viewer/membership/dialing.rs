@@ -1,0 +1,99 @@
+//! Opens sessions to other viewers through their NATs, and tests the own one.
+
+use super::Membership;
+use crate::connection::{Endpoint, PeerKind};
+use crate::membership::AddressPolicy;
+use crate::role::relay::Relay;
+use crate::session::{Contact, SessionId};
+use crate::wire::{Advertisement, Message, Reachability};
+use crate::{Instant, Suite};
+
+impl Membership {
+    pub fn handle_message<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        relay: &mut Relay,
+        now: Instant,
+        id: SessionId,
+        message: Message<'_>,
+    ) {
+        let connection = &endpoint.get_connections()[id];
+        let (observer, is_origin) =
+            (connection.get_key().into(), connection.get_kind() == PeerKind::Origin);
+        match message {
+            Message::Offer { contact, advertisement }
+                if is_dialable_viewer(endpoint, relay, contact)
+                    && self.discovery.accept_offer(id, advertisement.spare_kbps > 600) =>
+            {
+                self.follow_offer(endpoint, relay, now, id, (contact, advertisement));
+            }
+            Message::Punch(contact) if is_dialable_viewer(endpoint, relay, contact) => {
+                self.tester.record_contact(now, contact.address);
+                // A symmetric NAT maps a new port, which the other side learns only from a handshake.
+                match self.tester.get_reachability(now) {
+                    Reachability::Symmetric => drop(endpoint.connect(now, contact)),
+                    Reachability::Open | Reachability::Cone => {
+                        endpoint.send_punch(now, contact.address)
+                    }
+                }
+            }
+            Message::DialBack(contact)
+                if is_origin && is_dialable_viewer(endpoint, relay, contact) =>
+            {
+                if let Some(id) = self.connect(endpoint, now, contact) {
+                    endpoint.stop_retransmission(id);
+                }
+            }
+            Message::ObservedAddress(address) => {
+                self.tester.record_observation(observer, address, is_origin)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn test_reachability<S: Suite>(&mut self, endpoint: &mut Endpoint<S>, now: Instant) {
+        if let Some(primary) = self.origins.get_primary().filter(|_| self.tester.poll_test(now)) {
+            for connection in endpoint.get_connections().iter() {
+                if let Some(contact) = endpoint.get_contact(connection.get_id()) {
+                    self.tester.record_contact(now, contact.address);
+                }
+            }
+            endpoint.send_message(now, primary, &Message::DialBackRequest);
+        }
+    }
+
+    pub(super) fn connect<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        contact: Contact,
+    ) -> Option<SessionId> {
+        self.tester.record_contact(now, contact.address);
+        endpoint.connect(now, contact)
+    }
+
+    /// Opens a session to an offered peer, and has its `introducer` open that peer's NAT.
+    fn follow_offer<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        relay: &mut Relay,
+        now: Instant,
+        introducer: SessionId,
+        (contact, advertisement): (Contact, Advertisement),
+    ) {
+        let Some(id) = self.connect(endpoint, now, contact) else { return };
+        if advertisement.reachability != Reachability::Open {
+            endpoint.send_message(now, introducer, &Message::Introduce { key: contact.key });
+        }
+        relay.neighbours.set_advertisement(id, advertisement);
+    }
+}
+
+/// Returns whether a `contact` that a neighbour supplied is a viewer that this one may connect to.
+/// Only the descriptor names origins: a handshake with a false address would block the true one.
+fn is_dialable_viewer<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact: Contact) -> bool {
+    AddressPolicy::new(endpoint.get_directory().get_origins()).is_allowed(contact.address)
+        && endpoint.get_directory().classify_key(&contact.key) == PeerKind::Viewer
+        && endpoint.find_connection(&contact.key).is_none()
+        && !relay.neighbours.is_banned(&contact.key)
+}

@@ -1,0 +1,220 @@
+//! A viewer's sessions: to its primary origin, to the suppliers that it is offered, and standbys.
+
+mod dialing;
+mod origins;
+
+use smallvec::SmallVec;
+
+use crate::allocation::Supplier;
+use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
+use crate::delivery::StreamState;
+use crate::membership::{Discovery, OriginSelector, ReachabilityTester, Urgency};
+use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
+use crate::role::viewer::reception::Reception;
+use crate::session::{InboundPolicy, SessionId};
+use crate::wire::{Demand, Message, Query, Reachability};
+use crate::{Duration, Instant, Suite};
+
+/// The strongest neighbours, whose sessions stay open as holders even while they are not parents.
+const STANDBY_COUNT: usize = 4;
+
+pub struct Membership {
+    origins: OriginSelector,
+    discovery: Discovery,
+    tester: ReachabilityTester,
+    standbys: SmallVec<[SessionId; STANDBY_COUNT]>,
+    /// When the primary origin last lacked the feed.
+    stalled_at: Option<Instant>,
+}
+
+impl Membership {
+    pub fn new(random: &mut fastrand::Rng) -> Self {
+        Self {
+            origins: OriginSelector::new(random.fork()),
+            discovery: Discovery::new(random.fork()),
+            tester: ReachabilityTester::default(),
+            standbys: SmallVec::new(),
+            stalled_at: None,
+        }
+    }
+
+    pub fn get_primary_origin(&self) -> Option<SessionId> {
+        self.origins.get_primary()
+    }
+
+    pub fn get_reachability(&self, now: Instant) -> Reachability {
+        self.tester.get_reachability(now)
+    }
+
+    pub fn is_unauthorized(&self) -> bool {
+        self.origins.is_unauthorized()
+    }
+
+    pub fn is_standby(&self, id: SessionId) -> bool {
+        self.standbys.contains(&id)
+    }
+
+    /// Returns whether the chunks that are due belong to a stall of the feed.
+    pub fn is_in_outage(&self, now: Instant, playout_delay: Duration) -> bool {
+        self.stalled_at.is_some_and(|stalled_at| now - stalled_at < playout_delay)
+    }
+
+    pub fn handle_pong(&mut self, now: Instant, id: SessionId, is_feed_stalled: bool) {
+        self.origins.handle_pong(now, id, is_feed_stalled);
+    }
+
+    pub fn run_tick<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        relay: &Relay,
+        reception: &Reception,
+        now: Instant,
+        random: &mut fastrand::Rng,
+    ) {
+        self.maintain_origins(endpoint, stream, relay, reception, now);
+        if self.origins.is_feed_stalled() {
+            // No neighbour has anything to offer, and all of them will be needed again.
+            self.stalled_at = Some(now);
+            return;
+        }
+        let Reception { subscriptions, recovery, window, .. } = reception;
+        let (base, is_base_only) = (stream.get_base_layer(now), recovery.is_base_only());
+        let mut suppliers = relay.neighbours.list_suppliers(now, endpoint.get_connections());
+        suppliers.retain(|other| other.advertisement.budget_kbps > 0);
+        let standby_count = if is_base_only { STANDBY_COUNT / 2 } else { STANDBY_COUNT };
+        let urgency = match subscriptions.get_unmet_need() {
+            Some(_) if recovery.is_refused() => Urgency::None,
+            Some(need) if need.stripe == 0 => Urgency::Base,
+            None if suppliers.len() > standby_count => Urgency::None,
+            Some(_) | None => Urgency::Enhancement,
+        };
+        // An origin may know no relay that a viewer behind a symmetric NAT can reach.
+        let lacks_suppliers =
+            subscriptions.get_unmet_need().is_some() && suppliers.len() <= standby_count / 2;
+        let max_duration = recovery.get_max_origin_duration(now, base, stream.get_horizon());
+        if let Some(duration) = max_duration.or(lacks_suppliers.then(|| stream.get_horizon())) {
+            self.origins.limit_primary_duration(now, duration);
+        }
+        if !window.is_closed() && (!is_base_only || urgency != Urgency::None) {
+            let mut recent = suppliers.clone();
+            recent.retain(|other| !base.is_neighbour_suspect(other.silence));
+            let get_price =
+                |id| relay.neighbours.get_advertisement(id).map_or(0, |other| other.price);
+            if let Some(id) =
+                self.discovery.poll_query(now, urgency, self.origins.get_primary(), &recent)
+                && let Some(need) = subscriptions.select_query_need(get_price, random)
+            {
+                self.send_query(endpoint, now, id, (need.get_demand(), need.subtree_size), urgency);
+            }
+        }
+        self.select_standbys(endpoint, suppliers, standby_count);
+        if is_base_only {
+            self.close_unneeded_sessions(endpoint, reception, now, urgency);
+        }
+        let policy = if is_base_only { InboundPolicy::Refuse } else { InboundPolicy::Accept };
+        endpoint.set_inbound_policy(policy);
+        self.test_reachability(endpoint, now);
+    }
+
+    pub fn handle_connection_event<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        relay: &Relay,
+        now: Instant,
+        event: ConnectionEvent,
+    ) {
+        match event {
+            ConnectionEvent::Established { id, is_initiator } => {
+                let Some(contact) = endpoint.get_contact(id) else { return };
+                if endpoint.get_directory().classify_key(&contact.key) == PeerKind::Origin {
+                    self.send_initial_requests(endpoint, stream, relay, now, id);
+                } else if relay.neighbours.is_banned(&contact.key) {
+                    endpoint.close_connection(now, id);
+                } else {
+                    if !is_initiator {
+                        self.tester.record_inbound_session(now, contact.address);
+                    }
+                    relay.send_advertisement(endpoint, stream, now, id);
+                }
+            }
+            ConnectionEvent::Removed {
+                id,
+                key,
+                kind,
+                was_established,
+                is_refused,
+                retry_after,
+            } => {
+                self.standbys.retain(|standby| *standby != id);
+                if kind == PeerKind::Origin {
+                    self.origins.remove_origin(now, id, is_refused && retry_after.is_none());
+                    if let Some(retry_after) = retry_after {
+                        self.record_refusal(endpoint, key, now + retry_after);
+                    }
+                } else if !was_established
+                    && !is_refused
+                    && relay.neighbours.get_advertisement(id).is_some()
+                {
+                    self.tester.record_failed_connection();
+                }
+            }
+        }
+    }
+
+    fn select_standbys<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        mut suppliers: Vec<Supplier<'_>>,
+        count: usize,
+    ) {
+        suppliers
+            .retain(|other| endpoint.get_connections()[other.id].get_kind() == PeerKind::Viewer);
+        suppliers.sort_by_key(|other| std::cmp::Reverse(other.advertisement.budget_kbps));
+        self.standbys = suppliers.iter().take(count).map(|other| other.id).collect();
+    }
+
+    /// Closes the sessions to viewers that supply nothing. In a search, new ones get time to do so.
+    fn close_unneeded_sessions<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        reception: &Reception,
+        now: Instant,
+        urgency: Urgency,
+    ) {
+        let min_opened_at = if urgency == Urgency::None {
+            Instant::NEVER
+        } else {
+            now - ADVERTISEMENT_INTERVAL * 2
+        };
+        let sources = reception.list_sources();
+        endpoint.close_connections(now, |other| {
+            let id = other.get_id();
+            let is_needed = self.is_standby(id)
+                || reception.subscriptions.is_supplier(id)
+                || sources.contains(&id);
+            other.get_kind() == PeerKind::Viewer
+                && !is_needed
+                && other.get_opened_at() < min_opened_at
+        });
+    }
+
+    fn send_query<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        (demand, subtree_size): (Demand, u16),
+        urgency: Urgency,
+    ) {
+        let offer_count = self.discovery.record_query(now, id, urgency);
+        let query = Query {
+            demand,
+            subtree_size,
+            reachability: self.tester.get_reachability(now),
+            offer_count,
+        };
+        endpoint.send_message(now, id, &Message::Query(query));
+    }
+}

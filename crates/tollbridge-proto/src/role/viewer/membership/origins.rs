@@ -1,0 +1,155 @@
+//! Keeps a session with an origin that answers and has the feed.
+
+use super::Membership;
+use crate::allocation::value;
+use crate::connection::Endpoint;
+use crate::delivery::{RecoveryState, StreamState};
+use crate::membership::{Attempt, Urgency};
+use crate::parameters::BASE_SILENCE_TIMEOUT;
+use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
+use crate::role::viewer::reception::Reception;
+use crate::session::{ProbeAnswer, PublicKey, SessionId};
+use crate::wire::{Demand, Message};
+use crate::{Duration, Instant, Suite};
+
+impl Membership {
+    pub(super) fn maintain_origins<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        relay: &Relay,
+        reception: &Reception,
+        now: Instant,
+    ) {
+        let state = stream.get_base_layer(now).state;
+        // If an origin with the feed has no uplink for the viewer, frequent pings add nothing.
+        let is_shortage = reception.recovery.is_refused()
+            && self.origins.get_primary().is_some()
+            && !self.origins.is_feed_stalled();
+        // A queue in the viewer's own link still delivers packets; a partition may deliver none.
+        let is_receiving = endpoint.get_silence(now) <= HEARTBEAT_INTERVAL;
+        let is_isolated = !is_receiving && state != RecoveryState::Joining;
+        let is_base_silent = (is_isolated || state >= RecoveryState::Late) && !is_shortage;
+        // A viewer that nobody serves receives few packets, so its silence shows no partition.
+        if is_isolated && !is_shortage {
+            self.origins.suspect_primary();
+        }
+        let is_silence_long = endpoint.get_silence(now) > BASE_SILENCE_TIMEOUT;
+        self.origins.set_isolated(is_isolated && is_silence_long);
+        let primary = self.origins.get_primary().and_then(|id| endpoint.get_connections().get(id));
+        let timeout =
+            primary.map_or(Duration::from_secs(1), |origin| origin.get_round_trip().get_timeout());
+        let answer_lag = if is_receiving { endpoint.get_answer_lag(now) } else { Duration::ZERO };
+        if let Some(id) = self.origins.poll_ping(
+            now,
+            is_base_silent,
+            timeout + reception.get_queue_delay(endpoint).max(answer_lag),
+        ) {
+            send_ping(endpoint, stream, relay, now, id);
+        }
+        // Behind a full downlink, the primary origin's silence says nothing, and answers add to it.
+        if reception.window.is_closed() {
+            return;
+        }
+        let origin_count = endpoint.get_directory().get_origins().len();
+        for attempt in self.origins.poll_attempts(now, is_base_silent, origin_count) {
+            let (Attempt::Probe(index) | Attempt::Dial(index)) = attempt;
+            let origin = endpoint.get_directory().get_origins()[index];
+            let session = endpoint.find_connection(&origin.key);
+            match session.filter(|&id| self.is_working_session(endpoint, now, id)) {
+                Some(id) => self.send_initial_requests(endpoint, stream, relay, now, id),
+                None if attempt == Attempt::Dial(index) => {
+                    self.connect(endpoint, now, origin);
+                }
+                None => {
+                    self.tester.record_contact(now, origin.address);
+                    endpoint.probe_origin(now, origin);
+                }
+            }
+        }
+    }
+
+    /// Dials the origin that has answered a probe, if the viewer still needs one.
+    pub fn handle_probe_answer<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        ProbeAnswer { contact, retry_after, .. }: ProbeAnswer,
+    ) {
+        if let Some(retry_after) = retry_after {
+            return self.record_refusal(endpoint, contact.key, now + retry_after);
+        }
+        let session = endpoint.find_connection(&contact.key);
+        let is_dialled = |id| {
+            !endpoint.get_connections()[id].is_established()
+                && endpoint.get_contact(id) == Some(contact)
+        };
+        if session.is_some_and(|id| is_dialled(id) || self.is_working_session(endpoint, now, id))
+            || !self.origins.take_dial(now)
+        {
+            return;
+        }
+        // A key has one session at a time, and this one has not answered where the probe has.
+        if let Some(id) = session {
+            endpoint.remove_connection(id);
+        }
+        self.connect(endpoint, now, contact);
+    }
+
+    pub(super) fn record_refusal<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        key: PublicKey,
+        retry_at: Instant,
+    ) {
+        let origins = endpoint.get_directory().get_origins().iter().enumerate();
+        for (index, _) in origins.filter(|(_, origin)| origin.key == key) {
+            self.origins.record_refusal(index, retry_at);
+        }
+    }
+
+    /// Asks an origin for the clock, and while the base layer is silent, also for relays.
+    pub(super) fn send_initial_requests<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        relay: &Relay,
+        now: Instant,
+        id: SessionId,
+    ) {
+        send_ping(endpoint, stream, relay, now, id);
+        if stream.get_base_layer(now).state >= RecoveryState::Late
+            && self.discovery.take_origin_query(now, Urgency::Base)
+        {
+            let demand = Demand { stripe: 0, value: value::compute_value(0, 0.0, 1.0) };
+            self.send_query(endpoint, now, id, (demand, 1), Urgency::Base);
+        }
+    }
+
+    /// Returns whether to rely on the session `id` to an origin. One that has ended it cannot tell a
+    /// viewer whose address has changed since.
+    fn is_working_session<S: Suite>(
+        &self,
+        endpoint: &Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+    ) -> bool {
+        let connection = &endpoint.get_connections()[id];
+        let is_suspect = self.origins.get_primary().is_none()
+            && connection.get_silence(now) > BASE_SILENCE_TIMEOUT;
+        connection.is_established() && !is_suspect
+    }
+}
+
+fn send_ping<S: Suite>(
+    endpoint: &mut Endpoint<S>,
+    stream: &StreamState<S>,
+    relay: &Relay,
+    now: Instant,
+    id: SessionId,
+) {
+    endpoint.renew_lease(now, id);
+    endpoint.send_message(now, id, &Message::Ping { sent_at: now - Instant::ZERO });
+    endpoint.expect_answer(now, id);
+    relay.send_advertisement(endpoint, stream, now, id);
+}
