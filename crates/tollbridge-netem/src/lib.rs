@@ -5,6 +5,7 @@
 //! downlink and NAT. Nothing here opens a socket or reads a clock.
 
 mod address;
+pub mod chunk_sizes;
 mod driver;
 mod fault;
 pub mod generator;

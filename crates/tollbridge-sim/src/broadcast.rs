@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
+use tollbridge_netem::chunk_sizes::ChunkSizes;
 use tollbridge_netem::records::{LayerDigest, LayoutRow, PeerRole, PublishedRow, RunRecords};
 use tollbridge_netem::{Action, LinkId, LinkProfile, Scenario, SeedPurpose, derive_seed};
 use tollbridge_proto::audience::{AudienceSummary, LayerRateController};
@@ -73,6 +74,7 @@ impl Broadcast {
         };
         let keyframe_interval = Duration::from_secs_f64(scenario.keyframe_interval_s);
         let layout = Layout::new(scenario.layer_kbps)?;
+        let size_factors = scenario.chunk_sizes.as_ref().map(ChunkSizes::get_factors);
         Ok(Self {
             seed,
             mechanisms: options.mechanisms,
@@ -84,7 +86,8 @@ impl Broadcast {
             read_timing: options.read_timing,
             descriptor,
             signing_key,
-            source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor),
+            source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor)
+                .with_size_factors(size_factors.unwrap_or_default()),
             layout,
             epoch: None,
             rate_controller: options
@@ -116,6 +119,7 @@ impl Broadcast {
         &mut self,
         chunk: u32,
         audience: &AudienceSummary,
+        scenario: &Scenario,
         records: &mut RunRecords,
     ) {
         let now = Instant::ZERO + get_chunk_time(chunk);
@@ -124,9 +128,8 @@ impl Broadcast {
             && let Some(layout) = controller.propose_layout(now, audience)
         {
             self.layout = layout;
-            records
-                .layouts
-                .push(LayoutRow::new(chunk, layout.get_cumulative_kbps().map(f64::from)));
+            let layer_kbps = scenario.compute_published_kbps(layout.get_cumulative_kbps());
+            records.layouts.push(LayoutRow::new(chunk, layer_kbps));
         }
     }
 

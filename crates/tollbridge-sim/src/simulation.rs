@@ -59,7 +59,7 @@ pub enum SimulationError {
     #[error("layer_kbps: {0}")]
     Layout(#[from] LayoutError),
     /// A chunk exceeds the size limit of the stream format.
-    #[error("layer_kbps and keyframe_factor: {0}")]
+    #[error("layer_kbps with keyframe_factor or chunk_sizes: {0}")]
     Chunk(#[from] ChunkError),
     /// An event found no peer to act on.
     #[error(transparent)]
@@ -253,7 +253,12 @@ impl<P: SimulatedPeer> Simulation<P> {
         let first_chunk = std::mem::replace(&mut self.first_unsigned_chunk, self.next_chunk);
         for chunk in first_chunk..self.next_chunk {
             if let Some(status) = self.get_status(LinkId::PUBLISHER) {
-                self.broadcast.adapt_layer_rates(chunk, &status.audience, &mut self.records);
+                self.broadcast.adapt_layer_rates(
+                    chunk,
+                    &status.audience,
+                    &self.scenario,
+                    &mut self.records,
+                );
             }
             let is_last = is_ending && chunk + 1 == self.next_chunk;
             let segments =

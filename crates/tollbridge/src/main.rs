@@ -7,6 +7,7 @@ mod node_options;
 mod output;
 mod state_directory;
 mod stream_files;
+mod video_options;
 
 use std::process::ExitCode;
 

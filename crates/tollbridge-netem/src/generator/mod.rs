@@ -41,6 +41,7 @@ pub fn generate_scenario(seed: u32, variants: Variants) -> Scenario {
         layer_kbps: draw_layer_rates(&mut random),
         keyframe_interval_s: random.choose_item([1.0, 2.0]),
         keyframe_factor: round_decimals(random.draw_uniform([1.3, 3.0]), 1),
+        chunk_sizes: None,
         playout_delay_ms: PLAYOUT_DELAY_MS,
         core_delay_ms: [2.0, random.draw_integer(10..=30).into()].into(),
         origins: ORIGINS,

@@ -21,7 +21,7 @@ pub struct RunInfo {
     pub playout_delay_ms: u32,
     /// Time between two keyframe chunks.
     pub keyframe_interval_s: f64,
-    /// Cumulative payload rates, at the start of the run.
+    /// Cumulative published payload rates, at the start of the run.
     pub layer_kbps: [f64; LAYER_COUNT],
     /// The scenario's name.
     #[serde(default)]

@@ -5,6 +5,7 @@ mod delay_episode;
 mod event;
 mod run_info;
 mod serialization;
+mod stream;
 mod validation;
 
 use std::fs::File;
@@ -14,7 +15,9 @@ use std::path::{Path, PathBuf};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use tollbridge_proto::session::MAX_WORKER_COUNT;
-use tollbridge_proto::{CHUNK_DURATION, Instant, LAYER_COUNT};
+use tollbridge_proto::{Instant, LAYER_COUNT};
+
+use crate::chunk_sizes::ChunkSizes;
 
 pub use class::{LinkClass, NatShares, Range};
 pub use delay_episode::{DelayEpisode, EpisodeScope};
@@ -54,6 +57,8 @@ pub struct Scenario {
     /// Size of a keyframe chunk over the mean chunk size.
     #[serde(default = "get_one")]
     pub keyframe_factor: f64,
+    /// Recorded chunk sizes, in place of `keyframe_factor`.
+    pub chunk_sizes: Option<ChunkSizes>,
     /// Time from the publication of a chunk to its playout. The protocol under test defines its
     /// range, so it is validated here only as a time.
     #[serde(default = "get_default_playout_delay_ms")]
@@ -162,6 +167,7 @@ impl Scenario {
             toml::Deserializer::parse(text).map_err(|error| convert_error("", &error))?;
         let mut scenario: Self = serde_path_to_error::deserialize(document)
             .map_err(|error| convert_error(&format_key_prefix(error.path()), error.inner()))?;
+        scenario.load_chunk_sizes(directory)?;
         scenario.validate_values()?;
         for (index, class) in scenario.classes.iter_mut().enumerate() {
             class.traces.iter_mut().try_for_each(|pair| pair.load_traces(directory)).map_err(
@@ -216,11 +222,6 @@ impl Scenario {
         crate::convert_seconds(self.duration_s)
     }
 
-    /// Returns the number of chunks from one keyframe to the next.
-    pub fn get_keyframe_chunk_count(&self) -> u32 {
-        (self.keyframe_interval_s / CHUNK_DURATION.as_secs_f64()).round() as u32
-    }
-
     /// Checks every value. Call it after changing a field.
     pub fn validate_values(&self) -> Result<(), KeyError> {
         check_between("duration_s", self.duration_s, MIN_SECONDS, MAX_SECONDS)?;
@@ -249,24 +250,6 @@ impl Scenario {
         });
         check_unit_sum("event.fraction of the join events", join_fractions)
     }
-
-    fn validate_stream(&self) -> Result<(), KeyError> {
-        let rates = self.layer_kbps;
-        check_condition("layer_kbps", rates[0] > 0 && rates.is_sorted_by(|a, b| a < b), || {
-            format!("must be positive and increasing, but is {rates:?}")
-        })?;
-        let chunk_s = CHUNK_DURATION.as_secs_f64();
-        let interval_s = self.keyframe_interval_s;
-        check_between("keyframe_interval_s", interval_s, chunk_s, 60.0)?;
-        let chunk_count = f64::from(self.get_keyframe_chunk_count());
-        let is_multiple = (chunk_count * chunk_s - interval_s).abs() < 1e-6;
-        check_condition("keyframe_interval_s", is_multiple, || {
-            format!("must be a multiple of {chunk_s}, but is {interval_s}")
-        })?;
-        // Beyond this factor, the keyframe alone exceeds the bytes of its whole interval.
-        check_between("keyframe_factor", self.keyframe_factor, 0.01, chunk_count)?;
-        check_between("playout_delay_ms", self.playout_delay_ms as f64, 0.0, MAX_SECONDS * 1e3)
-    }
 }
 
 pub(crate) fn read_bounded_text(path: &Path) -> io::Result<String> {
@@ -282,7 +265,7 @@ fn format_key_prefix(path: &serde_path_to_error::Path) -> String {
 }
 
 /// `toml` would ignore the surplus elements of a fixed-size array.
-fn deserialize_rates<'de, D: Deserializer<'de>>(
+pub(crate) fn deserialize_rates<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<[u32; LAYER_COUNT], D::Error> {
     let rates = Vec::deserialize(deserializer)?;

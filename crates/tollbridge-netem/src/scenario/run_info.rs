@@ -14,7 +14,7 @@ impl Scenario {
             chunk_ms: CHUNK_DURATION.as_millis() as u32,
             playout_delay_ms: self.playout_delay_ms as u32,
             keyframe_interval_s: self.keyframe_interval_s,
-            layer_kbps: self.layer_kbps.map(f64::from),
+            layer_kbps: self.compute_published_kbps(self.layer_kbps),
             scenario: self.name.clone(),
             seed: self.seed,
             viewer_count: self.viewers,

@@ -31,4 +31,4 @@ pub use segment::{
 };
 pub use signing::{ChunkError, get_max_layer_bytes, sign_chunk};
 pub use store::{InsertOutcome, MAX_WINDOW_CHUNK_COUNT, SegmentStore};
-pub use synthetic::SyntheticSource;
+pub use synthetic::{SizeFactors, SyntheticSource};

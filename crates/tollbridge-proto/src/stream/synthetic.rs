@@ -12,18 +12,23 @@ use crate::{CHUNK_DURATION, Duration, LAYER_COUNT};
 /// The fixed-point representation of a keyframe factor of 1.
 const UNIT_FACTOR: u64 = 1 << 16;
 
+/// For consecutive chunks, the size of each layer's payload over its nominal size.
+pub type SizeFactors = Arc<[[f64; LAYER_COUNT]]>;
+
 /// Generates any chunk of a stream from a seed, its chunk number and its layout.
 ///
 /// Every keyframe interval starts with a keyframe chunk, at which all layers have a switch point.
 /// Sizes are differences of a rounded running total, so the mean rate is exact at any
 /// [`PAYLOAD_SCALE`](StreamCrypto::PAYLOAD_SCALE).
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub struct SyntheticSource<S> {
     seed: u64,
     /// Number of chunks from one keyframe to the next.
     keyframe_period: u32,
     /// Size of a keyframe chunk over the mean size, times [`UNIT_FACTOR`].
     keyframe_factor: u64,
+    /// Unless it is empty, it replaces `keyframe_factor`.
+    size_factors: SizeFactors,
     suite: PhantomData<fn() -> S>,
 }
 
@@ -37,7 +42,19 @@ impl<S: StreamCrypto> SyntheticSource<S> {
         let keyframe_period = (chunk_count.round_ties_even() as u32).max(1);
         let factor = keyframe_factor.clamp(0.0, keyframe_period.into());
         let keyframe_factor = (factor * UNIT_FACTOR as f64).round() as u64;
-        Self { seed, keyframe_period, keyframe_factor, suite: PhantomData }
+        Self {
+            seed,
+            keyframe_period,
+            keyframe_factor,
+            size_factors: Arc::default(),
+            suite: PhantomData,
+        }
+    }
+
+    /// Returns this source with sizes that repeat `size_factors` from chunk 0, if there are any.
+    /// Each size is rounded by itself.
+    pub fn with_size_factors(self, size_factors: SizeFactors) -> Self {
+        Self { size_factors, ..self }
     }
 
     /// Returns whether `chunk` is a keyframe chunk.
@@ -60,6 +77,10 @@ impl<S: StreamCrypto> SyntheticSource<S> {
     /// Returns the stored size of the payload of `layer` in `chunk`.
     pub fn get_payload_bytes(&self, chunk: u32, layout: &Layout, layer: usize) -> usize {
         let mean_bytes = layout.get_layer_rate(layer).get_transfer_bytes(CHUNK_DURATION);
+        if let Some(index) = (chunk as usize).checked_rem(self.size_factors.len()) {
+            let payload_bytes = mean_bytes as f64 * self.size_factors[index][layer];
+            return (payload_bytes / S::PAYLOAD_SCALE as f64).round() as usize;
+        }
         let chunk = u64::from(chunk);
         (self.sum_bytes_before(chunk + 1, mean_bytes) - self.sum_bytes_before(chunk, mean_bytes))
             as usize

@@ -2,13 +2,14 @@
 
 use std::ffi::OsString;
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tollbridge_netem::chunk_sizes::ChunkSizes;
 use tollbridge_netem::{Host, LinkId, Placement, Scenario};
 use tollbridge_node::{read_clock, read_unix_time};
-use tollbridge_proto::stream::{Layout, SyntheticSource};
-use tollbridge_proto::{Duration, Instant, LAYER_COUNT, StandardSuite};
+use tollbridge_proto::stream::{Layout, SyntheticSource, get_chunk_at};
+use tollbridge_proto::{CHUNK_DURATION, Duration, Instant, LAYER_COUNT, StandardSuite};
 
 use super::SwarmError;
 use crate::emulator::{HostDirectory, SharedMemory};
@@ -143,6 +144,8 @@ pub struct StreamSettings {
     pub layer_kbps: [u32; LAYER_COUNT],
     pub keyframe_interval: Duration,
     pub keyframe_factor: f64,
+    /// A peer process receives only the source, and must load the recording.
+    pub chunk_sizes: Option<ChunkSizes>,
 }
 
 impl StreamSettings {
@@ -154,6 +157,7 @@ impl StreamSettings {
             layer_kbps: scenario.layer_kbps,
             keyframe_interval: Duration::from_secs_f64(scenario.keyframe_interval_s),
             keyframe_factor: scenario.keyframe_factor,
+            chunk_sizes: scenario.chunk_sizes.clone(),
         }
     }
 
@@ -161,7 +165,15 @@ impl StreamSettings {
         Ok(Layout::new(self.layer_kbps)?)
     }
 
+    pub fn load_chunk_sizes(&mut self) -> Result<(), SwarmError> {
+        let Some(sizes) = &mut self.chunk_sizes else { return Ok(()) };
+        let chunk_count = get_chunk_at(self.keyframe_interval + CHUNK_DURATION / 2);
+        sizes.load_recording(Path::new(""), chunk_count).map_err(SwarmError::InvalidSettings)
+    }
+
     pub fn build_source(&self) -> SyntheticSource<StandardSuite> {
+        let size_factors = self.chunk_sizes.as_ref().map(ChunkSizes::get_factors);
         SyntheticSource::new(self.seed, self.keyframe_interval, self.keyframe_factor)
+            .with_size_factors(size_factors.unwrap_or_default())
     }
 }

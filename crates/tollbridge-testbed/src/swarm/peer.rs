@@ -137,7 +137,8 @@ fn run_publisher(
     specification: &PeerSpecification,
     socket: EmulatedSocket,
 ) -> Result<(), SwarmError> {
-    let stream = &specification.stream;
+    let stream = &mut specification.stream.clone();
+    stream.load_chunk_sizes()?;
     let first_chunk_at = Instant::from_micros(specification.start_micros);
     let schedule = Schedule { first_chunk: 0, first_chunk_at };
     let layout = stream.build_layout()?;

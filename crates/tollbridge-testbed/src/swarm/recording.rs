@@ -5,11 +5,11 @@ use std::fmt;
 
 use procfs::{CpuTime, CurrentSI, KernelStats};
 use sha2::{Digest, Sha256};
-use tollbridge_netem::LinkId;
 use tollbridge_netem::records::{
     HostRow, LayerDigest, LayoutRow, OriginLoadRow, PeerRole, PeerState, PlayerRecorder,
     ProcessUsage, PublishedRow, RunRecords, Runner, StatusSampler, TimelineRow, TrafficRow,
 };
+use tollbridge_netem::{LinkId, Scenario};
 use tollbridge_proto::stream::{Layout, get_chunk_at};
 use tollbridge_proto::{Duration, Instant, LAYER_COUNT};
 
@@ -62,6 +62,7 @@ struct PeerRecording {
 #[derive(Debug)]
 pub struct Recording {
     records: RunRecords,
+    scenario: Scenario,
     stream: StreamSettings,
     /// Each layout by its first chunk. Only the publisher's host learns of those after chunk 0.
     layouts: BTreeMap<u32, Layout>,
@@ -86,6 +87,7 @@ impl Recording {
         Ok(Self {
             records: RunRecords::new(run),
             layouts: BTreeMap::from([(0, stream.build_layout()?)]),
+            scenario: config.scenario.clone(),
             stream,
             host_index: config.hosts.own_index,
             runs_publisher: publisher_host_index == config.hosts.own_index,
@@ -103,7 +105,7 @@ impl Recording {
             Observation::Action(action) => self.record_change(action.row),
             Observation::LayoutChange { first_chunk, layout } => {
                 self.layouts.insert(first_chunk, layout);
-                let layer_kbps = layout.get_cumulative_kbps().map(f64::from);
+                let layer_kbps = self.scenario.compute_published_kbps(layout.get_cumulative_kbps());
                 self.records.layouts.push(LayoutRow::new(first_chunk, layer_kbps));
             }
             Observation::Output { peer, time, output } => {

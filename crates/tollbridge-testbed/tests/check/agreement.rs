@@ -7,6 +7,7 @@ use std::process::Command;
 use fastrand::Rng;
 use serde_json::{Value, json};
 use tollbridge_netem::Scenario;
+use tollbridge_netem::generator::{Variants, generate_scenario};
 use tollbridge_netem::records::{
     HostStallRow, NatKind, PeerState, RunInfo, RunRecords, TimelineRow, TrafficRow,
 };
@@ -148,6 +149,22 @@ fn metrics_equal_the_reference_on_a_simulation() {
     let simulation = Simulation::new(&scenario, Options::default()).unwrap();
     simulation.run_to_end().unwrap().write(directory.path()).unwrap();
     assert!(assert_agreement(directory.path()).steady_efficiency.is_some());
+}
+
+#[test]
+fn metrics_equal_the_reference_with_real_links_and_recorded_sizes() {
+    let mut scenario =
+        generate_scenario(1, Variants { has_real_links: true, ..Variants::default() });
+    scenario.rescale_viewers(30).unwrap();
+    scenario.set_chunk_sizes("builtin".into()).unwrap();
+    let simulation = Simulation::new(&scenario, Options::default()).unwrap();
+    let mut records = simulation.run_to_end().unwrap();
+    assert!(records.timeline.iter().any(|row| row.uplink_kbps < 50.0), "an uplink has an outage");
+    assert_ne!(records.run.layer_kbps, scenario.layer_kbps.map(f64::from));
+    let directory = tempfile::tempdir().unwrap();
+    records.write(directory.path()).unwrap();
+    assert!(assert_agreement(directory.path()).steady_efficiency.is_some());
+    assert_eq!(check_run(&records).unwrap().promises[&1], Some(true));
 }
 
 #[test]

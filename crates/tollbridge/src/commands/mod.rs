@@ -12,6 +12,8 @@ mod generate_trace;
 mod keygen;
 mod origin;
 mod publish;
+#[cfg(feature = "encoder")]
+mod record_sizes;
 mod report;
 mod search;
 mod simulate;
@@ -38,6 +40,8 @@ pub enum Command {
     Simulate(simulate::Arguments),
     Generate(generate::Arguments),
     GenerateTrace(generate_trace::Arguments),
+    #[cfg(feature = "encoder")]
+    RecordSizes(record_sizes::Arguments),
     Evaluate(evaluate::Arguments),
     Search(search::Arguments),
     Check(check::Arguments),
@@ -62,6 +66,8 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Completions(arguments) => completions::run_command(arguments),
         Command::Generate(arguments) => generate::run_command(arguments),
         Command::GenerateTrace(arguments) => generate_trace::run_command(arguments),
+        #[cfg(feature = "encoder")]
+        Command::RecordSizes(arguments) => record_sizes::run_command(arguments),
         Command::Evaluate(arguments) => evaluate::run_command(arguments),
         Command::Search(arguments) => search::run_command(arguments),
         Command::Simulate(arguments) => simulate::run_command(arguments),

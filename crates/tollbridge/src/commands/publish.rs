@@ -3,20 +3,21 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::bail;
 use clap::builder::BoolishValueParser;
 use tollbridge_node::files::PublisherState;
 use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
 use tollbridge_node::{OriginResolver, read_clock, read_unix_time};
 use tollbridge_proto::session::SecretKey;
-use tollbridge_proto::stream::{Layout, SigningKey, SyntheticSource, get_chunk_time};
-use tollbridge_proto::{DEFAULT_PRIORITY, LAYER_COUNT, Mechanisms, PeerConfig, Role, ViewerLimits};
+use tollbridge_proto::stream::{SigningKey, SyntheticSource, get_chunk_time};
+use tollbridge_proto::{DEFAULT_PRIORITY, Mechanisms, PeerConfig, Role, ViewerLimits};
 
 use crate::node_options::NodeOptions;
 use crate::stream_files::{
     FEED_KEY_FILE, SIGNING_KEY_FILE, STATE_FILE, derive_session_key, derive_verifying_key,
     locate_file, read_matching_key,
 };
+use crate::video_options::{StreamOptions, VideoOptions};
 
 const SYNTHETIC_SOURCE: &str = "synthetic";
 /// The values of `--source` that are not paths or URLs.
@@ -53,20 +54,13 @@ pub struct Arguments {
     /// descriptor, if it exists]
     #[arg(long, env = "TOLLBRIDGE_STATE", value_name = "FILE")]
     state: Option<PathBuf>,
-    /// The cumulative payload rates of the five layers
-    #[arg(long, env = "TOLLBRIDGE_LAYER_KBPS", default_value = "300,700,1400,2600,4500")]
-    #[arg(value_name = "A,B,C,D,E", value_parser = parse_layout)]
-    layer_kbps: Layout,
+    #[command(flatten)]
+    format: StreamOptions,
     /// Whether the three middle rates follow the audience [default: true, but false for
     /// `synthetic`]
     #[arg(long, env = "TOLLBRIDGE_ADAPT_RATES", value_name = "BOOL")]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     adapt_rates: Option<bool>,
-    /// The time between keyframes, a multiple of 200
-    #[arg(env = "TOLLBRIDGE_KEYFRAME_INTERVAL_MS", default_value = "1000")]
-    #[arg(id = "keyframe_interval_ms", long = "keyframe-interval-ms", value_name = "MS")]
-    #[arg(value_parser = parse_keyframe_interval)]
-    keyframe_interval_chunks: u32,
     /// End the broadcast after this time, such as 2h
     #[arg(long, env = "TOLLBRIDGE_DURATION")]
     duration: Option<humantime::Duration>,
@@ -79,26 +73,6 @@ pub struct Arguments {
     seed: u64,
     #[command(flatten)]
     video: VideoOptions,
-}
-
-#[derive(Debug, clap::Args)]
-#[command(next_help_heading = "Video")]
-struct VideoOptions {
-    /// A file that holds the SRT passphrase or the RTMP stream key
-    #[arg(long, env = "TOLLBRIDGE_INGEST_SECRET_FILE", value_name = "FILE")]
-    ingest_secret_file: Option<PathBuf>,
-    /// The MPEG-TS program to play [default: the first with video]
-    #[arg(long, env = "TOLLBRIDGE_PROGRAM", value_name = "NUMBER")]
-    program: Option<std::num::NonZeroU16>,
-    /// Repeat a video file, instead of ending the broadcast with it
-    #[arg(long, env = "TOLLBRIDGE_LOOP_FILE", value_parser = BoolishValueParser::new())]
-    loop_file: bool,
-    /// The picture height of the top layer at most [default: what the CPU can encode]
-    #[arg(long, env = "TOLLBRIDGE_MAX_HEIGHT", value_name = "PIXELS")]
-    max_height: Option<u32>,
-    /// The number of cores to encode on at most
-    #[arg(long, env = "TOLLBRIDGE_MAX_CORES", value_name = "COUNT")]
-    max_cores: Option<std::num::NonZeroUsize>,
 }
 
 /// Publishes until the broadcast ends or the publisher is drained.
@@ -137,7 +111,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let publisher = Publisher {
         signing_key: SigningKey(signing_key),
         schedule,
-        layout: arguments.layer_kbps,
+        layout: arguments.format.layer_kbps,
         adapts_layer_rates: arguments.adapt_rates.unwrap_or(arguments.source != SYNTHETIC_SOURCE),
         duration: arguments.duration.map(|duration| (*duration).into()),
     };
@@ -152,9 +126,9 @@ fn start_source(arguments: &Arguments, schedule: Schedule) -> anyhow::Result<Box
     if arguments.source != SYNTHETIC_SOURCE {
         return start_video_source(arguments, schedule);
     }
-    let keyframe_interval = get_chunk_time(arguments.keyframe_interval_chunks);
+    let keyframe_interval = get_chunk_time(arguments.format.keyframe_interval_chunks);
     let source = SyntheticSource::new(arguments.seed, keyframe_interval, 1.0);
-    Ok(Box::new(PacedSyntheticSource::new(source, arguments.layer_kbps, schedule)))
+    Ok(Box::new(PacedSyntheticSource::new(source, arguments.format.layer_kbps, schedule)))
 }
 
 #[cfg(feature = "encoder")]
@@ -162,40 +136,11 @@ fn start_video_source(
     arguments: &Arguments,
     schedule: Schedule,
 ) -> anyhow::Result<Box<dyn ChunkSource>> {
-    use tollbridge_media::encoder::{EncoderConfig, Secret};
-    use tollbridge_node::files::read_text_file;
-
-    let video = &arguments.video;
-    let secret = video.ingest_secret_file.as_deref().map(read_text_file).transpose()?;
-    let config = EncoderConfig {
-        secret: secret.map(|text| Secret::new(text.trim().into())),
-        program: video.program.map(u16::from),
-        loop_file: video.loop_file,
-        max_height: video.max_height,
-        max_cores: video.max_cores.map(usize::from),
-        layer_kbps: arguments.layer_kbps.get_cumulative_kbps(),
-        keyframe_interval_chunks: arguments.keyframe_interval_chunks,
-        ..EncoderConfig::new(arguments.source.parse().context("--source")?)
-    };
+    let config = arguments.video.build_config(&arguments.source, &arguments.format)?;
     Ok(Box::new(tollbridge_node::publisher::start_encoder(config, schedule)?))
 }
 
 #[cfg(not(feature = "encoder"))]
 fn start_video_source(_: &Arguments, _: Schedule) -> anyhow::Result<Box<dyn ChunkSource>> {
     bail!("--source: this build lacks the `encoder` feature, so it has only `synthetic`")
-}
-
-fn parse_layout(text: &str) -> anyhow::Result<Layout> {
-    let rates = text.split(',').map(|rate| rate.trim().parse()).collect::<Result<Vec<u32>, _>>();
-    let rates = (rates.context("expected whole numbers of kbit/s")?.try_into())
-        .map_err(|rates: Vec<_>| anyhow!("expected {LAYER_COUNT} rates, found {}", rates.len()))?;
-    Ok(Layout::new(rates)?)
-}
-
-/// Returns the interval as a number of chunks.
-fn parse_keyframe_interval(text: &str) -> Result<u32, &'static str> {
-    (text.parse::<u32>().ok())
-        .filter(|ms| (200..=2000).contains(ms) && ms.is_multiple_of(200))
-        .map(|ms| ms / 200)
-        .ok_or("expected a multiple of 200, from 200 to 2000")
 }

@@ -61,6 +61,10 @@ pub struct ScenarioOverrides {
     /// Replace the scenario's playout delay
     #[arg(long, value_name = "N")]
     playout_delay_ms: Option<u64>,
+    /// Replay the chunk sizes of real video: `builtin`, or a file from `record-sizes`, whose
+    /// keyframe interval replaces the scenario's
+    #[arg(long, value_name = "SOURCE")]
+    chunk_sizes: Option<PathBuf>,
 }
 
 impl ScenarioArguments {
@@ -78,6 +82,9 @@ impl ScenarioOverrides {
         scenario.playout_delay_ms = self.playout_delay_ms.unwrap_or(scenario.playout_delay_ms);
         Descriptor::validate_playout_delay(scenario.playout_delay_ms)
             .context("invalid --playout-delay-ms")?;
+        if let Some(source) = &self.chunk_sizes {
+            scenario.set_chunk_sizes(source.clone()).context("invalid --chunk-sizes")?;
+        }
         let result = match self.viewers {
             Some(count) if self.no_origin_floor => scenario.rescale_without_origin_floor(count),
             Some(count) => scenario.rescale_viewers(count),

@@ -16,10 +16,11 @@ pub struct Column {
     select_worse: fn(f64, f64) -> f64,
 }
 
-pub const COLUMNS: [Column; 16] = [
+pub const COLUMNS: [Column; 17] = [
     Column::new("quality_efficiency", "quality", 4, f64::min),
     Column::new("steady_efficiency", "steady", 4, f64::min),
     Column::new("mean_fair_kbps", "fair", 0, f64::min),
+    Column::new("mean_played_kbps", "played", 0, f64::min),
     Column::new("base_gap_violation_count", "p3", 0, f64::max),
     Column::new("steady_violator_count", "p4", 0, f64::max),
     Column::new("base_skip_ratio", "skips", 6, f64::max),
