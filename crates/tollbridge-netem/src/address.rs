@@ -16,8 +16,24 @@ const FIRST_OCTETS: std::ops::Range<u8> = 11..100;
 pub struct LinkId(pub u32);
 
 impl LinkId {
-    /// The publisher's link. All other links have lower numbers.
+    /// The publisher's link. The links of origins and viewers have lower numbers.
     pub const PUBLISHER: Self = Self(1 << 23);
+    /// The link of the publisher that stands by for a `crash_publisher` event.
+    pub const STANDBY: Self = Self(Self::PUBLISHER.0 + 1);
+    /// Number of links of publishers.
+    pub const PUBLISHER_COUNT: u32 = 2;
+
+    /// Returns 0 for the publisher's link, 1 for the standby's, and `None` for any other.
+    #[inline]
+    pub fn get_publisher_index(self) -> Option<u32> {
+        Some(self.0.wrapping_sub(Self::PUBLISHER.0)).filter(|&index| index < Self::PUBLISHER_COUNT)
+    }
+
+    /// Returns whether this is the link of the publisher or of the standby.
+    #[inline]
+    pub fn is_publisher(self) -> bool {
+        self.get_publisher_index().is_some()
+    }
 
     /// Returns the link's public address after `rebind_count` rebinds.
     ///

@@ -15,6 +15,7 @@ mod placement;
 mod plan;
 pub mod records;
 pub mod scenario;
+mod takeover;
 pub mod trace;
 
 pub use address::{LinkId, PEER_PORT};
@@ -27,3 +28,4 @@ pub use nat::{MAPPING_TIMEOUT, Nat};
 pub use placement::Placement;
 pub use plan::{CoreNetwork, LinkProfile, SeedPurpose, TraceChoice, derive_seed};
 pub use scenario::Scenario;
+pub use takeover::{TakeoverPlan, TakeoverStep};

@@ -29,7 +29,7 @@ impl Placement {
         self.host_count - self.origin_host_count
     }
 
-    /// Returns the index of the host that runs `link`. The publisher runs on the last host.
+    /// Returns the index of the host that runs `link`. The publishers run on the last host.
     pub fn get_host_index(&self, link: LinkId) -> u32 {
         self.locate_link(link).0
     }
@@ -47,16 +47,17 @@ impl Placement {
 
     fn locate_link(&self, link: LinkId) -> (u32, u32) {
         let (number, viewer_host_count) = (link.0, self.get_viewer_host_count());
-        if link == LinkId::PUBLISHER {
-            (self.host_count - 1, 0)
+        let offset = LinkId::PUBLISHER_COUNT;
+        if let Some(index) = link.get_publisher_index() {
+            (self.host_count - 1, index)
         } else if number < self.origin_count && self.origin_host_count > 0 {
             let count = self.origin_host_count;
-            (viewer_host_count + number % count, 1 + number / count)
+            (viewer_host_count + number % count, offset + number / count)
         } else if let Some(spare_index) = number.checked_sub(self.first_spare_number) {
             let used_count = self.first_spare_number.div_ceil(viewer_host_count);
-            (number % self.host_count, 1 + used_count + spare_index / self.host_count)
+            (number % self.host_count, offset + used_count + spare_index / self.host_count)
         } else {
-            (number % viewer_host_count, 1 + number / viewer_host_count)
+            (number % viewer_host_count, offset + number / viewer_host_count)
         }
     }
 }
@@ -77,7 +78,8 @@ mod tests {
         scenario.rescale_viewers(500).unwrap();
         let (host_count, origin_host_count) = (7, 3);
         let placement = Placement::new(&scenario, host_count, origin_host_count);
-        let (mut peers, mut links) = (BTreeSet::new(), BTreeSet::from([LinkId::PUBLISHER]));
+        let (mut peers, mut links) =
+            (BTreeSet::new(), BTreeSet::from([LinkId::PUBLISHER, LinkId::STANDBY]));
         for index in 0..host_count {
             let host = Host { index, count: host_count };
             let mut driver = Driver::with_origin_hosts(&scenario, host, origin_host_count);
@@ -89,7 +91,7 @@ mod tests {
                 links.insert(action.state.link);
             }
         }
-        assert!(links.len() > 511, "churn adds links");
+        assert!(links.len() > 512, "churn adds links");
         let locations: BTreeSet<_> =
             links.iter().map(|&link| placement.locate_link(link)).collect();
         assert_eq!(locations.len(), links.len());

@@ -67,7 +67,7 @@ impl LinkProfile {
     /// Returns the profile of `link`. The first [`count`](crate::scenario::Origins::count) links
     /// belong to the origins.
     pub fn derive_for_link(scenario: &Scenario, link: LinkId) -> Self {
-        if link == LinkId::PUBLISHER {
+        if link.is_publisher() {
             return Self::build_server(UNLIMITED_RATE);
         }
         if link.0 < scenario.origins.count {
@@ -140,7 +140,7 @@ pub struct TraceChoice<'a> {
 impl<'a> TraceChoice<'a> {
     /// Returns the choice of `link`, if its class has traces.
     pub fn derive_for_link(scenario: &'a Scenario, link: LinkId) -> Option<Self> {
-        if link == LinkId::PUBLISHER || link.0 < scenario.origins.count {
+        if link.is_publisher() || link.0 < scenario.origins.count {
             return None;
         }
         let mut rng = Rng::with_seed(derive_seed(scenario.seed, SeedPurpose::Trace, link.0.into()));

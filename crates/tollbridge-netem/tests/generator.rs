@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tollbridge_netem::generator::{Variants, generate_scenario};
-use tollbridge_netem::records::{PeerRole, convert_to_payload_kbps};
-use tollbridge_netem::scenario::{Amount, EventKind, LinkClass, Operation};
+use tollbridge_netem::records::{PeerRole, Runner, convert_to_payload_kbps};
+use tollbridge_netem::scenario::{Amount, Event, EventKind, LinkClass, Operation};
 use tollbridge_netem::{Driver, Host, LinkProfile, Scenario, convert_seconds};
 use tollbridge_proto::Instant;
 
@@ -16,12 +16,14 @@ const STANDARD: Variants = Variants {
     has_misbehaving_peers: false,
     has_near_base_scarcity: false,
     has_real_links: false,
+    has_match_faults: false,
 };
 const ALL_VARIANTS: Variants = Variants {
     has_distant_viewers: true,
     has_misbehaving_peers: true,
     has_near_base_scarcity: true,
     has_real_links: false,
+    has_match_faults: false,
 };
 
 fn generate_samples(variants: Variants) -> Vec<Scenario> {
@@ -172,4 +174,21 @@ fn near_base_variant_leaves_between_one_and_three_base_layers_per_viewer() {
         let ratio = supplies.sum::<f64>() / viewer_count as f64 / 300.0;
         assert!((1.35..2.7).contains(&ratio), "seed {seed}: supply is {ratio} base layers");
     }
+}
+
+#[test]
+fn match_variant_keeps_the_audience_and_has_each_fault_before_the_steady_period() {
+    let variants = Variants { has_real_links: true, ..STANDARD };
+    let mut scenario = generate_scenario(16, Variants { has_match_faults: true, ..variants });
+    assert_eq!(scenario.classes, generate_scenario(16, variants).classes);
+    let shipped = Scenario::parse_text(include_str!("../../../scenarios/match.toml")).unwrap();
+    assert_eq!((&shipped.classes, &shipped.events), (&scenario.classes, &scenario.events));
+    let run = scenario.build_run_info(Runner::Simulator, 1);
+    let actions: Vec<_> = run.events.iter().map(|event| event.action.as_str()).collect();
+    let expected = "join churn join crash crash_host partition crash crash_publisher steady \
+                    cross_traffic cross_traffic";
+    assert_eq!(actions.join(" "), expected);
+
+    scenario.events.push(Event { at_s: 95.0, kind: EventKind::CrashPublisher });
+    assert!(scenario.validate_values().unwrap_err().to_string().contains("occurs 2 times"));
 }

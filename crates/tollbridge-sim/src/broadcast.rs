@@ -127,10 +127,23 @@ impl Broadcast {
             && let Some(controller) = &mut self.rate_controller
             && let Some(layout) = controller.propose_layout(now, audience)
         {
-            self.layout = layout;
-            let layer_kbps = scenario.compute_published_kbps(layout.get_cumulative_kbps());
-            records.layouts.push(LayoutRow::new(chunk, layer_kbps));
+            self.set_layout(chunk, layout, scenario, records);
         }
+    }
+
+    /// Returns to the scenario's rates from `chunk` on, as a standby does.
+    pub fn reset_layer_rates(
+        &mut self,
+        chunk: u32,
+        scenario: &Scenario,
+        records: &mut RunRecords,
+    ) -> Result<(), SimulationError> {
+        if let Some(controller) = &mut self.rate_controller {
+            let layout = Layout::new(scenario.layer_kbps)?;
+            *controller = LayerRateController::new(layout, Instant::ZERO + get_chunk_time(chunk));
+            self.set_layout(chunk, layout, scenario, records);
+        }
+        Ok(())
     }
 
     /// Generates and signs `chunk`, and records what was published. The first chunk of an epoch is
@@ -151,6 +164,18 @@ impl Broadcast {
         let digests = payloads.iter().map(|payload| compute_digest(payload)).collect();
         records.published.push(PublishedRow { chunk, digests });
         Ok(sign_chunk::<SimulatedSuite>(&self.signing_key, &header, &payloads)?)
+    }
+
+    fn set_layout(
+        &mut self,
+        chunk: u32,
+        layout: Layout,
+        scenario: &Scenario,
+        records: &mut RunRecords,
+    ) {
+        self.layout = layout;
+        let layer_kbps = scenario.compute_published_kbps(layout.get_cumulative_kbps());
+        records.layouts.push(LayoutRow::new(chunk, layer_kbps));
     }
 
     fn build_setup(&self, role: Role, key_number: u32, peer_number: u32) -> PeerSetup {

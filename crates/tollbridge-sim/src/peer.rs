@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
-    Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, Status, Transmit, ViewerLimits,
+    Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, SourceState, Status, Transmit,
+    ViewerLimits,
 };
 
 use crate::SimulatedSuite;
@@ -27,6 +28,7 @@ pub trait SimulatedPeer: Send + 'static {
     fn get_signing_state(&self, _now: Instant) -> Option<SigningState> {
         None
     }
+    fn record_source(&mut self, _now: Instant, _source: SourceState) {}
     fn set_limits(&mut self, _now: Instant, _limits: ViewerLimits) {}
     fn set_plaintext_hook(&mut self, _hook: Option<PlaintextHook>) {}
     fn start_drain(&mut self, _now: Instant) {}
@@ -70,6 +72,10 @@ impl SimulatedPeer for Peer<SimulatedSuite> {
 
     fn get_signing_state(&self, now: Instant) -> Option<SigningState> {
         self.get_signing_state(now)
+    }
+
+    fn record_source(&mut self, now: Instant, source: SourceState) {
+        self.record_source(now, source);
     }
 
     fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {

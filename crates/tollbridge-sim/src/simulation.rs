@@ -7,7 +7,7 @@ use tollbridge_netem::records::{RunRecords, Runner};
 use tollbridge_netem::scenario::{KeyError, Operation};
 use tollbridge_netem::{
     ActionKind, Driver, EmptySelectionError, Host, LinkId, LinkProfile, Ranking, Scenario,
-    TrueState,
+    TakeoverPlan, TakeoverStep, TrueState,
 };
 use tollbridge_proto::stream::{ChunkError, Epoch, LayoutError, get_chunk_time};
 use tollbridge_proto::{
@@ -87,6 +87,10 @@ pub struct Simulation<P = Peer<SimulatedSuite>> {
     next_chunk: u32,
     /// Chunks from this one up to `next_chunk` wait for the publisher's permission to sign.
     first_unsigned_chunk: u32,
+    /// The link of the publisher that gets the chunks.
+    publisher_link: LinkId,
+    takeover_plan: TakeoverPlan,
+    has_standby: bool,
     publisher_state: PublisherState,
     publisher_start_count: u32,
     publisher_started_at: Instant,
@@ -121,6 +125,9 @@ impl<P: SimulatedPeer> Simulation<P> {
             broadcast: Broadcast::new(scenario, &options)?,
             next_chunk: 0,
             first_unsigned_chunk: 0,
+            publisher_link: LinkId::PUBLISHER,
+            takeover_plan: TakeoverPlan::new(scenario),
+            has_standby: false,
             publisher_state: PublisherState::Stopped,
             publisher_start_count: 0,
             publisher_started_at: Instant::ZERO,
@@ -138,6 +145,7 @@ impl<P: SimulatedPeer> Simulation<P> {
         while self.now < time {
             self.take_sent_bytes_snapshot();
             if self.now == Instant::ZERO + get_chunk_time(self.next_chunk) {
+                self.run_takeover_steps()?;
                 self.publish_next_chunk()?;
             }
             let end = time.min(self.get_next_checkpoint());
@@ -199,7 +207,7 @@ impl<P: SimulatedPeer> Simulation<P> {
     /// exist.
     pub fn crash_publisher(&mut self) {
         self.publisher_state = PublisherState::Stopped;
-        self.push_command(LinkId::PUBLISHER, Command::Kill);
+        self.push_command(self.publisher_link, Command::Kill);
     }
 
     /// Starts a new publisher process, with empty memory, on the same stream clock.
@@ -209,12 +217,10 @@ impl<P: SimulatedPeer> Simulation<P> {
 
     /// The same with a clock that reads `stream_time`. An origin must hold the true one.
     pub fn start_publisher_with_clock(&mut self, stream_time: Duration) {
-        let setup = self.broadcast.build_publisher_setup(stream_time, self.publisher_start_count);
         self.first_unsigned_chunk = self.next_chunk;
-        self.publisher_start_count += 1;
         self.publisher_started_at = self.now;
         self.publisher_state = PublisherState::Publishing;
-        self.push_command(LinkId::PUBLISHER, Command::Start(Box::new(setup), None));
+        self.start_publisher_process(self.publisher_link, stream_time);
     }
 
     /// Makes the next chunk the last of the broadcast.
@@ -236,6 +242,34 @@ impl<P: SimulatedPeer> Simulation<P> {
             .fold(Instant::ZERO + get_chunk_time(self.next_chunk), Instant::min)
     }
 
+    fn start_publisher_process(&mut self, link: LinkId, stream_time: Duration) {
+        let setup = self.broadcast.build_publisher_setup(stream_time, self.publisher_start_count);
+        self.publisher_start_count += 1;
+        self.push_command(link, Command::Start(Box::new(setup), None));
+    }
+
+    fn run_takeover_steps(&mut self) -> Result<(), SimulationError> {
+        while let Some(step) = self.takeover_plan.poll_step(self.now) {
+            match step {
+                TakeoverStep::StartStandby => {
+                    self.has_standby = true;
+                    self.start_publisher_process(LinkId::STANDBY, self.now - Instant::ZERO);
+                }
+                TakeoverStep::CrashPublisher => {
+                    self.push_command(LinkId::PUBLISHER, Command::Kill);
+                    self.publisher_link = LinkId::STANDBY;
+                    self.first_unsigned_chunk = self.next_chunk;
+                    let (chunk, records) = (self.next_chunk, &mut self.records);
+                    self.broadcast.reset_layer_rates(chunk, &self.scenario, records)?;
+                }
+            }
+        }
+        if self.has_standby {
+            self.push_command(LinkId::STANDBY, Command::RecordSource);
+        }
+        Ok(())
+    }
+
     fn publish_next_chunk(&mut self) -> Result<(), SimulationError> {
         self.next_chunk += 1;
         let is_ending = match self.publisher_state {
@@ -252,7 +286,7 @@ impl<P: SimulatedPeer> Simulation<P> {
         };
         let first_chunk = std::mem::replace(&mut self.first_unsigned_chunk, self.next_chunk);
         for chunk in first_chunk..self.next_chunk {
-            if let Some(status) = self.get_status(LinkId::PUBLISHER) {
+            if let Some(status) = self.get_status(self.publisher_link) {
                 self.broadcast.adapt_layer_rates(
                     chunk,
                     &status.audience,
@@ -263,7 +297,7 @@ impl<P: SimulatedPeer> Simulation<P> {
             let is_last = is_ending && chunk + 1 == self.next_chunk;
             let segments =
                 self.broadcast.publish_chunk(chunk, epoch, is_last, &mut self.records)?;
-            self.push_command(LinkId::PUBLISHER, Command::Publish(segments));
+            self.push_command(self.publisher_link, Command::Publish(segments));
         }
         if is_ending {
             self.publisher_state = PublisherState::Ended;
@@ -273,7 +307,7 @@ impl<P: SimulatedPeer> Simulation<P> {
 
     /// The permission is pending while the start of the process is still queued.
     fn get_signing_permission(&self) -> SigningPermission {
-        let permission = self.engine.inspect_node(LinkId::PUBLISHER, |node| {
+        let permission = self.engine.inspect_node(self.publisher_link, |node| {
             let process = node.process.as_ref().filter(|_| self.now > self.publisher_started_at)?;
             let state = process.peer.get_signing_state(process.clock.convert_to_local(self.now));
             Some(state.map_or(SigningPermission::Continue(Epoch::default()), |s| s.permission))

@@ -42,7 +42,9 @@ impl Driver {
     ) -> Result<(), EmptySelectionError> {
         let event = self.scenario.events[event_index].clone();
         let (targets, operation, over_s) = match event.kind {
-            EventKind::Join { .. } | EventKind::Steady { .. } => return Ok(()),
+            EventKind::Join { .. } | EventKind::Steady { .. } | EventKind::CrashPublisher => {
+                return Ok(());
+            }
             EventKind::Churn { .. } => {
                 let rng = self.create_event_rng(event_index, Some(self.host.index));
                 self.schedule_churn(time, event_index, rng);

@@ -9,7 +9,7 @@ pub const STEADY_DURATION_S: f64 = 50.0;
 /// Churn and misbehaviour end by this time.
 pub const LAST_CHANGE_S: f64 = STEADY_START_S - 1.0;
 const CHURN_START_S: f64 = 10.0;
-const FAULT_TIMES_S: [f64; 3] = [35.0, 55.0, 75.0];
+pub const FAULT_TIMES_S: [f64; 3] = [35.0, 55.0, 75.0];
 
 pub fn draw_events(random: &mut Random) -> Vec<Event> {
     let churn = EventKind::Churn {

@@ -5,6 +5,7 @@
 
 mod classes;
 mod events;
+mod match_faults;
 mod random;
 mod real_links;
 mod traces;

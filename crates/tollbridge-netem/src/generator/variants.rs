@@ -2,6 +2,7 @@
 
 use super::classes::{TECHNOLOGY_COUNT, normalize_shares};
 use super::events::{LAST_CHANGE_S, build_selector};
+use super::match_faults::replace_faults;
 use super::random::{Random, round_decimals};
 use super::real_links::add_real_links;
 use crate::records::convert_to_payload_kbps;
@@ -33,10 +34,15 @@ pub struct Variants {
     pub has_near_base_scarcity: bool,
     /// Adds cellular traces, buffers of fixed size, burst loss, reordering and cross traffic.
     pub has_real_links: bool,
+    /// Replaces the join and the three faults by a rush and the five faults of a match.
+    pub has_match_faults: bool,
 }
 
 impl Variants {
     pub(super) fn apply_to(self, scenario: &mut Scenario, seed: u32) {
+        if self.has_match_faults {
+            replace_faults(scenario);
+        }
         if self.has_distant_viewers {
             add_distant_class(scenario, &mut Random::new(&[seed, 1]));
         }

@@ -122,6 +122,11 @@ pub struct HostStallRow {
     pub end_s: f64,
 }
 
+impl HostStallRow {
+    /// A shorter freeze does not count.
+    pub const MIN_DURATION_S: f64 = 0.25;
+}
+
 /// The bytes that the link emulator counted for one peer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrafficRow {

@@ -58,6 +58,8 @@ pub enum EventKind {
         /// Number of hosts.
         count: u32,
     },
+    /// Crashes the publisher, so that a standby takes over.
+    CrashPublisher,
     /// Applies an operation to selected peers.
     Apply {
         /// Picks the peers.
@@ -188,6 +190,7 @@ impl EventKeys {
             },
             "steady" => EventKind::Steady { duration_s: self.take_duration()? },
             "crash_host" => EventKind::CrashHost { count: self.take_required("count")? },
+            "crash_publisher" => EventKind::CrashPublisher,
             _ => EventKind::Apply {
                 operation: self.take_operation(action)?,
                 selector: self.take_selector()?,
@@ -230,7 +233,7 @@ impl EventKeys {
                 return Err(format!(
                     "key `action`: unknown value `{action}`, expected join, churn, leave, crash, \
                      restart, pause, partition, scale_link, set_link, steady, rebind, corrupt, \
-                     misbehave, cross_traffic or crash_host"
+                     misbehave, cross_traffic, crash_host or crash_publisher"
                 ));
             }
         })
@@ -275,6 +278,12 @@ impl Event {
             }
             EventKind::Steady { duration_s } => check_duration(*duration_s),
             EventKind::CrashHost { count } => check_between("count", (*count).into(), 1.0, 1e4),
+            EventKind::CrashPublisher => {
+                let count = scenario.events.iter().filter(|event| event.kind == self.kind).count();
+                check_condition("action", count == 1, || {
+                    format!("`crash_publisher` needs the only standby, but occurs {count} times")
+                })
+            }
             EventKind::Apply { selector, operation } => {
                 selector.validate_values(scenario)?;
                 let is_valid =

@@ -22,6 +22,7 @@ impl Serialize for Event {
             }
             EventKind::Steady { duration_s } => table.serialize_entry("duration_s", duration_s)?,
             EventKind::CrashHost { count } => table.serialize_entry("count", count)?,
+            EventKind::CrashPublisher => {}
             EventKind::Apply { selector, operation } => {
                 write_selector(&mut table, selector)?;
                 write_operation(&mut table, operation)?;

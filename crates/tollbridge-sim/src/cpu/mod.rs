@@ -10,7 +10,7 @@ mod socket;
 mod thread;
 mod workers;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 pub use costs::CpuCosts;
 pub use event_loop::EventLoop;
@@ -30,7 +30,7 @@ impl OriginCpu {
     /// Returns the number of datagrams of a full-size origin that one to or from `address` stands
     /// for.
     fn get_weight(&self, address: SocketAddr) -> f64 {
-        let is_feed = address.ip() == *LinkId::PUBLISHER.get_address(0).ip();
+        let is_feed = matches!(address.ip(), IpAddr::V4(ip) if LinkId::from_ip(ip).is_some_and(LinkId::is_publisher));
         if is_feed { 1.0 } else { 1.0 / self.factor }
     }
 }

@@ -10,7 +10,7 @@ use tollbridge_netem::{
     TraceChoice, derive_seed,
 };
 use tollbridge_proto::stream::Segment;
-use tollbridge_proto::{Duration, Instant, ViewerLimits};
+use tollbridge_proto::{Duration, Instant, SourceState, ViewerLimits};
 
 use super::packet::{Envelope, Packet, PacketHeader, Router, prefetch_bytes};
 use super::process::{Process, SocketBuffer};
@@ -31,6 +31,8 @@ pub enum Command {
     /// Ends the process without a timeline row.
     Kill,
     Publish(Vec<Arc<Segment>>),
+    /// Tells a standby that its source has yielded a chunk.
+    RecordSource,
     SetLimits(ViewerLimits),
 }
 
@@ -140,9 +142,8 @@ impl<P: SimulatedPeer> Node<P> {
         for Envelope { time, source, packet, .. } in inbox.drain(..arrival_count) {
             packet.prefetch_all();
             let header = packet.header;
-            let is_connected = header.side == self.side
-                || source == LinkId::PUBLISHER
-                || self.link == LinkId::PUBLISHER;
+            let is_connected =
+                header.side == self.side || source.is_publisher() || self.link.is_publisher();
             let is_addressed = header.destination.ip() == self.address.ip();
             if is_connected && is_addressed && header.sent_at >= self.created_at {
                 self.downlink.push_packet(time, header.wire_bytes, packet);
@@ -227,11 +228,15 @@ impl<P: SimulatedPeer> Node<P> {
             (Command::Publish(segments), Some(process)) => {
                 process.peer.publish_chunk(process.clock.convert_to_local(now), segments);
             }
+            (Command::RecordSource, Some(process)) => {
+                let source = SourceState { has_chunk: true, ..SourceState::default() };
+                process.peer.record_source(process.clock.convert_to_local(now), source);
+            }
             (Command::SetLimits(limits), Some(process)) => {
                 let local_time = process.advance_peer_time(now);
                 process.peer.set_limits(local_time, limits);
             }
-            (Command::Publish(_) | Command::SetLimits(_), None) => {}
+            (Command::Publish(_) | Command::RecordSource | Command::SetLimits(_), None) => {}
         }
         self.poll_output(now, context);
     }

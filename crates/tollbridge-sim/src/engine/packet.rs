@@ -86,7 +86,8 @@ impl ShardMap {
     /// Returns the shard of `link`, and the link's index in that shard.
     #[inline]
     pub fn locate_link(self, link: LinkId) -> (usize, usize) {
-        let position = if link == LinkId::PUBLISHER { 0 } else { link.0 as usize + 1 };
+        let position =
+            link.get_publisher_index().unwrap_or(link.0 + LinkId::PUBLISHER_COUNT) as usize;
         (position & ((1 << self.shard_bits) - 1), position >> self.shard_bits)
     }
 }

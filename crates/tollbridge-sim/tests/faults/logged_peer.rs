@@ -11,8 +11,8 @@ use tollbridge_proto::link::Stamp;
 use tollbridge_proto::stream::{Segment, get_chunk_time};
 use tollbridge_proto::wire::Message;
 use tollbridge_proto::{
-    Duration, Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, SkipReason, Status,
-    Transmit, ViewerLimits,
+    Duration, Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, SkipReason,
+    SourceState, Status, Transmit, ViewerLimits,
 };
 use tollbridge_sim::{SimulatedPeer, SimulatedSuite};
 
@@ -163,6 +163,10 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
 
     fn get_signing_state(&self, now: Instant) -> Option<SigningState> {
         self.peer.get_signing_state(now)
+    }
+
+    fn record_source(&mut self, now: Instant, source: SourceState) {
+        self.peer.record_source(now, source);
     }
 
     fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {

@@ -8,7 +8,6 @@ use super::CheckError;
 use super::metrics::round_to;
 use super::roster::Roster;
 
-const MIN_STALL_S: f64 = 0.25;
 /// The allowance ends one keyframe interval and this much time after a freeze.
 const RECOVERY_S: f64 = 1.0;
 
@@ -23,7 +22,7 @@ impl Stalls {
         let get_step = |time_s: f64| (time_s / records.run.get_chunk_s()).trunc();
         for row in &records.host_stalls {
             let index = roster.get_index::<HostStallRow>(row.peer)?;
-            if round_to(row.end_s - row.start_s, 6) >= MIN_STALL_S {
+            if round_to(row.end_s - row.start_s, 6) >= HostStallRow::MIN_DURATION_S {
                 let end_step = get_step(row.end_s + recovery_s) + 1.0;
                 steps[index].push(get_step(row.start_s) as usize..end_step as usize);
             }

@@ -58,6 +58,7 @@ pub fn run_demo(
                 }
                 Observation::Action(_)
                 | Observation::LayoutChange { .. }
+                | Observation::PublisherExit { .. }
                 | Observation::Output { .. } => {}
             }
         }

@@ -143,7 +143,7 @@ impl Inbound {
         } else {
             shared.convert_remote_time(get_host_index(link), sent_at, read_clock())
         };
-        let side = (![link, config.link].contains(&LinkId::PUBLISHER)).then_some(route.side);
+        let side = (!link.is_publisher() && !config.link.is_publisher()).then_some(route.side);
 
         let expected = self.sequences.entry(link).or_insert(sequence);
         // A lower number comes from a restarted sender.

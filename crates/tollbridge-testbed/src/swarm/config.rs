@@ -42,6 +42,8 @@ pub struct SwarmConfig {
     pub peer_program: PathBuf,
     /// The arguments before that one.
     pub peer_arguments: Vec<OsString>,
+    /// The arguments with which it passes the last to [`run_watchdog`](super::run_watchdog) instead.
+    pub watchdog_arguments: Vec<OsString>,
 }
 
 /// What the publisher broadcasts.

@@ -8,8 +8,9 @@ use tollbridge_proto::{StandardSuite, StreamDescriptor};
 
 use super::config::StreamSettings;
 
-/// Returns the session key of the publisher or origin on `link`.
+/// Returns the session key of the publisher or origin on `link`. Publishers share theirs.
 pub fn derive_secret_key(stream: &StreamSettings, link: LinkId) -> SecretKey {
+    let link = if link.is_publisher() { LinkId::PUBLISHER } else { link };
     SecretKey(Sha256::digest(format!("swarm session key {} {}", stream.seed, link.0)).into())
 }
 

@@ -13,6 +13,7 @@ mod process;
 mod reader;
 mod recording;
 mod supervisor;
+mod watchdog;
 
 use tollbridge_netem::records::RunRecords;
 use tollbridge_proto::Duration;
@@ -27,6 +28,8 @@ pub(crate) use reader::Output;
 pub use recording::Progress;
 use recording::Recording;
 pub(crate) use supervisor::{Observation, Supervisor};
+use watchdog::Watchdog;
+pub use watchdog::run_watchdog;
 
 /// The last chunk that is due in a run may be delivered this long after its end.
 const DELIVERY_GRACE: Duration = Duration::from_millis(300);
@@ -42,6 +45,8 @@ pub struct SwarmOutcome {
     pub max_action_lateness: Duration,
     /// One description for each peer that exited unasked or broke the player interface.
     pub failures: Vec<String>,
+    /// Why no watchdog ran, so that the records have no freezes.
+    pub watchdog_error: Option<String>,
 }
 
 /// Runs this host's share of a scenario, and calls `report_progress` once a second.
@@ -53,6 +58,7 @@ pub fn run_swarm(
 ) -> Result<SwarmOutcome, SwarmError> {
     let mut recording = Recording::new(&config)?;
     let end_time = config.scenario.get_end_time() + DELIVERY_GRACE;
+    let watchdog = Watchdog::start(&config);
     let mut supervisor = Supervisor::start(config)?;
     while supervisor.get_time() < end_time && !supervisor.is_interrupted() {
         for observation in supervisor.run_step()? {
@@ -62,10 +68,16 @@ pub fn run_swarm(
             report_progress(&progress);
         }
     }
+    let watchdog_error = watchdog.as_ref().err().cloned();
+    for stall in watchdog.map(Watchdog::collect_stalls).unwrap_or_default() {
+        recording
+            .record_stall(supervisor.convert_time(stall.start)..supervisor.convert_time(stall.end));
+    }
     Ok(SwarmOutcome {
         records: recording.finish(supervisor.get_time(), supervisor.list_traffic()),
         is_interrupted: supervisor.is_interrupted(),
         max_action_lateness: supervisor.get_max_action_lateness(),
         failures: supervisor.take_failures(),
+        watchdog_error,
     })
 }

@@ -6,7 +6,6 @@
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 
-use rustix::process::{Pid, Signal};
 use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use tollbridge_netem::LinkId;
@@ -18,13 +17,14 @@ use tollbridge_node::{
     Node, Service, ServiceConfig, generate_random_bytes, read_clock, sleep_until,
 };
 use tollbridge_proto::session::SecretKey;
-use tollbridge_proto::stream::Layout;
+use tollbridge_proto::stream::{Layout, get_chunk_at, get_chunk_time};
 use tollbridge_proto::{
     Duration, Instant, LAYER_COUNT, Mechanisms, PeerConfig, Role, Status, ViewerLimits,
 };
 
 use super::config::StreamSettings;
 use super::origin_load::{LoadSample, read_cpu_seconds};
+use super::process::bind_to_runner;
 use super::{Feed, SwarmError, keys};
 use crate::emulator::{EmulatedSocket, EmulatorConfig, EmulatorHealth, SharedMemory};
 
@@ -83,16 +83,12 @@ pub struct PeerSample {
 /// Runs the peer that a runner described in `specification`, until it is told to leave.
 pub fn run_peer(specification: &str) -> Result<(), SwarmError> {
     let specification: PeerSpecification = serde_json::from_str(specification)?;
-    // The kernel sends this signal when the runner ends in any way, to a paused process too.
-    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    if rustix::process::getppid() != Pid::from_raw(specification.runner_pid as i32) {
-        return Err(SwarmError::PeerFailed("the runner has exited".into()));
-    }
+    bind_to_runner(specification.runner_pid)?;
     let _span = tracing::error_span!("peer", link = specification.emulator.link.0).entered();
     let shared = SharedMemory::map_file(&io::stdin())?;
     let socket =
         EmulatedSocket::bind(specification.emulator.clone(), shared, specification.slot_index)?;
-    if specification.emulator.link == LinkId::PUBLISHER {
+    if specification.emulator.link.is_publisher() {
         run_publisher(&specification, socket)
     } else {
         run_relay(&specification, socket)
@@ -140,7 +136,13 @@ fn run_publisher(
     let stream = &mut specification.stream.clone();
     stream.load_chunk_sizes()?;
     let first_chunk_at = Instant::from_micros(specification.start_micros);
-    let schedule = Schedule { first_chunk: 0, first_chunk_at };
+    // A standby starts during the broadcast.
+    let first_chunk = match specification.emulator.link {
+        LinkId::STANDBY => get_chunk_at(read_clock() - first_chunk_at) + 1,
+        _ => 0,
+    };
+    let schedule =
+        Schedule { first_chunk, first_chunk_at: first_chunk_at + get_chunk_time(first_chunk) };
     let layout = stream.build_layout()?;
     let source: Box<dyn ChunkSource> = match &specification.feed {
         Feed::Synthetic => {

@@ -136,3 +136,13 @@ impl Drop for PeerProcess {
         }
     }
 }
+
+/// Makes the kernel kill the calling process, even while it is paused, when its parent, the runner
+/// with `runner_pid`, ends in any way.
+pub fn bind_to_runner(runner_pid: u32) -> Result<(), SwarmError> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if rustix::process::getppid() != Pid::from_raw(runner_pid as i32) {
+        return Err(SwarmError::PeerFailed("the runner has exited".into()));
+    }
+    Ok(())
+}

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use procfs::{CpuTime, CurrentSI, KernelStats};
 use sha2::{Digest, Sha256};
 use tollbridge_netem::records::{
-    HostRow, LayerDigest, LayoutRow, OriginLoadRow, PeerRole, PeerState, PlayerRecorder,
-    ProcessUsage, PublishedRow, RunRecords, Runner, StatusSampler, TimelineRow, TrafficRow,
+    HostRow, HostStallRow, LayerDigest, LayoutRow, OriginLoadRow, PeerRole, PeerState,
+    PlayerRecorder, ProcessUsage, PublishedRow, RunRecords, Runner, StatusSampler, TimelineRow,
+    TrafficRow,
 };
 use tollbridge_netem::{LinkId, Scenario};
 use tollbridge_proto::stream::{Layout, get_chunk_at};
@@ -104,10 +106,13 @@ impl Recording {
         match observation {
             Observation::Action(action) => self.record_change(action.row),
             Observation::LayoutChange { first_chunk, layout } => {
-                self.layouts.insert(first_chunk, layout);
-                let layer_kbps = self.scenario.compute_published_kbps(layout.get_cumulative_kbps());
-                self.records.layouts.push(LayoutRow::new(first_chunk, layer_kbps));
+                self.record_layout(first_chunk, layout);
             }
+            // The standby has the layout of chunk 0.
+            Observation::PublisherExit { time } if self.layouts.len() > 1 => {
+                self.record_layout(get_chunk_at(time - Instant::ZERO) + 1, self.layouts[&0]);
+            }
+            Observation::PublisherExit { .. } => {}
             Observation::Output { peer, time, output } => {
                 self.record_output(peer, convert_to_seconds(time), output);
             }
@@ -143,6 +148,14 @@ impl Recording {
         Ok(Some(Progress { host, viewer_count, layer_counts, origin_cpu_share }))
     }
 
+    /// Records a freeze of this host for each of its viewers.
+    pub fn record_stall(&mut self, stall: Range<Instant>) {
+        let [start_s, end_s] = [stall.start, stall.end].map(convert_to_seconds);
+        let viewers = self.peers.iter().filter(|(_, peer)| peer.player.is_some());
+        let rows = viewers.map(|(&peer, _)| HostStallRow { peer, start_s, end_s });
+        self.records.host_stalls.extend(rows);
+    }
+
     /// Returns the records of a run that ended at `now`.
     pub fn finish(mut self, now: Instant, traffic: Vec<TrafficRow>) -> RunRecords {
         let duration_s = self.records.run.duration_s.min(convert_to_seconds(now));
@@ -159,6 +172,12 @@ impl Recording {
             }
         }
         self.records
+    }
+
+    fn record_layout(&mut self, first_chunk: u32, layout: Layout) {
+        self.layouts.insert(first_chunk, layout);
+        let layer_kbps = self.scenario.compute_published_kbps(layout.get_cumulative_kbps());
+        self.records.layouts.push(LayoutRow::new(first_chunk, layer_kbps));
     }
 
     fn record_change(&mut self, row: TimelineRow) {

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rustix::process::Signal;
 use tollbridge_netem::records::{PeerRole, PeerState, TrafficRow};
-use tollbridge_netem::{Action, ActionKind, Driver, LinkId, Ranking, TrueState, UNLIMITED_RATE};
+use tollbridge_netem::{
+    Action, ActionKind, Driver, LinkId, Ranking, TakeoverPlan, TakeoverStep, TrueState,
+    UNLIMITED_RATE,
+};
 use tollbridge_node::{read_clock, sleep_until};
 use tollbridge_proto::stream::Layout;
 use tollbridge_proto::{Duration, Instant};
@@ -29,6 +32,8 @@ pub enum Observation {
     Action(Action),
     /// The publisher, which runs on this host, uses `layout` from `first_chunk` on.
     LayoutChange { first_chunk: u32, layout: Layout },
+    /// The first publisher has exited at `time`, after a `crash_publisher` event.
+    PublisherExit { time: Instant },
     /// An origin or viewer has delivered `output`, `time` after the publication of chunk 0.
     Output { peer: u32, time: Instant, output: Output },
 }
@@ -49,6 +54,8 @@ struct Member {
 #[derive(Debug)]
 pub struct Supervisor {
     driver: Driver,
+    /// Empty unless the publishers run on this host.
+    takeover_plan: TakeoverPlan,
     launcher: Launcher,
     reader: Reader,
     shared: SharedMemory,
@@ -80,10 +87,16 @@ impl Supervisor {
             .collect();
         busy_times.sort();
         let runs_publisher = directory.placement.get_host_index(LinkId::PUBLISHER) == host.index;
+        let takeover_plan = if runs_publisher {
+            TakeoverPlan::new(&config.scenario)
+        } else {
+            TakeoverPlan::default()
+        };
         let (shared, shared_file) = SharedMemory::create()?;
         sleep_until(start - START_LEAD);
         let mut supervisor = Self {
             driver,
+            takeover_plan,
             launcher: Launcher::new(config, directory, start, shared_file)?,
             reader: Reader::start()?,
             shared,
@@ -98,7 +111,7 @@ impl Supervisor {
             failures: Vec::new(),
         };
         if runs_publisher {
-            supervisor.start_member(Instant::ZERO, build_publisher_state())?;
+            supervisor.start_member(Instant::ZERO, build_publisher_state(LinkId::PUBLISHER))?;
         }
         Ok(supervisor)
     }
@@ -121,6 +134,7 @@ impl Supervisor {
         self.shared.age_clock_offsets(self.host_count, now - self.last_step);
         self.last_step = now;
 
+        self.run_takeover_steps(self.convert_time(now))?;
         let mut observations = Vec::new();
         for action in self.advance_driver(self.convert_time(now))? {
             self.apply_action(&action)?;
@@ -130,12 +144,14 @@ impl Supervisor {
         while let Some(TimedOutput { slot_index, read_at, output }) = self.reader.poll_output() {
             self.handle_output(slot_index, read_at, &output)?;
             let TrueState { peer, link, .. } = self.members[slot_index].state;
+            let time = self.convert_time(read_at);
             if let Output::LayoutChange(LayoutChange { first_chunk, layer_kbps }) = output {
                 let layout = Layout::new(layer_kbps)?;
                 observations.push(Observation::LayoutChange { first_chunk, layout });
-            } else if link != LinkId::PUBLISHER {
-                let time = self.convert_time(read_at);
+            } else if !link.is_publisher() {
                 observations.push(Observation::Output { peer, time, output });
+            } else if matches!(output, Output::Closed) {
+                observations.push(Observation::PublisherExit { time });
             }
         }
         Ok(observations)
@@ -144,7 +160,7 @@ impl Supervisor {
     /// Returns the bytes that each origin and viewer has sent so far.
     pub fn list_traffic(&self) -> Vec<TrafficRow> {
         (self.members.iter().zip(self.list_sent_bytes()))
-            .filter(|(member, _)| member.state.link != LinkId::PUBLISHER)
+            .filter(|(member, _)| !member.state.link.is_publisher())
             .map(|(member, sent_bytes)| TrafficRow { peer: member.state.peer, sent_bytes })
             .collect()
     }
@@ -159,7 +175,8 @@ impl Supervisor {
         std::mem::take(&mut self.failures)
     }
 
-    fn convert_time(&self, time: Instant) -> Instant {
+    /// Converts `time` on the host's clock to the time since the publication of chunk 0.
+    pub fn convert_time(&self, time: Instant) -> Instant {
         Instant::ZERO + (time - self.start)
     }
 
@@ -194,6 +211,24 @@ impl Supervisor {
             }
         };
         Ok(self.driver.advance_to(busy_time.unwrap_or(now), measure_peer)?)
+    }
+
+    fn run_takeover_steps(&mut self, now: Instant) -> Result<(), SwarmError> {
+        while let Some(step) = self.takeover_plan.poll_step(now) {
+            match step {
+                TakeoverStep::StartStandby => {
+                    self.start_member(now, build_publisher_state(LinkId::STANDBY))?;
+                }
+                TakeoverStep::CrashPublisher => {
+                    let member = &mut self.members[self.slot_indices[&LinkId::PUBLISHER]];
+                    member.state.process = PeerState::Stopped;
+                    if let Some(process) = &mut member.process {
+                        process.send_signal(Signal::KILL)?;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     fn apply_action(&mut self, action: &Action) -> Result<(), SwarmError> {
@@ -266,7 +301,7 @@ impl Supervisor {
             Output::Closed => {
                 let Some(process) = member.process.take() else { return Ok(()) };
                 let status = process.kill_and_reap()?;
-                if link == LinkId::PUBLISHER {
+                if link.is_publisher() && process_state != PeerState::Stopped {
                     return Err(SwarmError::PeerFailed(format!("the publisher ended: {status}")));
                 }
                 // A stopped peer may end by its signal, but an exit code means an error or a panic.
@@ -292,16 +327,16 @@ impl Drop for Supervisor {
     }
 }
 
-/// The publisher is in no record and no event, so only its link matters.
-fn build_publisher_state() -> TrueState {
+/// A publisher is in no record, so only its link matters.
+fn build_publisher_state(link: LinkId) -> TrueState {
     TrueState {
-        peer: LinkId::PUBLISHER.0,
-        link: LinkId::PUBLISHER,
+        peer: link.0,
+        link,
         role: PeerRole::Origin,
         process: PeerState::Running,
         fault: None,
         side: 0,
-        address: LinkId::PUBLISHER.get_address(0),
+        address: link.get_address(0),
         uplink: UNLIMITED_RATE,
         downlink: UNLIMITED_RATE,
         modes: Default::default(),

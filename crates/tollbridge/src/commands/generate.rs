@@ -40,6 +40,10 @@ pub struct VariantArguments {
     /// Add cellular traces, buffers of fixed size, burst loss, reordering and cross traffic
     #[arg(long)]
     real_links: bool,
+    /// Replace the join and the faults by a rush, a crash of the largest relays, the loss of two
+    /// hosts, a partition, the loss of an origin and a publisher takeover
+    #[arg(long)]
+    match_faults: bool,
 }
 
 impl VariantArguments {
@@ -50,6 +54,7 @@ impl VariantArguments {
             has_misbehaving_peers: self.misbehaving,
             has_near_base_scarcity: self.near_base,
             has_real_links: self.real_links,
+            has_match_faults: self.match_faults,
         };
         generate_scenario(seed, variants)
     }

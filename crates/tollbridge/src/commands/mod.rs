@@ -20,6 +20,7 @@ mod simulate;
 mod simulation_options;
 mod swarm;
 mod swarm_peer;
+mod swarm_watchdog;
 mod token;
 mod view;
 
@@ -37,6 +38,7 @@ pub enum Command {
     Demo(demo::Arguments),
     Swarm(swarm::Arguments),
     SwarmPeer(swarm_peer::Arguments),
+    SwarmWatchdog(swarm_watchdog::Arguments),
     Simulate(simulate::Arguments),
     Generate(generate::Arguments),
     GenerateTrace(generate_trace::Arguments),
@@ -61,6 +63,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Swarm(arguments) => swarm::run_command(arguments),
         Command::SwarmPeer(arguments) => swarm_peer::run_command(arguments),
+        Command::SwarmWatchdog(arguments) => swarm_watchdog::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::Report(arguments) => report::run_command(arguments),
         Command::Completions(arguments) => completions::run_command(arguments),

@@ -108,6 +108,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     })?;
     outcome.records.write(&arguments.output)?;
     print_costs(&outcome);
+    if let Some(cause) = &outcome.watchdog_error {
+        eprintln!(
+            "warning: freezes of this host are not recorded, because no watchdog ran: {cause}"
+        );
+    }
     eprintln!("Wrote the records to {}", arguments.output.display());
     for failure in outcome.failures.iter().take(MAX_PRINTED_FAILURE_COUNT) {
         eprintln!("error: {failure}");
@@ -135,6 +140,7 @@ pub fn build_config(scenario: Scenario, feed: Feed, hosts: HostSet) -> anyhow::R
         tick: DEFAULT_TICK,
         peer_program: std::env::current_exe().context("cannot find this program's file")?,
         peer_arguments: vec!["swarm-peer".into(), "--log-level".into(), log_level],
+        watchdog_arguments: vec!["swarm-watchdog".into()],
     })
 }
 

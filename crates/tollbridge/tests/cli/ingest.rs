@@ -1,8 +1,10 @@
-//! What a publisher reports about its input.
+//! What a publisher reports about its input, and the recording of chunk sizes.
 
 use std::io::Read;
 use std::net::UdpSocket;
 use std::process::{Command, Stdio};
+
+use tollbridge_netem::generator::{Variants, generate_scenario};
 
 use crate::harness::{Stream, wait_until};
 
@@ -60,4 +62,25 @@ fn real_time_lost_sound_of_the_selected_program_shows_in_health_status_and_metri
     assert!(get_metric("ingest_rate_bytes_per_second") > Some(10_000.0));
     feed.kill().unwrap();
     feed.wait().unwrap();
+}
+
+#[test]
+fn real_time_recorded_sizes_of_the_encoder_replay_in_a_scenario() {
+    let output = Command::new(env!("CARGO_BIN_EXE_tollbridge"))
+        .args("record-sizes --source test --duration 2s --max-height 360".split(' '))
+        .args(["--keyframe-interval-ms", "600"])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, output.stdout).unwrap();
+
+    let mut scenario = generate_scenario(1, Variants::default());
+    scenario.set_chunk_sizes(file.path().into()).unwrap();
+    assert_eq!(scenario.keyframe_interval_s, 0.6);
+    let factors = scenario.chunk_sizes.unwrap().get_factors();
+    assert_eq!(factors.len(), 9);
+    let sum_base_sizes = |offset| factors.iter().skip(offset).step_by(3).map(|f| f[0]).sum::<f64>();
+    let [keyframe_sum, next_sum, last_sum] = [0, 1, 2].map(sum_base_sizes);
+    assert!(keyframe_sum > next_sum.max(last_sum), "{factors:?}");
 }

@@ -6,13 +6,14 @@ use std::process::{Child, Command, Stdio};
 use procfs::process::{Process, all_processes};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tollbridge_netem::records::{Outcome, PeerRole, PeerState, RunRecords};
+use tollbridge_netem::records::{Outcome, PeerRole, PeerState, RunRecords, TimelineRow};
 use tollbridge_testbed::check::check_run;
 
 use crate::harness::wait_until;
 
 const SMOKE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
 const EVENTS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/every-event.toml");
+const TAKEOVER_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/takeover.toml");
 
 /// A runner, which is killed when this value is dropped.
 pub struct Runner(pub Child);
@@ -41,6 +42,28 @@ fn assert_integrity(directory: &Path) -> RunRecords {
     assert_eq!([result.promises[&1], result.promises[&2]], [Some(true); 2], "{result}");
     assert!(records.playback.iter().any(|row| row.layers.contains(['2', '3', '4', '5'])));
     records
+}
+
+/// Asserts that the chunks after the crash at 10 s are skips for all, and that most viewers play
+/// again within 2 s. The others may be in an outage of their link.
+fn assert_takeover(records: &RunRecords) {
+    let count_players = |chunk: u32| {
+        let rows = records.playback.iter();
+        let digits =
+            rows.filter_map(|row| row.layers.chars().nth((chunk - row.first_chunk) as usize));
+        digits.filter(|&digit| digit != '0').count()
+    };
+    let counts = [45, 52, 60].map(count_players);
+    assert!(counts[0] >= 8 && counts[1] == 0 && counts[2] >= 8, "{counts:?} of 12 viewers play");
+}
+
+#[test]
+fn simulated_standby_takes_over_as_in_the_swarm() {
+    let directory = TempDir::new().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollbridge"));
+    command.args(["simulate", TAKEOVER_PATH, "--output"]).arg(directory.path());
+    assert!(command.status().unwrap().success());
+    assert_takeover(&assert_integrity(directory.path()));
 }
 
 #[test]
@@ -124,6 +147,47 @@ mod real_time {
         let table = std::fs::read_to_string(directory.path().join("2/origin_load.csv")).unwrap();
         assert_eq!(table.lines().skip(1).count(), loads.len());
         assert!(loads.iter().any(|row| row.datagram_count > row.socket_drop_count));
+    }
+
+    /// Without the privileges of root, the runner must say that it has no watchdog.
+    #[test]
+    fn watchdog_records_its_own_freeze_for_every_viewer() {
+        let directory = TempDir::new().unwrap();
+        let mut command = build_command(SMOKE_PATH, directory.path(), "--viewers 5");
+        let mut runner = Runner(command.stderr(Stdio::piped()).spawn().unwrap());
+        let mut messages = runner.0.stderr.take().unwrap();
+        // The first line of progress, at 5 s.
+        std::io::Read::read_exact(&mut messages, &mut [0]).unwrap();
+        let watchdog = all_processes().unwrap().flatten().find(|process| {
+            process.stat().is_ok_and(|stat| stat.ppid == runner.0.id() as i32)
+                && process.cmdline().is_ok_and(|words| words.contains(&"swarm-watchdog".into()))
+        });
+        if let Some(watchdog) = &watchdog {
+            assert_eq!(watchdog.stat().unwrap().rt_priority, Some(99));
+            assert!(watchdog.status().unwrap().vmlck > Some(0));
+            for signal in [Signal::STOP, Signal::CONT] {
+                kill_process(Pid::from_raw(watchdog.pid).unwrap(), signal).unwrap();
+                std::thread::sleep(std::time::Duration::from_millis(500));
+            }
+        }
+        kill_process(Pid::from_child(&runner.0), Signal::INT).unwrap();
+        let messages = std::io::read_to_string(messages).unwrap();
+        runner.0.wait().unwrap();
+
+        assert_eq!(messages.contains("no watchdog ran"), watchdog.is_none(), "{messages}");
+        let records = RunRecords::read(directory.path()).unwrap();
+        for &TimelineRow { peer, role, .. } in &records.timeline {
+            let has_stall = (records.host_stalls.iter())
+                .any(|row| row.peer == peer && row.end_s > 5.4 && row.end_s - row.start_s > 0.45);
+            assert_eq!(has_stall, role == PeerRole::Viewer && watchdog.is_some(), "peer {peer}");
+        }
+    }
+
+    #[test]
+    fn standby_takes_over_on_real_links_with_recorded_sizes() {
+        let directory = TempDir::new().unwrap();
+        assert!(start_runner(TAKEOVER_PATH, directory.path(), "").0.wait().unwrap().success());
+        assert_takeover(&assert_integrity(directory.path()));
     }
 
     #[test]
