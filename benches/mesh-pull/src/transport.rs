@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::net::SocketAddr;
 
 use tollbridge_proto::link::{Link, LinkPath, PacketKind, Report, Stamp};
 use tollbridge_proto::session::{HEADER_BYTES, SessionConfig, SessionId, Sessions, TAG_BYTES};
@@ -226,7 +225,7 @@ impl Transport {
 
         let stamp = self.link.stamp_packet(now, &mut connection.path, wire_bytes, kind);
         buffer[start + HEADER_BYTES..][..Stamp::BYTES].copy_from_slice(&stamp.to_bytes());
-        let destination: Option<SocketAddr> = self.sessions.seal(now, id, buffer, start);
+        let destination = self.sessions.seal(now, id, buffer, start);
         if destination.is_none() {
             buffer.truncate(start);
         }

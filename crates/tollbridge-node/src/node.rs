@@ -222,7 +222,8 @@ impl<S: DatagramSocket> Node<S> {
             self.busy_until = woke_at + BUSY_TIME;
             if !is_in_order || woke_at - arrival > MAX_INITIATION_AGE {
                 let mut queue_input = |session| {
-                    let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
+                    let input =
+                        QueuedInput { arrival, source: source.into(), datagram: datagram.to_vec() };
                     self.inbox.push_input(woke_at, session, input);
                 };
                 match self.peer.classify_datagram(datagram) {
@@ -287,7 +288,7 @@ impl<S: DatagramSocket> Node<S> {
         while !self.has_unsent_datagrams
             && let Some(transmit) = self.peer.poll_transmit(now, self.batcher.get_buffer_mut())
         {
-            self.batcher.commit_datagram(transmit.destination, &mut send);
+            self.batcher.commit_datagram(transmit.destination.get_address(), &mut send);
             self.has_unsent_datagrams = read_clock() - now > MAX_ROUND_TIME;
         }
         self.batcher.flush(send);

@@ -140,7 +140,11 @@ impl OriginResolver {
             .flat_map(|(origin, entry)| {
                 let key = PublicKey(origin.key.0);
                 let unknown = entry.addresses.is_empty().then_some(&UNKNOWN_ADDRESS);
-                entry.addresses.iter().chain(unknown).map(move |&address| Contact { key, address })
+                entry
+                    .addresses
+                    .iter()
+                    .chain(unknown)
+                    .map(move |&address| Contact { key, locator: address.into() })
             })
             .collect()
     }
@@ -172,7 +176,7 @@ mod tests {
             None => Err(io::Error::other("no such name")),
         };
         let mut resolver = start_resolver(&["a.test:1"], Arc::new(lookup));
-        assert_eq!(resolver.list_contacts()[0].address, UNKNOWN_ADDRESS);
+        assert_eq!(resolver.list_contacts()[0].locator, UNKNOWN_ADDRESS.into());
         for (has_changed, port) in [(true, 1), (false, 1), (false, 1), (true, 2)] {
             resolver.start_lookups();
             assert_eq!(resolver.receive_answer(Instant::now() + TIMEOUT), Some(has_changed));
@@ -214,6 +218,6 @@ mod tests {
 
     fn list_ports(resolver: &OriginResolver) -> Vec<u16> {
         let origins = resolver.get_stream_descriptor().origins;
-        origins.iter().map(|origin| origin.address.port()).collect()
+        origins.iter().map(|origin| origin.locator.get_address().port()).collect()
     }
 }

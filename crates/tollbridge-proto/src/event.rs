@@ -1,18 +1,17 @@
 //! What a peer returns to its caller.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::Serialize;
 
 use crate::stream::{Epoch, Segment};
-use crate::{Duration, Instant};
+use crate::{Duration, Instant, Locator};
 
 /// One datagram that [`Peer::poll_transmit`](crate::Peer::poll_transmit) appended to the buffer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Transmit {
     /// Where to send it.
-    pub destination: SocketAddr,
+    pub destination: Locator,
     /// Size of the whole IP packet, including payload bytes that the suite elides.
     pub wire_bytes: usize,
 }

@@ -6,10 +6,9 @@
 //! each iteration. It then sends for [`get_send_slice`].
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 use crate::session::{MAX_INITIATION_AGE, SessionId};
-use crate::{Duration, Instant};
+use crate::{Duration, Instant, Locator};
 
 /// The time for which one iteration of a driver handles datagrams other than the feed's.
 pub const INPUT_SLICE: Duration = Duration::from_millis(2);
@@ -50,7 +49,7 @@ pub struct QueuedInput {
     /// When it reached the socket.
     pub arrival: Instant,
     /// Its sender.
-    pub source: SocketAddr,
+    pub source: Locator,
     /// Its contents.
     pub datagram: Vec<u8>,
 }
@@ -190,7 +189,10 @@ mod tests {
     /// Returns each datagram's sender and number.
     fn pop_inputs(inbox: &mut Inbox, millis: u64, count: usize) -> Vec<(u16, u8)> {
         let inputs = std::iter::from_fn(|| inbox.pop_input(Instant::from_test_millis(millis)));
-        inputs.take(count).map(|input| (input.source.port(), input.datagram[0])).collect()
+        inputs
+            .take(count)
+            .map(|input| (input.source.get_address().port(), input.datagram[0]))
+            .collect()
     }
 
     #[test]

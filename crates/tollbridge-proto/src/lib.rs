@@ -22,6 +22,7 @@ mod status;
 pub mod stream;
 mod suite;
 mod token_bucket;
+pub mod transport;
 mod units;
 // Public only for the tests and the fuzz target that act as a neighbour.
 #[doc(hidden)]
@@ -39,6 +40,7 @@ pub use feed::{
 pub use role::Peer;
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};
+pub use transport::Locator;
 pub use units::{Bitrate, Duration, Instant};
 
 /// Number of cumulative layers in a stream.

@@ -88,7 +88,8 @@ fn open_session<S: Suite>(
     ends: [usize; 2],
     times: &mut [time::Duration; 2],
 ) -> Result<SessionId> {
-    let contact = Contact { key: nodes[ends[1]].get_local_key(), address: get_address(ends[1]) };
+    let contact =
+        Contact { key: nodes[ends[1]].get_local_key(), locator: get_address(ends[1]).into() };
     let start = time::Instant::now();
     let id = nodes[ends[0]].connect(NOW, contact).ok_or("connect returned no session")?;
     times[0] += start.elapsed();

@@ -66,7 +66,7 @@ impl Broadcast {
                 .map(LinkId)
                 .map(|link| Contact {
                     key: derive_public_key(link),
-                    address: link.get_address(0).into(),
+                    locator: link.get_address(0).into(),
                 })
                 .collect(),
             playout_delay: Duration::from_millis(scenario.playout_delay_ms),

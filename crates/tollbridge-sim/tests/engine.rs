@@ -30,7 +30,7 @@ struct EchoPeer {
 impl SimulatedPeer for EchoPeer {
     fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self {
         Self {
-            origin: config.descriptor.origins[0].address,
+            origin: config.descriptor.origins[0].locator.get_address(),
             link_count: if config.descriptor.origins.len() > 1 { 200 } else { 0 },
             rng: Rng::with_seed(u64::from_le_bytes(std::array::from_fn(|index| seed[index]))),
             next_request: if config.role == Role::Viewer { now } else { Instant::NEVER },
@@ -70,7 +70,7 @@ impl SimulatedPeer for EchoPeer {
         let (destination, kind, sent_at) = self.pending.pop()?;
         buffer.push(kind);
         buffer.extend(sent_at.as_micros().to_le_bytes());
-        Some(Transmit { destination, wire_bytes: WIRE_BYTES })
+        Some(Transmit { destination: destination.into(), wire_bytes: WIRE_BYTES })
     }
 
     fn poll_event(&mut self) -> Option<Event> {

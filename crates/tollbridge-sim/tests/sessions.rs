@@ -14,7 +14,7 @@ fn count_round_trips(viewer_count: usize, worker_count: u32) -> Vec<usize> {
     let config = SessionConfig { limits: SessionLimits::ORIGIN, ..create_config(0) };
     let mut origin = create_sessions(config, Instant::ZERO);
     origin.set_worker_count(worker_count);
-    let contact = Contact { key: origin.get_local_key(), address: create_address(0) };
+    let contact = Contact { key: origin.get_local_key(), locator: create_address(0) };
     let join_viewer = |number| {
         let now = Instant::ZERO + Duration::from_secs(1) * number as u64 / viewer_count as u64;
         let mut viewer = create_sessions(create_config(number), now);
@@ -22,13 +22,13 @@ fn count_round_trips(viewer_count: usize, worker_count: u32) -> Vec<usize> {
         let mut round_trip_count = 0;
         while !viewer.is_established(id) {
             let (mut request, mut reply) = (Vec::new(), Vec::new());
-            assert_eq!(viewer.poll_transmit(now, &mut request), Some(contact.address));
+            assert_eq!(viewer.poll_transmit(now, &mut request), Some(contact.locator));
             assert_eq!(origin.handle_datagram(now, create_address(number), &mut request), Ok(None));
             while let Some(job) = origin.poll_key_exchange() {
                 _ = origin.handle_key_exchange(now, job.run(now));
             }
             assert_eq!(origin.poll_transmit(now, &mut reply), Some(create_address(number)));
-            assert_eq!(viewer.handle_datagram(now, contact.address, &mut reply), Ok(None));
+            assert_eq!(viewer.handle_datagram(now, contact.locator, &mut reply), Ok(None));
             round_trip_count += 1;
         }
         round_trip_count

@@ -153,7 +153,7 @@ impl Descriptor {
     pub fn resolve_origins(&self) -> Result<StreamDescriptor, DescriptorError> {
         Some(OriginResolver::start(self).get_stream_descriptor())
             .filter(|descriptor| {
-                descriptor.origins.iter().any(|origin| !origin.address.ip().is_unspecified())
+                descriptor.origins.iter().any(|origin| origin.locator.is_resolved())
             })
             .ok_or(DescriptorError::Unresolved)
     }

@@ -51,7 +51,7 @@ fn run_signer(chunks: Vec<u32>) -> String {
     let descriptor = StreamDescriptor {
         verifying_key: StandardSuite::derive_verifying_key(&SIGNING_KEY),
         feed_key: StandardSuite::derive_public_key(&FEED_KEY),
-        origins: vec![Contact { key, address: origin_socket.get_local_address() }],
+        origins: vec![Contact { key, locator: origin_socket.get_local_address().into() }],
         playout_delay: Duration::from_secs(2),
         token_key: None,
     };

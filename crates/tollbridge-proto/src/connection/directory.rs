@@ -17,7 +17,7 @@ impl Directory {
     /// `origins` is as in [`StreamDescriptor`](crate::StreamDescriptor).
     pub fn new(feed_key: PublicKey, mut origins: Vec<Contact>) -> Self {
         let origin_count = origins.iter().map(|origin| origin.key).collect::<BTreeSet<_>>().len();
-        origins.retain(|origin| !origin.address.ip().is_unspecified());
+        origins.retain(|origin| origin.locator.is_resolved());
         Self { feed_key, origins, origin_count: origin_count as u32 }
     }
 

@@ -63,7 +63,8 @@ impl Model {
         self.start_count += 1;
         self.origins.iter_mut().for_each(|origin| origin.selector.remove_session(get_id(index)));
         let address = ([198, 51, 100, 1], 7000).into();
-        let contacts = [0, 1, 2, 2].map(|key| Contact { key: PublicKey([key; 32]), address });
+        let contacts =
+            [0, 1, 2, 2].map(|key| Contact { key: PublicKey([key; 32]), locator: address });
         let (timeline, stream_time) =
             (Timeline(self.start_count), Duration::from_secs(stream_time_s));
         self.publishers[index] = Some(Publisher {

@@ -1,22 +1,18 @@
-//! Whom a peer knows: its neighbours, how it finds more, its origin and its NAT.
+//! Whom a peer knows: its neighbours, how it finds more, and its origin.
 
-mod address;
 mod advertiser;
 mod discovery;
 mod introducer;
 mod neighbours;
 mod origin_dialer;
 mod origin_selector;
-mod reachability;
 
-pub use address::AddressPolicy;
 pub use advertiser::{Advertiser, HEARTBEAT_INTERVAL};
 pub use discovery::{Discovery, Urgency};
 pub use introducer::{Introducer, OfferContext};
 pub use neighbours::Neighbours;
 pub use origin_dialer::Attempt;
 pub use origin_selector::OriginSelector;
-pub use reachability::ReachabilityTester;
 
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,6 @@ mod publisher;
 mod relay;
 mod viewer;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use self::origin::Origin;
@@ -22,8 +21,8 @@ use crate::session::Contact;
 use crate::stream::{HashDomain, Segment};
 use crate::wire::PeerTag;
 use crate::{
-    Duration, Event, Instant, PeerConfig, Phase, RequestError, Role, SigningState, SourceState,
-    Status, Suite, Transmit, ViewerLimits,
+    Duration, Event, Instant, Locator, PeerConfig, Phase, RequestError, Role, SigningState,
+    SourceState, Status, Suite, Transmit, ViewerLimits,
 };
 
 /// The publisher, an origin or a viewer.
@@ -96,8 +95,13 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Processes a datagram that arrived at `now`, and decrypts it in place.
-    pub fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
-        let packet = self.endpoint.receive_datagram(now, source, datagram);
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        source: impl Into<Locator>,
+        datagram: &mut [u8],
+    ) {
+        let packet = self.endpoint.receive_datagram(now, source.into(), datagram);
         self.process_connection_events(now);
         while let Some(answer) = self.endpoint.poll_probe_answer() {
             if let RoleState::Viewer(viewer) = &mut self.role {

@@ -158,7 +158,7 @@ impl OriginFeed {
             && previous_count != self.selector.get_takeover_count()
         {
             let epoch = answer.epoch.map(|(epoch, _)| epoch.number);
-            tracing::info!(publisher = %contact.address, epoch, "a new epoch has taken over");
+            tracing::info!(publisher = %contact.locator, epoch, "a new epoch has taken over");
         }
         let viewers =
             endpoint.get_connections().iter().filter(|other| other.get_kind() == PeerKind::Viewer);

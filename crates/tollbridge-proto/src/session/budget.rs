@@ -1,11 +1,10 @@
 //! Decides, before any public-key operation, which initiations get a key exchange.
 
 use std::collections::{BTreeSet, HashMap};
-use std::net::SocketAddr;
 
 use super::{Mac, SessionLimits};
 use crate::token_bucket::TokenBucket;
-use crate::{Duration, Instant};
+use crate::{Duration, Instant, Locator};
 
 /// Initiations that one thread accepts at once: under 100 ms of its time.
 const MAX_BURST_COUNT: u32 = 256;
@@ -21,7 +20,7 @@ const MIN_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// An initiation's `mac1` and source, which its retransmissions share.
-pub(super) type InitiationKey = (Mac, SocketAddr);
+pub(super) type InitiationKey = (Mac, Locator);
 
 /// What the `mac2` of an initiation proves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

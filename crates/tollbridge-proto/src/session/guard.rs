@@ -1,7 +1,6 @@
 //! Defences that keep no state per remote peer: `mac1`, cookies and reset tokens.
 
 use std::marker::PhantomData;
-use std::net::{IpAddr, SocketAddr};
 
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
@@ -10,7 +9,7 @@ use super::budget::Proof;
 use super::packet::Initiation;
 use super::{DropReason, Mac, PublicKey, SecretKey, SessionConfig, SessionCrypto};
 use crate::stream::VerifyingKey;
-use crate::{Duration, Instant};
+use crate::{Duration, Instant, Locator};
 
 /// A cookie is valid in the epoch of its creation and in the next one.
 pub(super) const COOKIE_EPOCH: Duration = Duration::from_secs(5);
@@ -70,10 +69,10 @@ impl<S: SessionCrypto> Guard<S> {
         bool::from(expected.ct_eq(mac1)).then_some(()).ok_or(DropReason::AuthenticationFailed)
     }
 
-    /// Returns the cookie that proves that its holder receives at `address`.
-    pub fn compute_cookie(&self, now: Instant, address: SocketAddr) -> Mac {
+    /// Returns the cookie that proves that its holder receives at `locator`.
+    pub fn compute_cookie(&self, now: Instant, locator: Locator) -> Mac {
         let epoch = now.as_micros() / COOKIE_EPOCH.as_micros();
-        compute_address_mac::<S>(&*self.cookie_key, epoch, address)
+        compute_locator_mac::<S>(&*self.cookie_key, epoch, locator)
     }
 
     /// At a publisher, returns the cookie that proves the feed key to the origin `origin_key`.
@@ -90,12 +89,7 @@ impl<S: SessionCrypto> Guard<S> {
         self.feed_cookie.as_ref().is_some_and(|cookie| Self::has_cookie(initiation, cookie))
     }
 
-    pub fn verify_mac2(
-        &self,
-        now: Instant,
-        source: SocketAddr,
-        initiation: &Initiation<'_>,
-    ) -> Proof {
+    pub fn verify_mac2(&self, now: Instant, source: Locator, initiation: &Initiation<'_>) -> Proof {
         let is_proven_at = |time| Self::has_cookie(initiation, &self.compute_cookie(time, source));
         if initiation.mac2 == Mac::default() {
             Proof::None
@@ -112,12 +106,12 @@ impl<S: SessionCrypto> Guard<S> {
         Self::compute_mac2(cookie, &initiation.reference.mac1).ct_eq(&initiation.mac2).into()
     }
 
-    /// Returns the token that resets the session of `remote_address` with `local_index`.
+    /// Returns the token that resets the session of `remote_locator` with `local_index`.
     ///
     /// Indices are guessable and reused. Without the address in the MAC, anyone could collect the
     /// token of an index while it is unused, and reset its next session.
-    pub fn compute_reset_token(&self, local_index: u32, remote_address: SocketAddr) -> u64 {
-        let mac = compute_address_mac::<S>(&*self.reset_key, local_index.into(), remote_address);
+    pub fn compute_reset_token(&self, local_index: u32, remote_locator: Locator) -> u64 {
+        let mac = compute_locator_mac::<S>(&*self.reset_key, local_index.into(), remote_locator);
         (u128::from_be_bytes(mac) >> 64) as u64
     }
 
@@ -141,10 +135,6 @@ fn derive_feed_cookie<S: SessionCrypto>(
     Some(S::compute_mac(&*secret, &[b"tollbridge feed cookie 1"]))
 }
 
-fn compute_address_mac<S: SessionCrypto>(key: &[u8], number: u64, address: SocketAddr) -> Mac {
-    let octets = match address.ip() {
-        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
-        IpAddr::V6(ip) => ip.octets(),
-    };
-    S::compute_mac(key, &[&number.to_be_bytes(), &octets, &address.port().to_be_bytes()])
+fn compute_locator_mac<S: SessionCrypto>(key: &[u8], number: u64, locator: Locator) -> Mac {
+    S::compute_mac(key, &[&number.to_be_bytes(), &locator.to_bytes()])
 }

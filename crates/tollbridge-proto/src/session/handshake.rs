@@ -1,7 +1,5 @@
 //! The initiator's side of the handshake, and the installation of either side's keys.
 
-use std::net::SocketAddr;
-
 use rand_chacha::rand_core::RngCore;
 
 use super::budget::MAX_RETRY_DELAY;
@@ -17,14 +15,14 @@ use super::{
     CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, SessionEvent, SessionId,
     Sessions,
 };
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 /// The initiator.
 impl<S: Suite> Sessions<S> {
     /// Sends a new initiation. Returns `None` if the remote key is invalid.
     pub(super) fn start_handshake(&mut self, now: Instant, id: SessionId) -> Option<()> {
         self.table[id].state.local_sequence += 1;
-        let (sender_index, payload) = self.create_payload(id, self.table[id].address);
+        let (sender_index, payload) = self.create_payload(id, self.table[id].locator);
         let remote_key = self.table[id].state.remote_key;
         let seed = generate_seed(&mut self.random);
         let mut message = vec![0; INITIATION_OVERHEAD_BYTES + payload.len()];
@@ -32,7 +30,7 @@ impl<S: Suite> Sessions<S> {
             S::write_initiation(&self.identity, &remote_key, seed, &payload, &mut message)?;
         let prefix = packet::encode_initiation_prefix(sender_index, &message);
         let mac1 = self.guard.compute_mac1(&remote_key, &prefix);
-        let contact = Contact { key: remote_key, address: self.table[id].address };
+        let contact = Contact { key: remote_key, locator: self.table[id].locator };
         let cookie = (self.guard.compute_feed_cookie(&remote_key))
             .or_else(|| self.prober.find_cookie(now, contact));
         self.table[id].state.outgoing = Some(Box::new(OutgoingHandshake {
@@ -74,7 +72,7 @@ impl<S: Suite> Sessions<S> {
         handshake.transmission_times.push(now);
         let datagram =
             [&handshake.prefix[..], &mac1, &mac2.unwrap_or_default(), &transmission].concat();
-        let destination = session.address;
+        let destination = session.locator;
         self.queue_transmit(destination, datagram);
     }
 
@@ -166,11 +164,11 @@ impl<S: Suite> Sessions<S> {
 
 /// Both roles.
 impl<S: Suite> Sessions<S> {
-    /// Returns a new local index, and the handshake payload that announces it to `remote_address`.
+    /// Returns a new local index, and the handshake payload that announces it to `remote_locator`.
     pub(super) fn create_payload(
         &mut self,
         id: SessionId,
-        remote_address: SocketAddr,
+        remote_locator: Locator,
     ) -> (u32, Vec<u8>) {
         let session = &self.table[id];
         let index = loop {
@@ -183,7 +181,7 @@ impl<S: Suite> Sessions<S> {
             index,
             incarnation: session.state.local_incarnation,
             sequence: session.state.local_sequence,
-            reset_token: self.guard.compute_reset_token(index, remote_address),
+            reset_token: self.guard.compute_reset_token(index, remote_locator),
         };
         (index, parameters.encode(self.access.get_local_credential()))
     }

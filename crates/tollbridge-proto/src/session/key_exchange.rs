@@ -3,13 +3,12 @@
 //! A handshake is two jobs. The first reveals the initiator's key. The session table then decides
 //! on the payload of the response, which the second one writes.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::access::CredentialVerifier;
 use super::packet::{InitiationReference, Parameters};
 use super::{DropReason, INITIATION_OVERHEAD_BYTES, PublicKey, RESPONSE_OVERHEAD_BYTES, SessionId};
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 /// An initiation that has waited for this long gets no key exchange. Its sender has retransmitted
 /// it by then, or has given up.
@@ -30,7 +29,7 @@ pub struct KeyExchangeResult<S: Suite> {
 /// The admitted initiation that a job belongs to.
 #[derive(Clone, Copy)]
 pub(super) struct Request {
-    pub source: SocketAddr,
+    pub source: Locator,
     pub reference: InitiationReference,
     /// `None` in an initiation of an earlier wire version.
     pub transmission: Option<u8>,

@@ -1,10 +1,11 @@
 //! Session keys and contacts.
 
 use std::fmt;
-use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
+
+use crate::Locator;
 
 /// A peer's X25519 public key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,6 +32,6 @@ impl fmt::Debug for SecretKey {
 pub struct Contact {
     /// The peer's session key.
     pub key: PublicKey,
-    /// The peer's public address.
-    pub address: SocketAddr,
+    /// Where the peer receives datagrams.
+    pub locator: Locator,
 }

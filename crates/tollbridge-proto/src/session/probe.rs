@@ -4,7 +4,6 @@
 //! sender cannot do.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 use rand_chacha::rand_core::RngCore;
 
@@ -13,7 +12,7 @@ use super::guard::COOKIE_EPOCH;
 use super::packet::{self, ProbeReply};
 use super::version::WIRE_VERSION;
 use super::{Contact, DropReason, Mac, Sessions};
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 /// A later answer is ignored.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -75,7 +74,7 @@ impl<S: Suite> Sessions<S> {
         );
         let mut datagram = packet::encode_probe_prefix(WIRE_VERSION, nonce);
         datagram.extend(self.guard.compute_mac1(&contact.key, &datagram));
-        self.queue_transmit(contact.address, datagram);
+        self.queue_transmit(contact.locator, datagram);
     }
 
     /// Returns the next answer to a probe. Each probe has at most one.
@@ -86,7 +85,7 @@ impl<S: Suite> Sessions<S> {
     pub(super) fn answer_probe(
         &mut self,
         now: Instant,
-        source: SocketAddr,
+        source: Locator,
         version: u8,
         nonce: u64,
     ) -> Result<(), DropReason> {
@@ -114,7 +113,7 @@ impl<S: Suite> Sessions<S> {
             .find(|probe| probe.nonce == reply.nonce && probe.cookie.is_none())
             .ok_or(DropReason::UnknownSession)?;
         probe.cookie = Some(reply.cookie);
-        self.version_detector.check_version(now, probe.contact.address, reply.version)?;
+        self.version_detector.check_version(now, probe.contact.locator, reply.version)?;
         let answer = ProbeAnswer {
             contact: probe.contact,
             round_trip: now - probe.sent_at,

@@ -3,7 +3,6 @@
 //! An initiation has no timestamp, so it may be a replay. It therefore changes nothing in an
 //! existing session until a transport packet confirms the new keys.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use super::budget::{Admission, HandshakeBudget, MAX_RETRY_DELAY, Proof};
@@ -16,7 +15,7 @@ use super::timers::{CONFIRMATION_TIMEOUT, HANDSHAKE_TIMEOUT, REKEY_CONFIRMATION_
 use super::{
     Contact, DropReason, InboundPolicy, KeyExchange, KeyExchangeResult, SessionId, Sessions,
 };
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 /// Unconfirmed handshakes per remote key. A further one evicts the oldest.
 const MAX_INCOMING_COUNT: usize = 4;
@@ -83,7 +82,7 @@ impl<S: Suite> Sessions<S> {
     pub(super) fn handle_initiation(
         &mut self,
         now: Instant,
-        source: SocketAddr,
+        source: Locator,
         initiation: &Initiation<'_>,
     ) -> Result<(), DropReason> {
         let Initiation { reference, transmission, .. } = *initiation;
@@ -143,7 +142,7 @@ impl<S: Suite> Sessions<S> {
     fn send_refusal(
         &mut self,
         now: Instant,
-        destination: SocketAddr,
+        destination: Locator,
         reference: InitiationReference,
         retry_after: Option<Duration>,
     ) {
@@ -154,7 +153,7 @@ impl<S: Suite> Sessions<S> {
 
     fn find_cached_response(
         &self,
-        source: SocketAddr,
+        source: Locator,
         reference: InitiationReference,
     ) -> Option<&[u8]> {
         let id = *self.table.ids_by_initiation.get(&(reference.mac1, source))?;
@@ -186,7 +185,7 @@ impl<S: Suite> Sessions<S> {
             return Ok(Step::WriteResponse { responder, payload, grant: None });
         };
 
-        let contact = Contact { key: remote_key, address: request.source };
+        let contact = Contact { key: remote_key, locator: request.source };
         let (instance, capacity) = match self.shared_key == Some(remote_key) {
             true => (remote.incarnation, self.limits.capacity),
             false => (0, self.get_inbound_capacity()),
@@ -263,7 +262,7 @@ impl<S: Suite> Sessions<S> {
             state.previous = Some(retain_epoch(now, handshake.completed.epoch));
             self.schedule_timer(id);
         } else {
-            session.address = handshake.source;
+            session.locator = handshake.source;
             state.path_probe = None;
             self.install_epoch(now, id, handshake.completed, false);
         }

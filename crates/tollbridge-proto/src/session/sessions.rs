@@ -1,7 +1,6 @@
 //! The entry points of the session layer.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rand_chacha::ChaCha20Rng;
@@ -20,7 +19,7 @@ use super::{
     SessionEvent, SessionId, SessionLimits,
 };
 use crate::token_bucket::TokenBucket;
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 /// The transmit queue holds one packet per session and this many more.
 const SPARE_TRANSMIT_COUNT: usize = 64;
@@ -39,7 +38,7 @@ pub enum Sender {
 }
 
 struct QueuedDatagram {
-    destination: SocketAddr,
+    destination: Locator,
     bytes: Vec<u8>,
     expires_at: Instant,
 }
@@ -154,7 +153,7 @@ impl<S: Suite> Sessions<S> {
         let id = self.find_or_insert_session(contact, 0, self.limits.capacity)?;
         let session = &mut self.table[id];
         session.state.phase = Phase::Connecting;
-        session.address = contact.address;
+        session.locator = contact.locator;
         if self.start_handshake(now, id).is_none() {
             self.close(id);
             return None;
@@ -178,7 +177,7 @@ impl<S: Suite> Sessions<S> {
     /// Returns the remote key and the current remote address, until `id` is closed.
     pub fn get_contact(&self, id: SessionId) -> Option<Contact> {
         let session = self.table.get(id)?;
-        Some(Contact { key: session.state.remote_key, address: session.address })
+        Some(Contact { key: session.state.remote_key, locator: session.locator })
     }
 
     /// Forgets the session and its pending events, and frees `id` for reuse. It sends nothing: the
@@ -195,9 +194,9 @@ impl<S: Suite> Sessions<S> {
         }
     }
 
-    /// Queues a one-byte packet that opens a local cone NAT for `address`. Its receiver ignores it.
-    pub fn send_punch(&mut self, _now: Instant, address: SocketAddr) {
-        self.queue_transmit(address, packet::encode_punch());
+    /// Queues a one-byte packet that opens a local cone NAT for `locator`. Its receiver ignores it.
+    pub fn send_punch(&mut self, _now: Instant, locator: Locator) {
+        self.queue_transmit(locator, packet::encode_punch());
     }
 
     /// Classifies `datagram` without decrypting it, so that a busy caller can order its input.
@@ -228,9 +227,10 @@ impl<S: Suite> Sessions<S> {
     pub fn handle_datagram<'a>(
         &mut self,
         now: Instant,
-        source: SocketAddr,
+        source: impl Into<Locator>,
         datagram: &'a mut [u8],
     ) -> Result<Option<(SessionId, &'a [u8])>, DropReason> {
+        let source = source.into();
         match Packet::parse(datagram, self.payload_bytes)? {
             Packet::Transport(packet) => return self.handle_transport(now, source, packet),
             Packet::Initiation(initiation) => self.handle_initiation(now, source, &initiation)?,
@@ -255,7 +255,7 @@ impl<S: Suite> Sessions<S> {
 
     /// Appends the layer's next own packet to `buffer`, and returns its destination.
     #[inline]
-    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Locator> {
         loop {
             let datagram = self.transmits.pop_front()?;
             if now < datagram.expires_at {
@@ -292,12 +292,12 @@ impl<S: Suite> Sessions<S> {
         self.events.push_back(event);
     }
 
-    pub(super) fn queue_transmit(&mut self, destination: SocketAddr, bytes: Vec<u8>) {
+    pub(super) fn queue_transmit(&mut self, destination: Locator, bytes: Vec<u8>) {
         self.queue_datagram(QueuedDatagram { destination, bytes, expires_at: Instant::NEVER });
     }
 
     /// Queues the answer to a sender that has no session. It expires if it is not sent soon.
-    pub(super) fn queue_reply(&mut self, now: Instant, destination: SocketAddr, bytes: Vec<u8>) {
+    pub(super) fn queue_reply(&mut self, now: Instant, destination: Locator, bytes: Vec<u8>) {
         self.queue_datagram(QueuedDatagram { destination, bytes, expires_at: now + REPLY_TIMEOUT });
     }
 

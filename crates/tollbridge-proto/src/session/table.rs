@@ -1,13 +1,12 @@
 //! The state of each session, and the table that holds it.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 
 use super::packet::{InitiationReference, Parameters};
 use super::replay::ReplayWindow;
 use super::{Contact, Mac, PublicKey, SessionCrypto};
-use crate::{Duration, Instant};
+use crate::{Duration, Instant, Locator};
 
 /// Identifies a session until the caller closes it. A rekey does not change it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,7 +34,7 @@ pub(super) struct Session<S: SessionCrypto> {
     /// Present exactly in [`Phase::Established`].
     pub current: Option<Epoch<S>>,
     /// The destination of all packets except path challenges.
-    pub address: SocketAddr,
+    pub locator: Locator,
     pub state: Box<SessionState<S>>,
 }
 
@@ -120,7 +119,7 @@ pub(super) struct OutgoingHandshake<S: SessionCrypto> {
 pub(super) struct IncomingHandshake<S: SessionCrypto> {
     pub completed: CompletedHandshake<S>,
     pub reference: InitiationReference,
-    pub source: SocketAddr,
+    pub source: Locator,
     /// The Noise message, which is sent again when the initiation is retransmitted.
     pub response: Vec<u8>,
     pub received_at: Instant,
@@ -135,9 +134,9 @@ pub(super) struct PreviousEpoch<S: SessionCrypto> {
 
 /// The validation of a new remote address.
 pub(super) struct PathProbe {
-    pub address: SocketAddr,
+    pub locator: Locator,
     pub challenge: u64,
-    /// Bytes received from `address` less bytes sent to it.
+    /// Bytes received from `locator` less bytes sent to it.
     pub credit_bytes: usize,
     pub next_challenge_at: Instant,
 }
@@ -183,7 +182,7 @@ impl<S: SessionCrypto> Session<S> {
             previous: None,
             path_probe: None,
         };
-        Self { current: None, address: contact.address, state: Box::new(state) }
+        Self { current: None, locator: contact.locator, state: Box::new(state) }
     }
 
     /// Returns whether an epoch or a handshake of this session has `local_index`.
@@ -206,7 +205,7 @@ pub(super) struct Table<S: SessionCrypto> {
     /// Every established session.
     pub ids_by_reset_token: HashMap<u64, SessionId>,
     /// Every incoming handshake, by its `mac1` and its source.
-    pub ids_by_initiation: HashMap<(Mac, SocketAddr), SessionId>,
+    pub ids_by_initiation: HashMap<(Mac, Locator), SessionId>,
 }
 
 impl<S: SessionCrypto> Table<S> {

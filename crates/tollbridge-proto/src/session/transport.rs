@@ -1,7 +1,5 @@
 //! Transport packets: the caller's data, control messages, address changes and stateless resets.
 
-use std::net::SocketAddr;
-
 use rand_chacha::rand_core::RngCore;
 
 use super::packet::{self, CONTROL_FLAG, CONTROL_PACKET_BYTES, Control, Header, Transport};
@@ -11,7 +9,7 @@ use super::{
     CloseReason, DropReason, HEADER_BYTES, OVERHEAD_BYTES, SessionCrypto, SessionEvent, SessionId,
     Sessions,
 };
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 /// Least time between two challenges to one address. Each is caused by a packet from that address.
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(100);
@@ -31,10 +29,10 @@ impl<S: Suite> Sessions<S> {
         id: SessionId,
         buffer: &mut Vec<u8>,
         start: usize,
-    ) -> Option<SocketAddr> {
+    ) -> Option<Locator> {
         let destination = self.table.get_mut(id).and_then(|session| {
             session.current.as_mut()?.seal_packet(buffer, start, false)?;
-            Some(session.address)
+            Some(session.locator)
         });
         if destination.is_none() {
             buffer.truncate(start);
@@ -43,10 +41,10 @@ impl<S: Suite> Sessions<S> {
     }
 
     pub(super) fn send_control(&mut self, id: SessionId, control: Control) {
-        self.send_control_to(id, self.table[id].address, control);
+        self.send_control_to(id, self.table[id].locator, control);
     }
 
-    fn send_control_to(&mut self, id: SessionId, destination: SocketAddr, control: Control) {
+    fn send_control_to(&mut self, id: SessionId, destination: Locator, control: Control) {
         let mut datagram = Vec::with_capacity(CONTROL_PACKET_BYTES);
         datagram.resize(HEADER_BYTES, 0);
         datagram.extend_from_slice(&control.encode());
@@ -60,7 +58,7 @@ impl<S: Suite> Sessions<S> {
     pub(super) fn handle_transport<'a>(
         &mut self,
         now: Instant,
-        source: SocketAddr,
+        source: Locator,
         mut packet: Transport<'a>,
     ) -> Result<Option<(SessionId, &'a [u8])>, DropReason> {
         let receiver_index = packet.header.receiver_index;
@@ -75,7 +73,7 @@ impl<S: Suite> Sessions<S> {
             self.handle_control(now, source, receiver_index, control);
         }
         // A reordered packet from the old address must not start a change back to it.
-        if is_newest && source != self.table[id].address {
+        if is_newest && source != self.table[id].locator {
             self.probe_path(now, id, source, OVERHEAD_BYTES + packet.body.len());
         }
         Ok((!packet.header.is_control).then_some((id, &*packet.body)))
@@ -86,7 +84,7 @@ impl<S: Suite> Sessions<S> {
     fn open_with_other_epoch(
         &mut self,
         now: Instant,
-        source: SocketAddr,
+        source: Locator,
         packet: &mut Transport<'_>,
     ) -> Result<bool, DropReason> {
         let receiver_index = packet.header.receiver_index;
@@ -121,7 +119,7 @@ impl<S: Suite> Sessions<S> {
     fn handle_control(
         &mut self,
         now: Instant,
-        source: SocketAddr,
+        source: Locator,
         receiver_index: u32,
         control: Control,
     ) {
@@ -139,9 +137,9 @@ impl<S: Suite> Sessions<S> {
                     state.previous = None;
                 }
                 let probe =
-                    state.path_probe.take_if(|own| own.address == source && own.challenge == value);
+                    state.path_probe.take_if(|own| own.locator == source && own.challenge == value);
                 if probe.is_some() {
-                    session.address = source;
+                    session.locator = source;
                     let token = self.guard.compute_reset_token(current_index, source);
                     self.send_control(id, Control::ResetToken(token));
                 }
@@ -154,13 +152,13 @@ impl<S: Suite> Sessions<S> {
 
     /// Challenges `source`, once it has sent at least as many bytes as the challenge has.
     #[cold]
-    fn probe_path(&mut self, now: Instant, id: SessionId, source: SocketAddr, byte_count: usize) {
+    fn probe_path(&mut self, now: Instant, id: SessionId, source: Locator, byte_count: usize) {
         let path_probe = &mut self.table[id].state.path_probe;
-        path_probe.take_if(|probe| probe.address != source);
+        path_probe.take_if(|probe| probe.locator != source);
         let probe = path_probe.get_or_insert_with(|| {
             let challenge = self.random.next_u64();
             Box::new(PathProbe {
-                address: source,
+                locator: source,
                 challenge,
                 credit_bytes: 0,
                 next_challenge_at: now,

@@ -4,7 +4,6 @@
 //! are one byte shorter. They ignore an initiation of this version, so an initiator that gets no
 //! response sends one of version 2 to name the cause.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rand_chacha::rand_core::RngCore;
@@ -15,7 +14,7 @@ use super::{
     Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionConfig,
     SessionCrypto, Sessions,
 };
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 /// The version of every format that travels between peers.
 pub(super) const WIRE_VERSION: u8 = 3;
@@ -40,7 +39,7 @@ pub(super) fn create_identity<S: SessionCrypto>(
 pub(super) struct VersionDetector<S: SessionCrypto> {
     /// That of the previous version.
     identity: Arc<S::Identity>,
-    probe: Option<(S::Initiator, InitiationReference, SocketAddr)>,
+    probe: Option<(S::Initiator, InitiationReference, Locator)>,
     probe_at: Instant,
     probe_interval: Duration,
     log_at: Instant,
@@ -57,17 +56,17 @@ impl<S: SessionCrypto> VersionDetector<S> {
         }
     }
 
-    /// Checks the `version` that the node at `address` has named.
+    /// Checks the `version` that the node at `locator` has named.
     pub fn check_version(
         &mut self,
         now: Instant,
-        address: SocketAddr,
+        locator: Locator,
         version: u8,
     ) -> Result<(), DropReason> {
         if version == WIRE_VERSION {
             return Ok(());
         }
-        self.log_mismatch(now, address, version, "");
+        self.log_mismatch(now, locator, version, "");
         Err(DropReason::VersionMismatch)
     }
 
@@ -75,7 +74,7 @@ impl<S: SessionCrypto> VersionDetector<S> {
     pub fn check_earlier_initiation(
         &mut self,
         now: Instant,
-        source: SocketAddr,
+        source: Locator,
         initiation: &Initiation<'_>,
     ) -> Result<&Arc<S::Identity>, DropReason> {
         if initiation.mac2 == PROBE_MAC2 {
@@ -93,24 +92,24 @@ impl<S: SessionCrypto> VersionDetector<S> {
         message: &[u8],
     ) -> DropReason {
         let mut payload = vec![0; message.len() - RESPONSE_OVERHEAD_BYTES];
-        if let Some((mut initiator, _, address)) = self.probe.take_if(|probe| probe.1 == reference)
+        if let Some((mut initiator, _, locator)) = self.probe.take_if(|probe| probe.1 == reference)
             && S::read_response(&mut initiator, message, &mut payload).is_some()
         {
-            self.log_mismatch(now, address, PREVIOUS_VERSION, "");
+            self.log_mismatch(now, locator, PREVIOUS_VERSION, "");
             return DropReason::VersionMismatch;
         }
         DropReason::UnknownSession
     }
 
-    fn log_mismatch(&mut self, now: Instant, address: SocketAddr, version: u8, qualifier: &str) {
+    fn log_mismatch(&mut self, now: Instant, locator: Locator, version: u8, qualifier: &str) {
         if now >= self.log_at {
             self.log_at = now + MISMATCH_INTERVAL;
             let older_node = match version < WIRE_VERSION {
-                true => format!("the node at {address}"),
+                true => format!("the node at {locator}"),
                 false => "this node".to_owned(),
             };
             tracing::error!(
-                "the node at {address} speaks wire version {version}{qualifier} and this node \
+                "the node at {locator} speaks wire version {version}{qualifier} and this node \
                  speaks version {WIRE_VERSION}; upgrade {older_node}"
             );
         }
@@ -133,10 +132,10 @@ impl<S: Suite> Sessions<S> {
         let prefix = packet::encode_initiation_prefix(index, &message);
         let mac1 = self.guard.compute_mac1(&contact.key, &prefix);
         let reference = InitiationReference { sender_index: index, mac1 };
-        detector.probe = Some((initiator, reference, contact.address));
+        detector.probe = Some((initiator, reference, contact.locator));
         detector.probe_at = now + detector.probe_interval;
         detector.probe_interval = (detector.probe_interval * 2).min(MAX_PROBE_INTERVAL);
-        self.queue_transmit(contact.address, [&prefix[..], &mac1, &PROBE_MAC2].concat());
+        self.queue_transmit(contact.locator, [&prefix[..], &mac1, &PROBE_MAC2].concat());
         Some(())
     }
 }
@@ -156,7 +155,7 @@ mod tests {
 
     fn get_contact(index: u8) -> Contact {
         let key = StandardSuite::derive_public_key(&SecretKey([index + 1; 32]));
-        Contact { key, address: ([198, 51, 100, index], 7000).into() }
+        Contact { key, locator: ([198, 51, 100, index], 7000).into() }
     }
 
     /// Node 1 is an origin.
@@ -183,7 +182,7 @@ mod tests {
     }
 
     fn deliver_datagram(node: &mut Node, mut datagram: Vec<u8>) -> Option<DropReason> {
-        node.handle_datagram(START, get_contact(9).address, &mut datagram).err()
+        node.handle_datagram(START, get_contact(9).locator, &mut datagram).err()
     }
 
     /// Returns what node 1 would answer if it spoke version 2.
@@ -261,7 +260,7 @@ mod tests {
                 for mut datagram in take_datagrams(&mut nodes[sender], now) {
                     datagram_count += 1;
                     if datagram_count > 3 {
-                        let source = get_contact(sender as u8).address;
+                        let source = get_contact(sender as u8).locator;
                         let result = nodes[1 - sender].handle_datagram(now, source, &mut datagram);
                         assert_ne!(result, Err(DropReason::VersionMismatch));
                     }

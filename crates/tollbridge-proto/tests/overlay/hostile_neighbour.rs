@@ -214,11 +214,11 @@ fn parent_that_repeats_a_false_last_block_is_replaced_as_fast_as_one_that_sends_
 #[test]
 fn punch_requests_are_reflected_only_up_to_the_action_limit() {
     let mut script = run_script(&[]);
-    let address = "203.0.113.9:7000".parse().unwrap();
+    let address = ([203, 0, 113, 9], 7000).into();
     let mut reflected_count = 0;
     for _ in 0..Duration::from_secs(10).as_micros() / STEP.as_micros() {
         for number in 0..20 {
-            let contact = Contact { key: PublicKey([number; 32]), address };
+            let contact = Contact { key: PublicKey([number; 32]), locator: address };
             script.send_message(VIEWER, &Message::Punch(contact));
         }
         script.run_step();

@@ -189,7 +189,7 @@ impl<S: Suite> Network<S> {
     fn start_node(&mut self, index: usize, role: Role, secret_key: SecretKey) {
         let build_contact = |index: usize| Contact {
             key: S::derive_public_key(&SecretKey([index as u8; 32])),
-            address: get_address(index),
+            locator: get_address(index).into(),
         };
         let descriptor = StreamDescriptor {
             verifying_key: S::derive_verifying_key(&SIGNING_KEY),
@@ -229,7 +229,8 @@ impl<S: Suite> Network<S> {
         }
         let mut datagram = Vec::new();
         while let Some(transmit) = node.peer.poll_transmit(now, &mut datagram) {
-            let datagram = (index, get_index(transmit.destination), std::mem::take(&mut datagram));
+            let destination = get_index(transmit.destination.get_address());
+            let datagram = (index, destination, std::mem::take(&mut datagram));
             let delay = match self.shapers.get_mut(&index) {
                 Some(shaper) => shaper.enqueue_packet(self.now, transmit.wire_bytes),
                 None => Some(Duration::ZERO),

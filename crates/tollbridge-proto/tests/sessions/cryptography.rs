@@ -18,7 +18,7 @@ fn public_key_matches_rfc_7748() {
 #[test]
 fn connect_refuses_key_of_low_order() {
     let mut network = Network::create_pair();
-    let contact = Contact { key: PublicKey([0; 32]), address: create_address(1) };
+    let contact = Contact { key: PublicKey([0; 32]), locator: create_address(1) };
     assert_eq!(network.nodes[0].sessions.connect(network.now, contact), None);
     assert_eq!(network.nodes[0].sessions.get_session_count(), 0);
 }

@@ -169,7 +169,7 @@ impl Benchmark {
         while let Some(transmit) =
             time_call(costs, Work::Send, || origin.poll_transmit(*now, &mut buffer))
         {
-            sent.push((get_number(transmit.destination), buffer.clone()));
+            sent.push((get_number(transmit.destination.get_address()), buffer.clone()));
             buffer.clear();
         }
         costs.remove(&Work::Handshake);
@@ -215,7 +215,7 @@ fn derive_key(number: usize) -> PublicKey {
 }
 
 fn get_origin_contact() -> Contact {
-    Contact { key: derive_key(ORIGIN), address: get_address(ORIGIN) }
+    Contact { key: derive_key(ORIGIN), locator: get_address(ORIGIN).into() }
 }
 
 fn create_config(role: Role, number: usize) -> PeerConfig {

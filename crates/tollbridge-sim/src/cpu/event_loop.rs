@@ -92,7 +92,7 @@ impl EventLoop {
     /// Queues a datagram in the socket, or drops it if the socket is full.
     pub fn push_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) {
         let arrival = self.clock.convert_to_local(now);
-        let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
+        let input = QueuedInput { arrival, source: source.into(), datagram: datagram.to_vec() };
         let is_queued = self.socket.push_datagram(input, self.cpu.get_weight(source));
         self.load.datagram_count += 1;
         self.load.socket_drop_count += u64::from(!is_queued);
@@ -126,7 +126,9 @@ impl EventLoop {
                 Stage::Send { end } if self.get_elapsed() < end => {
                     let transmit = peer.poll_transmit(self.advance_peer_time(now), buffer);
                     match &transmit {
-                        Some(transmit) => self.charge_transmit(now, transmit.destination),
+                        Some(transmit) => {
+                            self.charge_transmit(now, transmit.destination.get_address())
+                        }
                         None => self.stage = Stage::Wake,
                     }
                     if transmit.is_some() || (self.socket.is_empty() && self.inbox.is_empty()) {
@@ -192,7 +194,10 @@ impl EventLoop {
         let Some((input, weight)) = next else {
             return Stage::HandleInbox { end: self.get_elapsed() + INPUT_SLICE };
         };
-        self.charge_work(now, self.cpu.costs.read_us * self.cpu.get_weight(input.source));
+        self.charge_work(
+            now,
+            self.cpu.costs.read_us * self.cpu.get_weight(input.source.get_address()),
+        );
         let local_time = self.clock.convert_to_local(now);
         let is_stale = local_time - input.arrival > MAX_INITIATION_AGE;
         match peer.classify_datagram(&input.datagram) {
@@ -230,7 +235,7 @@ impl EventLoop {
 
     fn handle_datagram(&mut self, now: Instant, peer: &mut Origin, mut input: QueuedInput) {
         let cost_us = self.cpu.costs.compute_datagram_cost(&input.datagram, self.size);
-        self.charge_work(now, cost_us * self.cpu.get_weight(input.source));
+        self.charge_work(now, cost_us * self.cpu.get_weight(input.source.get_address()));
         let wait = self.clock.convert_to_local(now) - input.arrival;
         self.load.max_wait_ms = self.load.max_wait_ms.max(wait.as_millis());
         self.peer_time = self.peer_time.max(input.arrival);

@@ -193,7 +193,7 @@ impl<P: SimulatedPeer> Node<P> {
         };
         let router = &mut *context.router;
         while let Some(transmit) = process.poll_transmit(now, &mut router.datagram) {
-            if let SocketAddr::V4(destination) = transmit.destination
+            if let SocketAddr::V4(destination) = transmit.destination.get_address()
                 && let Some(destination_link) = LinkId::from_ip(*destination.ip())
             {
                 let source = self.nat.translate_outbound(now, destination);

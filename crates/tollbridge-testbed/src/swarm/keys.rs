@@ -23,7 +23,7 @@ pub fn derive_signing_key(stream: &StreamSettings) -> SigningKey {
 pub fn build_descriptor(stream: &StreamSettings) -> StreamDescriptor {
     let derive_key = |link| StandardSuite::derive_public_key(&derive_secret_key(stream, link));
     let build_contact =
-        |link: LinkId| Contact { key: derive_key(link), address: link.get_address(0).into() };
+        |link: LinkId| Contact { key: derive_key(link), locator: link.get_address(0).into() };
     StreamDescriptor {
         verifying_key: StandardSuite::derive_verifying_key(&derive_signing_key(stream)),
         feed_key: derive_key(LinkId::PUBLISHER),

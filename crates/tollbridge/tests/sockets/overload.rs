@@ -164,8 +164,11 @@ fn run_handshake_storm(descriptor: &StreamDescriptor, is_stopped: &AtomicBool) {
     let mut socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
     let mut sessions = create_sessions(descriptor);
     let send_datagram = |socket: &mut UdpSocket, contents: &[u8]| {
-        let batch =
-            DatagramBatch { destination: origin.address, contents, datagram_bytes: contents.len() };
+        let batch = DatagramBatch {
+            destination: origin.locator.get_address(),
+            contents,
+            datagram_bytes: contents.len(),
+        };
         socket.send(read_clock(), batch);
     };
     // A version probe may precede the datagram.
@@ -208,7 +211,7 @@ fn feed_and_media_keep_their_share_under_endless_control_traffic() {
         ..create_viewer_config(descriptor.clone()).unwrap()
     };
     let socket = FloodedSocket {
-        socket: UdpSocket::bind(descriptor.origins[0].address).unwrap(),
+        socket: UdpSocket::bind(descriptor.origins[0].locator.get_address()).unwrap(),
         sessions: Vec::new(),
         handshake_packets: VecDeque::new(),
         plaintext: Vec::new(),

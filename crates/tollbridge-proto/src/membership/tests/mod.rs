@@ -5,4 +5,3 @@ mod discovery;
 mod introducer;
 mod neighbours;
 mod origin_selector;
-mod reachability;

@@ -20,13 +20,18 @@ impl Relay {
         id: SessionId,
         query: &Query,
     ) {
-        let is_ipv4 = |id| endpoint.get_contact(id).map(|contact| contact.address.is_ipv4());
+        let Some(asker) = endpoint.get_contact(id) else { return };
+        let is_eligible = |supplier| {
+            endpoint
+                .get_contact(supplier)
+                .is_some_and(|other| other.locator.is_same_family(asker.locator))
+        };
         let context = OfferContext {
             now,
             connections: endpoint.get_connections(),
             layout: stream.get_layout(),
             horizon: stream.get_horizon(),
-            is_eligible: &|supplier| is_ipv4(supplier) == is_ipv4(id),
+            is_eligible: &is_eligible,
         };
         let offers = self.introducer.select_offers(&context, &mut self.neighbours, id, query);
         for (supplier, advertisement) in offers {

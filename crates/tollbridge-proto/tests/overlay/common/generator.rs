@@ -82,7 +82,7 @@ impl<'a> Generator<'a, '_> {
             14 => Message::DialBack(self.generate_contact()?),
             15 => Message::Ping { sent_at: self.generate_duration()? },
             16 => Message::Pong(self.generate_pong()?),
-            17 => Message::ObservedAddress(self.generate_address()?),
+            17 => Message::ObservedAddress(self.generate_address()?.into()),
             18 => Message::Audience(Box::new(self.generate_audience()?)),
             CLOSE_CODE => Message::Close,
             20 => Message::Feed(Box::new(FeedStatus {
@@ -163,7 +163,7 @@ impl<'a> Generator<'a, '_> {
     }
 
     fn generate_contact(&mut self) -> Result<Contact> {
-        Ok(Contact { key: self.generate_key()?, address: self.generate_address()? })
+        Ok(Contact { key: self.generate_key()?, locator: self.generate_address()?.into() })
     }
 
     fn generate_path(&mut self) -> Result<TreePath> {

@@ -86,7 +86,7 @@ impl Swarm {
 
     /// Sends `plaintext` from the hostile node to `target`, or connects if it has no session.
     pub fn send_plaintext(&mut self, target: usize, plaintext: &[u8]) {
-        let contact = Contact { key: self.keys[target], address: get_address(target) };
+        let contact = Contact { key: self.keys[target], locator: get_address(target).into() };
         let mut datagram = [&[0; HEADER_BYTES], plaintext].concat();
         if let Some(id) = self.hostile.connect(self.now, contact)
             && self.hostile.seal(self.now, id, &mut datagram, 0).is_some()
@@ -142,7 +142,11 @@ impl Swarm {
         let mut datagram = Vec::new();
         while let Some(transmit) = self.nodes[index].peer.poll_transmit(self.now, &mut datagram) {
             assert!(datagram.len() <= MAX_DATAGRAM_BYTES);
-            self.route_datagram(index, transmit.destination, std::mem::take(&mut datagram));
+            self.route_datagram(
+                index,
+                transmit.destination.get_address(),
+                std::mem::take(&mut datagram),
+            );
         }
         while let Some(event) = self.nodes[index].peer.poll_event() {
             self.check_event(index, &event);
@@ -159,7 +163,7 @@ impl Swarm {
         }
         let mut datagram = Vec::new();
         while let Some(destination) = self.hostile.poll_transmit(self.now, &mut datagram) {
-            self.route_datagram(HOSTILE, destination, std::mem::take(&mut datagram));
+            self.route_datagram(HOSTILE, destination.get_address(), std::mem::take(&mut datagram));
         }
     }
 
@@ -201,7 +205,8 @@ fn derive_public_key(key_number: u8) -> PublicKey {
 }
 
 fn create_config(role: Role, key_number: u8) -> PeerConfig {
-    let origin = Contact { key: derive_public_key(ORIGIN as u8), address: get_address(ORIGIN) };
+    let origin =
+        Contact { key: derive_public_key(ORIGIN as u8), locator: get_address(ORIGIN).into() };
     PeerConfig {
         role,
         descriptor: StreamDescriptor {

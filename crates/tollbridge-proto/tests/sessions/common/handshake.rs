@@ -152,7 +152,7 @@ fn simultaneous_open_succeeds_if_one_address_is_wrong() {
     for first in [0, 1] {
         let mut network = Network::create_pair();
         let mut contact = network.get_contact(1 - first);
-        contact.address = create_address(9);
+        contact.locator = create_address(9);
         network.nodes[first].sessions.connect(network.now, contact);
         network.connect(1 - first, first);
         network.run_for_millis(3_000);

@@ -1,14 +1,14 @@
 //! Session layers that exchange datagrams in virtual time.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 
 use tollbridge_proto::session::{
     Contact, DropReason, HEADER_BYTES, SecretKey, SessionConfig, SessionEvent, SessionId,
     SessionLimits, Sessions,
 };
 use tollbridge_proto::stream::VerifyingKey;
-use tollbridge_proto::{Duration, Instant};
+use tollbridge_proto::{Duration, Instant, Locator};
 
 use crate::TestSuite;
 
@@ -19,14 +19,14 @@ pub const GREETING: &[u8] = b"greeting";
 #[derive(Clone)]
 pub struct Datagram {
     pub sent_at: Instant,
-    pub source: SocketAddr,
-    pub destination: SocketAddr,
+    pub source: Locator,
+    pub destination: Locator,
     pub bytes: Vec<u8>,
 }
 
 pub struct Node {
     pub sessions: Sessions<TestSuite>,
-    pub address: SocketAddr,
+    pub address: Locator,
     pub events: Vec<SessionEvent>,
     pub received: Vec<Vec<u8>>,
     pub drops: Vec<DropReason>,
@@ -48,7 +48,7 @@ pub struct Network {
 }
 
 /// All nodes share one IP address.
-pub fn create_address(number: usize) -> SocketAddr {
+pub fn create_address(number: usize) -> Locator {
     (Ipv4Addr::new(192, 0, 2, 1), 1_000 + number as u16).into()
 }
 
@@ -120,7 +120,7 @@ impl Network {
 
     pub fn get_contact(&self, number: usize) -> Contact {
         let node = &self.nodes[number];
-        Contact { key: node.sessions.get_local_key(), address: node.address }
+        Contact { key: node.sessions.get_local_key(), locator: node.address }
     }
 
     pub fn get_id(&self, local: usize, remote: usize) -> SessionId {
@@ -202,7 +202,7 @@ impl Network {
         self.now = end;
     }
 
-    pub fn count_bytes_to(&self, destination: SocketAddr) -> usize {
+    pub fn count_bytes_to(&self, destination: Locator) -> usize {
         let datagrams = self.log.iter().filter(|datagram| datagram.destination == destination);
         datagrams.map(|datagram| datagram.bytes.len()).sum()
     }

@@ -2,26 +2,26 @@
 //! invariants after each operation. A property test and the fuzz target share it.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 
 use tollbridge_proto::session::{
     Contact, HEADER_BYTES, SecretKey, SessionConfig, SessionEvent, SessionId, SessionLimits,
     Sessions, ViewerToken,
 };
 use tollbridge_proto::stream::{SigningKey, StreamCrypto, VerifyingKey};
-use tollbridge_proto::{Duration, Instant};
+use tollbridge_proto::{Duration, Instant, Locator};
 
 use crate::TestSuite;
 
 const NODE_COUNT: usize = 3;
 const LIMITS: SessionLimits =
     SessionLimits { capacity: 3, cookie_threshold: 2, max_initiation_rate: 6 };
-/// An address that sends copies of datagrams, and never answers.
-const SPOOFED_ADDRESS: SocketAddr = create_address(NODE_COUNT);
+/// The number of an address that sends copies of datagrams, and never answers.
+const SPOOFED_NUMBER: usize = NODE_COUNT;
 
 #[derive(Clone)]
 struct Datagram {
-    source: SocketAddr,
+    source: Locator,
     receiver: usize,
     bytes: Vec<u8>,
 }
@@ -30,7 +30,7 @@ struct Node {
     sessions: Sessions<TestSuite>,
     /// The model: the sessions that events have reported as established.
     established: BTreeSet<SessionId>,
-    /// Bytes received from `SPOOFED_ADDRESS` less bytes sent to it.
+    /// Bytes received from the spoofed address less bytes sent to it.
     credit_bytes: usize,
 }
 
@@ -73,8 +73,8 @@ pub fn run_script(bytes: &[u8]) {
     }
 }
 
-const fn create_address(number: usize) -> SocketAddr {
-    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), number as u16)
+fn create_address(number: usize) -> Locator {
+    (Ipv4Addr::new(192, 0, 2, 1), number as u16).into()
 }
 
 impl World {
@@ -104,7 +104,7 @@ impl World {
         let position = first % self.in_flight.len().max(1);
         match (opcode % 32, node.sessions.find(&key)) {
             (0..4, _) => {
-                node.sessions.connect(self.now, Contact { key, address: create_address(remote) });
+                node.sessions.connect(self.now, Contact { key, locator: create_address(remote) });
             }
             (4..8, Some(id)) => self.send_data(local, id),
             (8, Some(id)) => {
@@ -129,7 +129,7 @@ impl World {
         let Some(mut datagram) = self.in_flight.get(position).cloned() else { return };
         let offset = offset % datagram.bytes.len();
         match opcode {
-            13 => datagram.source = SPOOFED_ADDRESS,
+            13 => datagram.source = create_address(SPOOFED_NUMBER),
             14 => datagram.bytes.resize(offset + usize::from(value % 4), value),
             15 => {
                 datagram.bytes[offset] ^= value;
@@ -143,7 +143,7 @@ impl World {
 
     fn deliver(&mut self, mut datagram: Datagram) {
         let node = &mut self.nodes[datagram.receiver];
-        if datagram.source == SPOOFED_ADDRESS {
+        if datagram.source == create_address(SPOOFED_NUMBER) {
             node.credit_bytes += datagram.bytes.len();
         }
         let result = node.sessions.handle_datagram(self.now, datagram.source, &mut datagram.bytes);
@@ -163,17 +163,22 @@ impl World {
         let destination = node.sessions.seal(self.now, id, &mut bytes, 0);
         assert_eq!(destination.is_some(), node.established.contains(&id));
         if let Some(destination) = destination {
-            assert_ne!(destination, SPOOFED_ADDRESS, "data sent to an unverified address");
+            assert_ne!(
+                destination,
+                create_address(SPOOFED_NUMBER),
+                "data sent to an unverified address"
+            );
             self.transmit(number, destination, bytes);
         }
     }
 
-    fn transmit(&mut self, sender: usize, destination: SocketAddr, bytes: Vec<u8>) {
-        if destination == SPOOFED_ADDRESS {
+    fn transmit(&mut self, sender: usize, destination: Locator, bytes: Vec<u8>) {
+        if destination == create_address(SPOOFED_NUMBER) {
             let credit = &mut self.nodes[sender].credit_bytes;
             *credit = credit.checked_sub(bytes.len()).expect("no amplification");
         } else {
-            let (source, receiver) = (create_address(sender), destination.port().into());
+            let (source, receiver) =
+                (create_address(sender), destination.get_address().port().into());
             self.in_flight.push_back(Datagram { source, receiver, bytes });
         }
     }

@@ -62,9 +62,9 @@ fn address_change_is_followed_after_one_round_trip() {
     network.send(0, 1, b"from the new address");
     network.run_for_millis(59);
     assert_eq!(network.nodes[1].received.len(), 1);
-    assert_eq!(network.nodes[1].sessions.get_contact(id).unwrap().address, create_address(0));
+    assert_eq!(network.nodes[1].sessions.get_contact(id).unwrap().locator, create_address(0));
     network.run_for_millis(1);
-    assert_eq!(network.nodes[1].sessions.get_contact(id).unwrap().address, create_address(5));
+    assert_eq!(network.nodes[1].sessions.get_contact(id).unwrap().locator, create_address(5));
 
     network.deliver(delayed);
     network.assert_connectivity();

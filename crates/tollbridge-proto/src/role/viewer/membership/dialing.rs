@@ -2,9 +2,9 @@
 
 use super::Membership;
 use crate::connection::{Endpoint, PeerKind};
-use crate::membership::AddressPolicy;
 use crate::role::relay::Relay;
 use crate::session::{Contact, SessionId};
+use crate::transport::AddressPolicy;
 use crate::wire::{Advertisement, Message, Reachability};
 use crate::{Instant, Suite};
 
@@ -28,12 +28,12 @@ impl Membership {
                 self.follow_offer(endpoint, relay, now, id, (contact, advertisement));
             }
             Message::Punch(contact) if is_dialable_viewer(endpoint, relay, contact) => {
-                self.tester.record_contact(now, contact.address);
+                self.tester.record_contact(now, contact.locator);
                 // A symmetric NAT maps a new port, which the other side learns only from a handshake.
                 match self.tester.get_reachability(now) {
                     Reachability::Symmetric => drop(endpoint.connect(now, contact)),
                     Reachability::Open | Reachability::Cone => {
-                        endpoint.send_punch(now, contact.address)
+                        endpoint.send_punch(now, contact.locator)
                     }
                 }
             }
@@ -44,8 +44,8 @@ impl Membership {
                     endpoint.stop_retransmission(id);
                 }
             }
-            Message::ObservedAddress(address) => {
-                self.tester.record_observation(observer, address, is_origin)
+            Message::ObservedAddress(locator) => {
+                self.tester.record_observation(observer, locator, is_origin)
             }
             _ => {}
         }
@@ -55,7 +55,7 @@ impl Membership {
         if let Some(primary) = self.origins.get_primary().filter(|_| self.tester.poll_test(now)) {
             for connection in endpoint.get_connections().iter() {
                 if let Some(contact) = endpoint.get_contact(connection.get_id()) {
-                    self.tester.record_contact(now, contact.address);
+                    self.tester.record_contact(now, contact.locator);
                 }
             }
             endpoint.send_message(now, primary, &Message::DialBackRequest);
@@ -68,7 +68,7 @@ impl Membership {
         now: Instant,
         contact: Contact,
     ) -> Option<SessionId> {
-        self.tester.record_contact(now, contact.address);
+        self.tester.record_contact(now, contact.locator);
         endpoint.connect(now, contact)
     }
 
@@ -92,7 +92,7 @@ impl Membership {
 /// Returns whether a `contact` that a neighbour supplied is a viewer that this one may connect to.
 /// Only the descriptor names origins: a handshake with a false address would block the true one.
 fn is_dialable_viewer<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact: Contact) -> bool {
-    AddressPolicy::new(endpoint.get_directory().get_origins()).is_allowed(contact.address)
+    AddressPolicy::new(endpoint.get_directory().get_origins()).is_allowed(contact.locator)
         && endpoint.get_directory().classify_key(&contact.key) == PeerKind::Viewer
         && endpoint.find_connection(&contact.key).is_none()
         && !relay.neighbours.is_banned(&contact.key)

@@ -8,10 +8,11 @@ use smallvec::SmallVec;
 use crate::allocation::Supplier;
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
 use crate::delivery::StreamState;
-use crate::membership::{Discovery, OriginSelector, ReachabilityTester, Urgency};
+use crate::membership::{Discovery, OriginSelector, Urgency};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
 use crate::session::{InboundPolicy, SessionId};
+use crate::transport::ReachabilityTester;
 use crate::wire::{Demand, Message, Query, Reachability};
 use crate::{Duration, Instant, Suite};
 
@@ -134,7 +135,7 @@ impl Membership {
                     endpoint.close_connection(now, id);
                 } else {
                     if !is_initiator {
-                        self.tester.record_inbound_session(now, contact.address);
+                        self.tester.record_inbound_session(now, contact.locator);
                     }
                     relay.send_advertisement(endpoint, stream, now, id);
                 }

@@ -62,7 +62,7 @@ impl Membership {
                     self.connect(endpoint, now, origin);
                 }
                 None => {
-                    self.tester.record_contact(now, origin.address);
+                    self.tester.record_contact(now, origin.locator);
                     endpoint.probe_origin(now, origin);
                 }
             }

@@ -1,7 +1,8 @@
 //! Which addresses from the network a peer may send to.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
+use super::Locator;
 use crate::session::Contact;
 
 /// Peers bind unprivileged ports, so a lower port belongs to another service.
@@ -28,11 +29,13 @@ pub struct AddressPolicy {
 
 impl AddressPolicy {
     pub fn new(origins: &[Contact]) -> Self {
-        let widest = origins.iter().map(|origin| get_scope(origin.address.ip())).min();
+        let widest =
+            origins.iter().map(|origin| get_scope(origin.locator.get_address().ip())).min();
         Self { narrowest_scope: widest.unwrap_or(Scope::Public).min(Scope::Loopback) }
     }
 
-    pub fn is_allowed(self, address: SocketAddr) -> bool {
+    pub fn is_allowed(self, locator: Locator) -> bool {
+        let address = locator.get_address();
         address.port() >= MIN_PORT && get_scope(address.ip()) <= self.narrowest_scope
     }
 }
@@ -61,10 +64,11 @@ fn get_scope(ip: IpAddr) -> Scope {
 mod tests {
     use super::*;
     use crate::session::PublicKey;
+    use crate::transport::tests::parse_locator;
 
     fn is_allowed(origin: &str, address: &str) -> bool {
-        let origin = Contact { key: PublicKey([0; 32]), address: origin.parse().unwrap() };
-        AddressPolicy::new(&[origin]).is_allowed(address.parse().unwrap())
+        let origin = Contact { key: PublicKey([0; 32]), locator: parse_locator(origin) };
+        AddressPolicy::new(&[origin]).is_allowed(parse_locator(address))
     }
 
     #[test]

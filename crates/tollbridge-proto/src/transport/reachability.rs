@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 
+use super::Locator;
 use crate::wire::{PeerTag, Reachability};
 use crate::{Duration, Instant};
 
@@ -62,7 +63,8 @@ impl ReachabilityTester {
 
     /// Records the address at which a new neighbour sees this peer. Only an origin's word shows
     /// that the public address has changed, which makes the results void.
-    pub fn record_observation(&mut self, observer: PeerTag, address: SocketAddr, is_origin: bool) {
+    pub fn record_observation(&mut self, observer: PeerTag, locator: Locator, is_origin: bool) {
+        let address = locator.get_address();
         let FamilyResult { observations, open_until } = &mut self.families[get_family(address)];
         if observations.back().is_some_and(|(_, known)| known.ip() != address.ip()) {
             if !is_origin {
@@ -83,14 +85,14 @@ impl ReachabilityTester {
         self.failed_connection_count = self.failed_connection_count.wrapping_add(1);
     }
 
-    /// Records that this peer sends to `address`, which opens a filter for it.
-    pub fn record_contact(&mut self, now: Instant, address: SocketAddr) {
+    /// Records that this peer sends to `locator`, which opens a filter for it.
+    pub fn record_contact(&mut self, now: Instant, locator: Locator) {
         if now - self.contacts_started_at > FILTER_LIFETIME {
             self.contacts = [Vec::new(), std::mem::take(&mut self.contacts[0])];
             self.contacts_started_at = now;
         }
         if self.contacts[0].len() < CONTACT_CAPACITY {
-            self.contacts[0].push(hash_address(address));
+            self.contacts[0].push(hash_address(locator.get_address()));
         }
     }
 
@@ -105,8 +107,9 @@ impl ReachabilityTester {
         is_due
     }
 
-    /// Records a session that `address` initiated.
-    pub fn record_inbound_session(&mut self, now: Instant, address: SocketAddr) {
+    /// Records a session that `locator` initiated.
+    pub fn record_inbound_session(&mut self, now: Instant, locator: Locator) {
+        let address = locator.get_address();
         let hash = hash_address(address);
         let is_contacted =
             |contacts: &Vec<u32>| contacts.len() == CONTACT_CAPACITY || contacts.contains(&hash);
@@ -114,7 +117,7 @@ impl ReachabilityTester {
             self.families[get_family(address)].open_until = now + MAX_TEST_INTERVAL * 5 / 2;
             self.test_interval = MAX_TEST_INTERVAL;
         }
-        self.record_contact(now, address);
+        self.record_contact(now, locator);
     }
 }
 

@@ -3,8 +3,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::membership::ReachabilityTester;
 use crate::session::PublicKey;
+use crate::transport::ReachabilityTester;
 use crate::wire::{PeerTag, Reachability};
 use crate::{Duration, Instant};
 
@@ -20,7 +20,7 @@ fn record_observation(
     address: SocketAddr,
     is_origin: bool,
 ) {
-    tester.record_observation(PeerTag::from(&PublicKey([observer; 32])), address, is_origin);
+    tester.record_observation(PeerTag::from(&PublicKey([observer; 32])), address.into(), is_origin);
 }
 
 /// Returns the result after the observers have reported their ports, as `(observer, port)`.
@@ -37,7 +37,7 @@ fn create_open_tester() -> ReachabilityTester {
     let mut tester = ReachabilityTester::default();
     record_observation(&mut tester, 0, create_address(0, 5_000), true);
     assert!(tester.poll_test(START));
-    tester.record_inbound_session(START, create_address(1, 5_000));
+    tester.record_inbound_session(START, create_address(1, 5_000).into());
     assert_eq!(tester.get_reachability(START), Reachability::Open);
     tester
 }
@@ -48,7 +48,7 @@ fn open_result_lasts_while_tests_confirm_it_and_expires_without() {
     for second in 1..2_000 {
         let now = START + Duration::from_secs(second.into());
         if tester.poll_test(now) && second < 1_000 {
-            tester.record_inbound_session(now, create_address(second + 1, 5_000));
+            tester.record_inbound_session(now, create_address(second + 1, 5_000).into());
         }
         assert!(second > 1_000 || tester.get_reachability(now) == Reachability::Open);
         assert!(second < 1_600 || tester.get_reachability(now) == Reachability::Cone);
@@ -77,7 +77,8 @@ fn dial_back_over_ipv6_says_nothing_about_the_ipv4_nat() {
     let mut tester = ReachabilityTester::default();
     record_observation(&mut tester, 0, "[2001:db8::1]:5000".parse().unwrap(), true);
     tester.poll_test(START);
-    tester.record_inbound_session(START, "[2001:db8::2]:5000".parse().unwrap());
+    tester
+        .record_inbound_session(START, "[2001:db8::2]:5000".parse::<SocketAddr>().unwrap().into());
     assert_eq!(tester.get_reachability(START), Reachability::Open);
     record_observation(&mut tester, 1, create_address(0, 5_000), true);
     assert_eq!(tester.get_reachability(START), Reachability::Cone);
@@ -87,7 +88,7 @@ fn dial_back_over_ipv6_says_nothing_about_the_ipv4_nat() {
 fn session_outside_a_test_proves_nothing() {
     let (mut tester, later) = (ReachabilityTester::default(), START + Duration::from_secs(10));
     tester.poll_test(START);
-    tester.record_inbound_session(later, create_address(1, 5_000));
+    tester.record_inbound_session(later, create_address(1, 5_000).into());
     assert_eq!(tester.get_reachability(later), Reachability::Cone);
 }
 
@@ -95,9 +96,9 @@ fn session_outside_a_test_proves_nothing() {
 #[test]
 fn other_port_of_a_contacted_host_proves_nothing() {
     let mut tester = ReachabilityTester::default();
-    tester.record_contact(START, create_address(1, 5_000));
+    tester.record_contact(START, create_address(1, 5_000).into());
     tester.poll_test(START);
-    tester.record_inbound_session(START, create_address(1, 5_001));
+    tester.record_inbound_session(START, create_address(1, 5_001).into());
     assert_eq!(tester.get_reachability(START), Reachability::Cone);
 }
 
@@ -127,12 +128,12 @@ proptest! {
     ) {
         let mut tester = ReachabilityTester::default();
         let get_contact_time = |host: u32| START + Duration::from_micros(interval_micros) * host.into();
-        (0..contact_count).for_each(|host| tester.record_contact(get_contact_time(host), create_address(host, 5_000)));
+        (0..contact_count).for_each(|host| tester.record_contact(get_contact_time(host), create_address(host, 5_000).into()));
         let now = get_contact_time(contact_count);
         let admitted: Vec<_> = (0..contact_count).filter(|&host| now - get_contact_time(host) < Duration::from_secs(300)).collect();
         prop_assert!(tester.poll_test(now));
         for host in returning.iter().map(|index| *index.get(&admitted)).chain([admitted[0]]) {
-            tester.record_inbound_session(now, create_address(host, 5_000));
+            tester.record_inbound_session(now, create_address(host, 5_000).into());
         }
         prop_assert_eq!(tester.get_reachability(now), Reachability::Cone);
     }
@@ -140,9 +141,9 @@ proptest! {
     #[test]
     fn open_peer_tests_open_among_many_contacts(contact_count in 0..2_000_u32) {
         let mut tester = ReachabilityTester::default();
-        (0..contact_count).for_each(|host| tester.record_contact(START, create_address(host, 5_000)));
+        (0..contact_count).for_each(|host| tester.record_contact(START, create_address(host, 5_000).into()));
         tester.poll_test(START);
-        tester.record_inbound_session(START, create_address(contact_count, 5_000));
+        tester.record_inbound_session(START, create_address(contact_count, 5_000).into());
         prop_assert_eq!(tester.get_reachability(START), Reachability::Open);
     }
 
