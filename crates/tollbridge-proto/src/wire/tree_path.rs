@@ -27,6 +27,11 @@ impl TreePath {
         self.0.len() <= Self::MAX_LENGTH
     }
 
+    /// Returns the encoded size of the tags.
+    pub(super) fn get_tag_bytes(&self) -> usize {
+        size_of_val(self.0.as_slice())
+    }
+
     /// Returns the hops from an origin to the peer that received this path.
     pub fn get_depth(&self) -> usize {
         self.0.len() + 1

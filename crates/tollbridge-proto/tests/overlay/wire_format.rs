@@ -3,7 +3,8 @@
 use arbitrary::Unstructured;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tollbridge_proto::wire::{Bid, Block, Demand, Message, StripeSet, TreePath};
+use tollbridge_proto::stream::{MAX_BLOCK_BYTES, TREE_PATH_BYTES};
+use tollbridge_proto::wire::{Bid, Block, Demand, Message, PeerTag, StripeSet, TreePath};
 
 use crate::common::generator::{Generator, MESSAGE_CODE_COUNT};
 
@@ -65,6 +66,24 @@ proptest! {
                 prop_assert_eq!(Message::decode(&mut &encoding[..]), Some(message));
             }
         }
+    }
+}
+
+#[test]
+fn first_block_with_its_padding_has_the_size_of_the_next_unless_its_path_is_longer() {
+    let body = &[0; MAX_BLOCK_BYTES];
+    let mut path = TreePath::default();
+    let next = Block { stripe: 1, chunk: 300, index: 1, block_count: 3, path: path.clone(), body };
+    assert_eq!(next.get_padding(), None);
+    let next_bytes = encode_message(&Message::Block(next.clone())).len();
+    for tag_count in 0..=TreePath::MAX_LENGTH {
+        let body = &body[TREE_PATH_BYTES..];
+        let first = Block { index: 0, path: path.clone(), body, ..next };
+        assert_eq!(Block { block_count: 1, ..first.clone() }.get_padding(), None);
+        let messages = first.get_padding().into_iter().chain([Message::Block(first)]);
+        let first_bytes: usize = messages.map(|message| encode_message(&message).len()).sum();
+        assert_eq!(first_bytes, next_bytes + (2 * tag_count).saturating_sub(TREE_PATH_BYTES));
+        path = path.append_tag(PeerTag::default());
     }
 }
 
