@@ -6,13 +6,12 @@ use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use base64::Engine;
 use serde::Deserialize;
 use serde_json::json;
 use sha2::{Digest, Sha256};
 use tollbridge_media::{WebmMuxer, is_video_payload};
 use tollbridge_proto::PlayedChunk;
-use tollbridge_proto::stream::join_layer;
+use tollbridge_proto::stream::{iter_layer_parts, join_layer};
 
 use crate::{ChunkReader, ChunkReport, NodeHandle};
 
@@ -87,7 +86,7 @@ fn format_line(report: &ChunkReport, encoding: PayloadEncoding) -> String {
             line.reserve(encoding.get_line_capacity(played));
             for layer in 0..played.layer_count {
                 line += if layer == 0 { "\"" } else { ",\"" };
-                encoding.append_payload(&join_layer(&played.segments, layer), &mut line);
+                encoding.append_layer(played, layer, &mut line);
                 line += "\"";
             }
             let received_ms = played.base_received_stream_time.as_millis();
@@ -109,10 +108,15 @@ impl PayloadEncoding {
         }
     }
 
-    fn append_payload(self, payload: &[u8], line: &mut String) {
+    fn append_layer(self, played: &PlayedChunk, layer: usize, line: &mut String) {
         match self {
-            Self::Base64 => base64::prelude::BASE64_STANDARD.encode_string(payload, line),
-            Self::Sha256 => *line += &hex::encode(Sha256::digest(payload)),
+            Self::Base64 => {
+                base64_simd::STANDARD.encode_append(join_layer(&played.segments, layer), line)
+            }
+            Self::Sha256 => {
+                let parts = iter_layer_parts(&played.segments, layer);
+                *line += &hex::encode(parts.fold(Sha256::new(), Digest::chain_update).finalize());
+            }
         }
     }
 }

@@ -68,9 +68,11 @@ impl LimitsController {
         while !is_stopped {
             let stop = tokio::time::timeout(COUNT_POLL_INTERVAL, self.node.wait_until_stopped());
             is_stopped = stop.await.is_ok();
+            let Some(quota_bytes) = self.node.get_limits().await.upload_quota_bytes else {
+                continue;
+            };
             let result = self.run_locked(move |node, store| {
                 let Some(store) = store else { return Ok(()) };
-                let quota_bytes = block_on(node.get_limits()).upload_quota_bytes.unwrap_or(0);
                 let step_bytes = get_save_step(quota_bytes, store.get_used_bytes());
                 save_count(node, store, if is_stopped { 0 } else { step_bytes })
             });

@@ -27,7 +27,7 @@ pub use layout::{Layout, LayoutError, MAX_STRIPE_COUNT, StripeMask};
 pub use playout::Playout;
 pub use segment::{
     BlockMask, MAX_BLOCK_BYTES, MAX_BLOCK_COUNT, Segment, TREE_PATH_BYTES, count_elided_bytes,
-    join_layer,
+    iter_layer_parts, join_layer,
 };
 pub use signing::{ChunkError, get_max_layer_bytes, sign_chunk};
 pub use store::{InsertOutcome, MAX_WINDOW_CHUNK_COUNT, SegmentStore};

@@ -222,6 +222,11 @@ pub fn count_elided_bytes<S: StreamCrypto>(index: usize, bytes: &[u8]) -> usize 
 /// Returns the payload of `layer`. `segments` belong to one chunk, are in stripe order, and
 /// include all stripes of `layer`, as in a [`PlayedChunk`](crate::PlayedChunk).
 pub fn join_layer(segments: &[Arc<Segment>], layer: usize) -> Vec<u8> {
-    let in_layer = segments.iter().filter(|segment| segment.get_layer() == layer);
-    in_layer.map(|segment| segment.get_payload()).collect::<Vec<_>>().concat()
+    iter_layer_parts(segments, layer).collect::<Vec<_>>().concat()
+}
+
+/// Returns the parts that [`join_layer`] concatenates, without a copy.
+pub fn iter_layer_parts(segments: &[Arc<Segment>], layer: usize) -> impl Iterator<Item = &[u8]> {
+    let in_layer = segments.iter().filter(move |segment| segment.get_layer() == layer);
+    in_layer.map(|segment| segment.get_payload())
 }
