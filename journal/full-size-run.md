@@ -56,11 +56,20 @@ To find the source, the first 50 s without faults ran on 14 hosts with the same 
   of quality appeared. A longer tick therefore cannot close the gap, and the full-size run was not repeated with one.
 - **A tick above 16 ms idles the uplink.** The pacer keeps 14 to 34 ms of data in the link, so a later wake-up finds it empty.
 - **The cap is not the same fault,** since it drops packets and delays few. It does show that one congested host in 13 costs 0.026.
-- **The tunnel is the likely source, but that is not proven.** CPU use outside the viewers was 1.7 cores per host with 14 hosts, and
-  2.4 with 240. The lateness had a floor on every host, which fits a few late senders, such as the origins' hosts with 0.9 Gbit/s each.
+- **The tunnel costs more with more hosts.** CPU use outside the viewers was 1.7 cores per host with 14 hosts, and 2.4 with 240.
 
-## Open
+## The delay between hosts
 
-`hosts.csv` adds a packet's late arrival at the host to its wait for the process, and does not name the sender. Record the two
-apart, and the first by sending host, before the next full-size run. Delay of this kind also exists on real networks, so the
-estimators' tolerance of it is part of the gap.
+UDP probes with kernel timestamps ran between all pairs of 60 hosts, beside 9,900 viewers of the same audience (first 50 s, no faults,
+`17b6b34`). They share no code with the product. The delay is the excess over each pair's minimum.
+
+| Tick | Efficiency | Delay at p50, p90, p99, p99.9, ms | A viewer's share of a core |
+|---|---|---|---|
+| 8 ms | 0.928 | 7, 17, 44, 107 | 1.9 % |
+| 14 ms | 0.926 | 6, 16, 37, 94 | 1.5 % |
+
+**The network between the hosts is the source.** Its delay is the sum of a queue at the sending host and one at the receiving host. Two
+threads of the tunnel each took 65 % of a core, and the hypervisor withheld 10 to 29 % of the time of the hosts with the longest delays.
+The origins' hosts had the shortest, so the guess that they were the late senders was wrong. The emulator hides only the first 10 to 15 ms.
+
+Repairs are not the gap either: they are 5.9 % of the bytes in the full-size run, and 5.1 % in the simulator.

@@ -43,8 +43,42 @@ set for the CPU limit. A node does not know that limit, and at 5.8 % of a core 2
 many. Workers alone only move the cost. What works follows the actual speed: the age of an initiation, of the
 oldest pending job, and of a session's turn. The rate remains as a ceiling, and to space the retry times.
 
-Not measured alone: the expiry of queued replies, the probe, the publisher's cookie and the retry times. Their
-tests are in `crates/tollbridge-proto/tests/sessions/common/overload.rs`.
+## An origin at a quarter of the speed
+Simulator: `scenarios/origin-outages.toml` with `cpu_factor = 0.25`, so that the loop is saturated for half of the run. Each cell
+is the share of chunks without a picture, in %, for the first half of the audience: in the 10 s after the pause,
+in the 10 s after the restart, and from the doubling on.
+
+The remaining mechanisms, each removed alone at `332d1ff`, with `--viewers 800` on four seeds:
+
+| Removed | Pause | Restart | Doubling | Datagrams to the origin, thousands |
+|---|---|---|---|---|
+| Nothing | 3.6 | 4.9 | 11.6 | 284 |
+| The expiry of queued replies; the viewers' limit on dials | 3.6 | 4.9 | 11.6 | 284 |
+| Retry times | 7.4 | 2.7 | 13.8 | 290 |
+| The publisher's cookie | 1.5 | 4.1 | 14.0 | 307 |
+| The probe before a dial | 0.0 | 0.0 | 10.0 | 244 |
+| The limit on queries | 1.1 | 2.5 | 18.0 | 299 |
+| The request backoff | 2.1 | 0.7 | 7.8 | 302 |
+| Paced declines | 3.1 | 0.3 | 12.7 | 279 |
+| All of them | 1.3 | 0.4 | 7.0 | 294 |
+
+**None of them gains more than the noise here,** and two never act. They bound what a flood or a long outage can cost, which
+`crates/tollbridge-proto/tests/sessions/common/overload.rs` tests. The table exposed another cause instead.
+
+**The socket, not the inbox, was shedding the load.** An iteration read 256 datagrams, and a saturated one lasts 12 ms. Beyond 21,000 a
+second the kernel dropped the excess, the feed's share included. Every viewer then lacked segments and requested them, which kept the
+socket full for 20 s. A swarm could not show this, because its emulator read 1,024 bundles at a time. With `--viewers 400` on six seeds:
+
+| Datagrams per iteration | Pause | Restart | Doubling | The same three at `cpu_factor = 0.15` |
+|---|---|---|---|---|
+| 256 | 3.9 | 1.9 | 22.2 | 5.9, 3.8, 8.8 |
+| **1,024** | 0.03 | 0.3 | 0 | 1.4, 1.1, 0.3 |
+| 2,048 | 0.07 | 0.6 | 0 | 2.5, 1.8, 1.6 |
+| 10,000 | 0.1 | 0 | 0 | 4.1, 2.9, 1.8 |
+| 256, and a buffer of its own for the feed | 0.1 | 0.1 | 0 | 1.1, 0.9, 0.5 |
+
+A second socket for the feed gains no more than the longer read, and needs a shared port, on which a second origin could then start
+without an error. It was not built.
 
 ## Threads
 ### Roofline (computed)

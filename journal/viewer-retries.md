@@ -21,7 +21,7 @@ A viewer without a picture retried at fixed rates, so an overloaded origin got t
 | Request backoff | Bounds the requests. | None: quality is unchanged. |
 | Probing before a dial | The minimum-links search fails 8 of 300 schedules, against 17. | Violators of promise 3 in a partition rose from between 0 and 2 to 5. |
 
-The query limit has no figure of its own. The dialer was kept for its bound on handshakes, and its cost led to
+[Origin overload](origin-overload.md#an-origin-at-a-quarter-of-the-speed) measures each limit at a saturated origin. The dialer was kept for its bound on handshakes, and its cost led to
 [Partition recovery](partition-recovery.md). A probe adds a round trip before the dial, which is the likely cause.
 
 Two faults followed from the dialer. The answer of the origin that was due for replacement ended the search for another. And after a

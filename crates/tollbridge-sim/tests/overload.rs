@@ -71,6 +71,18 @@ fn viewers_keep_playing_while_a_rush_saturates_the_event_loop() {
     }
 }
 
+/// A full socket drops the feed's datagrams like any others.
+#[test]
+fn saturated_event_loop_sheds_a_rush_by_priority_and_not_at_its_socket() {
+    for seed in SEEDS {
+        let scenario = build_scenario(seed, 24, "cpu_factor = 0.005", RUSH_EVENTS);
+        let records = run_scenario(&scenario, Options::default());
+        assert!(count_saturated_seconds(&records, 12.0..18.0) >= 3, "seed {seed}: no overload");
+        let drop_count: u64 = records.origin_loads.iter().map(|row| row.socket_drop_count).sum();
+        assert_eq!(drop_count, 0, "seed {seed}");
+    }
+}
+
 /// The second loop: every viewer redials, and the origin pays for handshakes that have timed out.
 #[test]
 fn audience_recovers_from_an_outage_with_more_dials_than_the_origin_can_answer() {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use quinn_udp::RecvMeta;
 use socket2::{Domain, Socket, Type};
+use tollbridge_proto::inbox::MAX_READ_COUNT;
 use tollbridge_proto::{Duration, Instant};
 
 use super::reply_addresses::ReplyAddresses;
@@ -22,8 +23,6 @@ const SLOT_COUNT: usize = 8;
 /// Receive offload can merge datagrams up to the largest IP packet. Only the pages that the
 /// kernel has written to become resident.
 const SLOT_BYTES: usize = 1 << 16;
-/// `recvmmsg` calls in one [`DatagramSocket::receive`], so that a flood cannot starve sending.
-const MAX_READ_COUNT: usize = 32;
 /// How long a socket on a fixed port, whose address may be published, keeps answering a silent
 /// peer from the address that this peer sent to.
 const FIXED_PORT_REPLY_DURATION: Duration = Duration::from_secs(60);
@@ -131,7 +130,7 @@ impl DatagramSocket for UdpSocket {
         _now: Instant,
         handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
     ) -> io::Result<()> {
-        for _ in 0..MAX_READ_COUNT {
+        for _ in 0..MAX_READ_COUNT / SLOT_COUNT {
             self.has_unread_datagrams = self.read_messages(handle_datagram)? == SLOT_COUNT;
             if !self.has_unread_datagrams {
                 break;

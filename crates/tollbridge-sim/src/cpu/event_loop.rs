@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use tollbridge_netem::records::OriginLoadRow;
 use tollbridge_proto::inbox::{
-    INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, QueuedInput, get_send_slice,
+    INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, MAX_READ_COUNT, QueuedInput, get_send_slice,
 };
 use tollbridge_proto::link::Link;
 use tollbridge_proto::session::MAX_INITIATION_AGE;
@@ -21,8 +21,6 @@ use super::workers::{JOBS_PER_HANDSHAKE, Workers};
 use crate::SimulatedSuite;
 use crate::engine::Clock;
 
-/// The datagrams that one iteration reads from the socket.
-const MAX_READ_COUNT: f64 = 256.0;
 /// An iteration may send for this long, however little input it has had.
 const MIN_SEND_SLICE: Duration = Duration::from_micros(500);
 
@@ -190,7 +188,8 @@ impl EventLoop {
         read_count: f64,
         is_in_order: bool,
     ) -> Stage {
-        let next = if read_count < MAX_READ_COUNT { self.socket.pop_datagram() } else { None };
+        let next =
+            if read_count < MAX_READ_COUNT as f64 { self.socket.pop_datagram() } else { None };
         let Some((input, weight)) = next else {
             return Stage::HandleInbox { end: self.get_elapsed() + INPUT_SLICE };
         };

@@ -8,6 +8,7 @@ use bytes::BytesMut;
 use tollbridge_netem::trace::TraceCursor;
 use tollbridge_netem::{Link, LinkId, LinkMode, LinkSettings, Nat, SeedPurpose, derive_seed};
 use tollbridge_node::read_clock;
+use tollbridge_proto::inbox::MAX_READ_COUNT;
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
 use super::bundle::{Header, MAX_BUNDLE_BYTES, decode_packet};
@@ -15,8 +16,6 @@ use super::{EmulatorConfig, EmulatorHealth, Packet, SharedMemory};
 
 /// Further packets stay in the real socket's buffer.
 const MAX_HELD_PACKET_COUNT: usize = 32_768;
-/// Bounds the work of one call to about one input slice of the node.
-const MAX_READ_COUNT: usize = 1_024;
 /// Bounds the number of distinct values in the lateness histogram.
 const MAX_LATENESS_MS: u64 = 2_000;
 
