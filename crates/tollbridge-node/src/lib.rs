@@ -32,7 +32,7 @@ mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};
 pub use handle::{NodeHandle, NodeStopped};
-pub use node::Node;
+pub use node::{Node, READ_INTERVAL};
 pub use playout::{ChunkReader, ChunkReport};
 pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};

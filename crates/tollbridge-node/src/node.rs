@@ -23,12 +23,10 @@ use crate::playout::PlayoutLog;
 use crate::socket::{DatagramBatch, DatagramSocket, UdpSocket};
 use crate::workers::Workers;
 
-/// The longest time that a datagram waits in the socket of a busy node. Wake-ups dominate a
-/// viewer's CPU time, and arrival times come from the kernel, so reading late does not distort
-/// them. See `journal/cost-per-peer.md`.
-const READ_TICK: Duration = Duration::from_millis(16);
-/// A node is busy for this long after it has received a datagram.
-const BUSY_TIME: Duration = Duration::from_millis(50);
+/// The longest time that a datagram waits in the socket of a busy node, and that a viewer's timers
+/// wait unless they are urgent. Wake-ups dominate a viewer's CPU time, and arrival times come from
+/// the kernel, so reading late does not distort them. See `journal/cost-per-peer.md`.
+pub const READ_INTERVAL: Duration = Duration::from_millis(20);
 /// A timer runs no sooner than this after the last wake-up. The pacer's queue covers the delay.
 const TIMER_TICK: Duration = Duration::from_millis(4);
 /// The longest wait. The wait's own clock stops during suspend, so this bounds the wake-up delay.
@@ -65,8 +63,8 @@ pub struct Node<S = UdpSocket> {
     now: Instant,
     /// When the loop last woke up.
     woke_at: Instant,
-    /// Until when the loop reads on a tick instead of waiting for the socket.
-    busy_until: Instant,
+    /// Whether the last read returned a datagram.
+    is_receiving: bool,
     /// The total time outside the wait.
     busy_time: Duration,
     has_unsent_datagrams: bool,
@@ -103,7 +101,7 @@ impl<S: DatagramSocket> Node<S> {
             limits,
             now,
             woke_at: Instant::ZERO,
-            busy_until: Instant::ZERO,
+            is_receiving: false,
             busy_time: Duration::ZERO,
             has_unsent_datagrams: true,
             is_draining: false,
@@ -179,22 +177,21 @@ impl<S: DatagramSocket> Node<S> {
         self.peer.set_plaintext_hook(hook);
     }
 
-    /// While datagrams keep arriving, sleeps to the next tick and ignores the socket, so that one
-    /// wake-up serves all of them. Otherwise waits for the socket or the peer's next timer.
+    /// While datagrams keep arriving, sleeps for the read interval and ignores the socket, so that
+    /// one wake-up serves all of them. Otherwise waits for the socket or the peer's next timer.
     fn wait_for_work(&mut self) -> io::Result<()> {
-        let timer_tick = self.socket.get_tick().unwrap_or(TIMER_TICK);
-        let mut timer_deadline = self.peer.poll_timeout().max(self.woke_at + timer_tick);
-        if self.workers.as_ref().is_some_and(Workers::has_pending_jobs) {
-            timer_deadline = timer_deadline.min(self.woke_at + WORKER_TICK);
-        }
-        let socket_fd = self.socket.get_readiness_fd();
-        let (peer_deadline, socket_fd) = match socket_fd {
-            _ if self.has_unsent_datagrams || !self.inbox.is_empty() => (Instant::ZERO, None),
-            Some(_) if self.woke_at < self.busy_until => {
-                (timer_deadline.min(self.woke_at + READ_TICK), None)
-            }
-            _ => (timer_deadline, socket_fd),
+        let is_idle = !self.is_receiving && !self.has_unsent_datagrams && self.inbox.is_empty();
+        let socket_fd = self.socket.get_readiness_fd().filter(|_| is_idle);
+        let timer_deadline = self.woke_at + TIMER_TICK;
+        let mut peer_deadline = match socket_fd {
+            Some(_) => self.peer.poll_timeout().max(timer_deadline),
+            None if self.has_unsent_datagrams || !self.inbox.is_empty() => Instant::ZERO,
+            None => (self.peer.poll_urgent_timeout().max(timer_deadline))
+                .min(self.woke_at + self.socket.get_read_interval()),
         };
+        if self.workers.as_ref().is_some_and(Workers::has_pending_jobs) {
+            peer_deadline = peer_deadline.min(self.woke_at + WORKER_TICK);
+        }
         let timeout = (peer_deadline.min(self.socket.poll_timeout()) - read_clock()).min(MAX_WAIT);
         let timeout = Timespec { tv_sec: 0, tv_nsec: (timeout.as_micros() * 1_000) as _ };
 
@@ -218,8 +215,9 @@ impl<S: DatagramSocket> Node<S> {
         let woke_at = self.woke_at;
         self.peer.set_overloaded(self.inbox.is_overloaded(woke_at));
         let mut is_in_order = self.inbox.is_empty();
+        self.is_receiving = false;
         self.socket.receive(woke_at, &mut |arrival, source, datagram| {
-            self.busy_until = woke_at + BUSY_TIME;
+            self.is_receiving = true;
             if !is_in_order || woke_at - arrival > MAX_INITIATION_AGE {
                 let mut queue_input = |session| {
                     let input =

@@ -29,6 +29,9 @@ pub trait SimulatedPeer: Send + 'static {
         None
     }
     fn record_source(&mut self, _now: Instant, _source: SourceState) {}
+    fn poll_urgent_timeout(&self) -> Instant {
+        self.poll_timeout()
+    }
     fn set_limits(&mut self, _now: Instant, _limits: ViewerLimits) {}
     fn set_plaintext_hook(&mut self, _hook: Option<PlaintextHook>) {}
     fn start_drain(&mut self, _now: Instant) {}
@@ -60,6 +63,10 @@ impl SimulatedPeer for Peer<SimulatedSuite> {
 
     fn poll_timeout(&self) -> Instant {
         self.poll_timeout()
+    }
+
+    fn poll_urgent_timeout(&self) -> Instant {
+        self.poll_urgent_timeout()
     }
 
     fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) {

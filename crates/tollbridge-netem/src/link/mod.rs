@@ -177,6 +177,12 @@ impl<T> Link<T> {
         self.bucket.get_ready_time(self.queued_bytes) - now
     }
 
+    /// Returns whether the queue can hold `packet_count` more packets, of `total_bytes` together.
+    pub fn has_room_for(&self, packet_count: usize, total_bytes: u64) -> bool {
+        self.count_queued() + packet_count <= MIN_QUEUE_PACKETS
+            || self.queued_bytes + total_bytes <= self.queue_limit_bytes
+    }
+
     /// Returns the packets that are queued or delayed, in order.
     pub fn iter_packets(&self) -> impl Iterator<Item = &T> {
         self.entries.iter().filter_map(|entry| entry.packet.as_ref())
@@ -192,8 +198,7 @@ impl<T> Link<T> {
     }
 
     fn has_room(&self, wire_bytes: u16) -> bool {
-        self.count_queued() < MIN_QUEUE_PACKETS
-            || self.queued_bytes + u64::from(wire_bytes) <= self.queue_limit_bytes
+        self.has_room_for(1, wire_bytes.into())
     }
 
     #[inline]

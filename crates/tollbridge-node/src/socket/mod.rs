@@ -39,7 +39,7 @@ pub trait DatagramSocket {
     }
 
     /// Returns a descriptor that is readable when a datagram has arrived. A socket without one
-    /// must ask for each [`receive`](Self::receive) through [`poll_timeout`](Self::poll_timeout).
+    /// is read at least once per [read interval](Self::get_read_interval).
     fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>>;
 
     /// Returns when the loop must run at the latest. It is not rounded to the node's tick.
@@ -47,9 +47,9 @@ pub trait DatagramSocket {
         Instant::NEVER
     }
 
-    /// Returns the least time between two wake-ups for the peer's timers, if not the node's own.
-    fn get_tick(&self) -> Option<Duration> {
-        None
+    /// Returns the longest time between two reads while the node does not wait for the descriptor.
+    fn get_read_interval(&self) -> Duration {
+        crate::READ_INTERVAL
     }
 }
 

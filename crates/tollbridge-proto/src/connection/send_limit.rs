@@ -33,6 +33,11 @@ impl SendLimit {
         self.paid_at - BURST
     }
 
+    /// Returns when the burst is available again. Waiting longer to send loses some of the rate.
+    pub fn get_refill_time(&self) -> Instant {
+        self.paid_at
+    }
+
     pub fn record_packet(&mut self, now: Instant, wire_bytes: usize) {
         if let Some(rate) = self.rate {
             self.paid_at = self.paid_at.max(now) + rate.get_transfer_time(wire_bytes as u64);

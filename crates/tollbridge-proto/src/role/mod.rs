@@ -147,6 +147,14 @@ impl<S: Suite> Peer<S> {
         role_timeout.min(self.endpoint.poll_timeout()).min(self.ticked_at + Link::UPDATE_INTERVAL)
     }
 
+    /// Returns the next timeout that must not wait for the read interval of a driver that batches
+    /// its wake-ups. At a viewer, those are the periodic tick and the refill of a busy uplink.
+    pub fn poll_urgent_timeout(&self) -> Instant {
+        let RoleState::Viewer(viewer) = &self.role else { return self.poll_timeout() };
+        let transmit_at = viewer.get_transmit_time().max(self.endpoint.get_limit_refill_time());
+        transmit_at.min(self.ticked_at + Link::UPDATE_INTERVAL)
+    }
+
     /// At the publisher, sends the signed segments of one chunk to the origins. Returns false, and
     /// sends nothing, unless the [signing state](Self::get_signing_state) permits the chunk.
     pub fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) -> bool {

@@ -12,7 +12,7 @@ use crate::SimulatedPeer;
 /// How a viewer reads its socket. By default, it gets each datagram when it arrives.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ReadTiming {
-    /// The socket is read at each timeout of the peer, and otherwise this long after the last read.
+    /// The peer runs at each urgent timeout, and otherwise no sooner than this after its last run.
     pub interval: Duration,
     /// A datagram reaches the socket, and gets its timestamp, up to this long after its arrival.
     pub timestamp_noise: Duration,
@@ -30,6 +30,7 @@ pub struct LateReader {
     /// The latest time passed to the peer.
     peer_time: Instant,
     peer_timeout: Instant,
+    urgent_timeout: Instant,
     /// `None` before the first read.
     read_at: Option<Instant>,
 }
@@ -43,6 +44,7 @@ impl LateReader {
             socket: VecDeque::new(),
             peer_time: now,
             peer_timeout: Instant::NEVER,
+            urgent_timeout: Instant::NEVER,
             read_at: None,
         }
     }
@@ -79,21 +81,21 @@ impl LateReader {
         }
         let local_time = self.advance_peer_time(now);
         if self.peer_timeout <= now {
-            self.peer_timeout = Instant::NEVER;
+            (self.peer_timeout, self.urgent_timeout) = (Instant::NEVER, Instant::NEVER);
             peer.handle_timeout(local_time);
         }
         peer.poll_transmit(local_time, buffer)
     }
 
-    /// Takes the peer's next timeout, and returns when the reader must run next.
-    pub fn arm_timer(&mut self, peer_timeout: Instant) -> Instant {
-        self.peer_timeout = peer_timeout;
+    /// Takes the peer's next timeouts, and returns when the reader must run next.
+    pub fn arm_timer(&mut self, peer_timeout: Instant, urgent_timeout: Instant) -> Instant {
+        (self.peer_timeout, self.urgent_timeout) = (peer_timeout, urgent_timeout);
         self.get_wake_time()
     }
 
     fn get_wake_time(&self) -> Instant {
         let next_read = self.read_at.map_or(Instant::ZERO, |time| time + self.timing.interval);
         let next_timestamp = self.socket.front().map_or(Instant::NEVER, |(time, ..)| *time);
-        next_timestamp.max(next_read).min(self.peer_timeout)
+        next_timestamp.min(self.peer_timeout).max(next_read).min(self.urgent_timeout)
     }
 }

@@ -149,7 +149,10 @@ impl<P: SimulatedPeer> Process<P> {
         self.timeout = match &mut self.runtime {
             Runtime::Immediate => timeout,
             Runtime::EventLoop(event_loop) => event_loop.arm_timer(now, timeout),
-            Runtime::LateReader(reader) => reader.arm_timer(timeout),
+            Runtime::LateReader(reader) => {
+                let urgent_timeout = self.clock.convert_to_true(self.peer.poll_urgent_timeout());
+                reader.arm_timer(timeout, urgent_timeout.max(now))
+            }
         };
         self.expired_deadline_count =
             if self.timeout == now { self.expired_deadline_count + 1 } else { 0 };

@@ -9,7 +9,7 @@ use super::metrics::{divide, get_percentile, round_to};
 
 /// A host is overloaded during an interval above this CPU share or this lateness.
 const MAX_CPU_SHARE: f32 = 0.95;
-const MAX_LATENESS_P99_MS: f32 = 20.0;
+const MAX_LATENESS_P99_MS: f32 = 12.0;
 /// A host is a limit if it is overloaded in over this share of its intervals,
 const MAX_OVERLOADED_SHARE: f64 = 0.05;
 /// or if its sockets drop over this share of its packets.

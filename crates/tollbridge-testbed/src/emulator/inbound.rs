@@ -71,12 +71,6 @@ impl Inbound {
         std::mem::take(&mut self.health)
     }
 
-    /// Returns when the next known packet may be due for delivery.
-    pub fn poll_timeout(&self) -> Instant {
-        let next_arrival = self.held.first_key_value().map_or(Instant::NEVER, |(key, _)| key.0);
-        next_arrival.min(self.downlink.get_next_exit())
-    }
-
     pub fn has_unread_bundles(&self) -> bool {
         self.has_unread_bundles
     }
@@ -103,10 +97,11 @@ impl Inbound {
         Ok(())
     }
 
-    /// Passes the packets that have crossed the downlink by `now` to `handle_datagram`.
+    /// Passes the packets that have crossed the downlink by `now` to `handle_datagram`. Their
+    /// wait until `due_at`, the time of the tick, is not lateness.
     pub fn deliver_packets(
         &mut self,
-        now: Instant,
+        (now, due_at): (Instant, Instant),
         side: u32,
         nat: &Nat,
         handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
@@ -123,7 +118,8 @@ impl Inbound {
         }
         self.now = self.now.max(now);
         while let Some((arrival, (mut packet, lateness))) = self.downlink.poll_packet(self.now) {
-            let lateness_ms = (lateness + (now - arrival)).as_millis().min(MAX_LATENESS_MS);
+            let lateness_ms =
+                (lateness + (now - arrival.max(due_at))).as_millis().min(MAX_LATENESS_MS);
             self.health.lateness_ms.add_sample(lateness_ms as u32);
             handle_datagram(arrival, packet.source.into(), &mut packet.payload);
         }

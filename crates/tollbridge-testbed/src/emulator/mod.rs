@@ -36,8 +36,6 @@ pub use shared::{LinkState, SharedMemory, Slot};
 const HEADER_BYTES: usize = 28;
 /// Requested size of the real socket's buffers. The kernel limits it to `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// The socket and the shared memory are read at least this often.
-const MAX_READ_INTERVAL: Duration = Duration::from_millis(25);
 /// After a pause, lateness and loss are the pause's doing for this long, not the host's.
 const RESUME_GRACE: Duration = Duration::from_secs(1);
 
@@ -58,7 +56,7 @@ pub struct EmulatorConfig {
     pub run_id: u64,
     /// Determines loss and jitter.
     pub seed: u64,
-    /// The least time between two wake-ups.
+    /// The longest time between two reads of the real socket and the shared memory.
     pub tick: Duration,
 }
 
@@ -84,7 +82,8 @@ impl TraceSettings {
 /// How faithfully the emulator worked during an interval.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct EmulatorHealth {
-    /// Packets by the milliseconds from their emulated arrival to their delivery to the peer.
+    /// Packets by the milliseconds from their emulated arrival to their delivery to the peer,
+    /// without the wait for the tick.
     pub lateness_ms: Histogram,
     /// Packets lost beneath the emulator, at a full socket buffer or on the real network.
     pub dropped_packet_count: u64,
@@ -194,10 +193,10 @@ impl DatagramSocket for EmulatedSocket {
         now: Instant,
         handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
     ) -> io::Result<()> {
-        self.woke_at = now;
+        let due_at = std::mem::replace(&mut self.woke_at, now) + self.config.tick;
         self.apply_state(now);
         self.inbound.read_socket(&self.socket, &self.config, &self.shared)?;
-        self.inbound.deliver_packets(now, self.state.side, &self.nat, handle_datagram);
+        self.inbound.deliver_packets((now, due_at), self.state.side, &self.nat, handle_datagram);
         if now < self.state.resumed_at + RESUME_GRACE {
             self.inbound.take_health();
         }
@@ -229,19 +228,14 @@ impl DatagramSocket for EmulatedSocket {
         None
     }
 
-    /// Skips the ticks at which no packet, known or still in the real socket, can be due.
     fn poll_timeout(&self) -> Instant {
         if self.inbound.has_unread_bundles() {
             return Instant::ZERO;
         }
-        let EmulatorConfig { profile, core, tick, .. } = &self.config;
-        let next_read =
-            self.woke_at + (profile.downlink.delay + core.get_min_delay()).min(MAX_READ_INTERVAL);
-        let deadline = self.outbound.poll_timeout(&self.config).min(self.inbound.poll_timeout());
-        deadline.min(next_read).max(self.woke_at + *tick)
+        self.outbound.poll_timeout(&self.config).min(self.woke_at + self.config.tick)
     }
 
-    fn get_tick(&self) -> Option<Duration> {
-        Some(self.config.tick)
+    fn get_read_interval(&self) -> Duration {
+        self.config.tick
     }
 }

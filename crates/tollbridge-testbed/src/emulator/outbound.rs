@@ -1,10 +1,9 @@
 //! From the peer to the real socket: the uplink, then bundling.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::UdpSocket;
 
-use bytes::BytesMut;
 use tollbridge_netem::trace::TraceCursor;
 use tollbridge_netem::{Link, LinkId, LinkMode, SeedPurpose, derive_seed};
 use tollbridge_node::{DatagramBatch, SendThreads, read_clock};
@@ -13,30 +12,30 @@ use tollbridge_proto::{Bitrate, Duration, Instant};
 use super::bundle::{Header, MAX_PACKET_COUNT, Route, encode_packet};
 use super::{EmulatorConfig, Packet};
 
-/// A bundle waits for more packets until this long, plus one tick, before its first packet is to
-/// leave the core. The margin covers scheduling delay and real transit time.
+/// A packet is sent at least this long before it is to leave the core, if its delay allows. The
+/// margin covers scheduling delay and real transit time.
 const TRANSIT_MARGIN: Duration = Duration::from_millis(6);
-/// The longest wait for more packets, which bounds what a crash takes out of the network.
-const MAX_BUNDLING_TIME: Duration = Duration::from_millis(30);
+/// The least time between two wake-ups for the uplink alone.
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(8);
 
 /// The sending half of an emulated link.
+///
+/// In a FIFO queue of a constant rate, no later packet changes a departure time. Each flush therefore
+/// also sends the packets that depart within the next tick, and the queue needs no wake-up.
 #[derive(Debug)]
 pub struct Outbound {
     uplink: Link<Packet>,
-    /// The latest time passed to `uplink`.
+    /// The latest time passed to `uplink`, which may be in the future.
     now: Instant,
-    /// At most one bundle per destination link.
-    pending: BTreeMap<LinkId, Bundle>,
-    /// At least one deadline for each pending bundle.
-    deadlines: BTreeSet<(Instant, LinkId)>,
+    flushed_at: Instant,
+    /// Whether the uplink has neither a trace nor cross traffic.
+    is_constant: bool,
+    /// The departure time and the size of each packet that was sent early, and still fills the queue.
+    early_packets: VecDeque<(Instant, u64)>,
+    early_bytes: u64,
+    /// The packets of the current flush, each with its destination and its exit from the core.
+    departed: Vec<(LinkId, Instant, Packet)>,
     transmitter: Transmitter,
-}
-
-#[derive(Debug)]
-struct Bundle {
-    route: Route,
-    /// Each payload, with the time at which it is to leave the core.
-    packets: Vec<(Instant, BytesMut)>,
 }
 
 #[derive(Debug, Default)]
@@ -53,8 +52,11 @@ impl Outbound {
         Self {
             uplink: Link::new(config.profile.uplink, rate, seed).with_trace(trace),
             now: Instant::ZERO,
-            pending: BTreeMap::new(),
-            deadlines: BTreeSet::new(),
+            flushed_at: Instant::ZERO,
+            is_constant: true,
+            early_packets: VecDeque::new(),
+            early_bytes: 0,
+            departed: Vec::new(),
             transmitter: Transmitter::default(),
         }
     }
@@ -76,22 +78,29 @@ impl Outbound {
     pub fn set_capacity(&mut self, now: Instant, rate: Bitrate, mode: LinkMode) {
         self.now = self.now.max(now);
         self.uplink.set_capacity(self.now, rate, mode);
+        self.is_constant = mode == LinkMode::default();
     }
 
     pub fn push_packet(&mut self, now: Instant, packet: Packet) {
-        self.now = self.now.max(now);
-        self.uplink.push_packet(self.now, packet.get_wire_bytes(), packet);
+        while let Some((_, bytes)) = self.early_packets.pop_front_if(|(time, _)| *time <= now) {
+            self.early_bytes -= bytes;
+        }
+        let (early_count, wire_bytes) = (self.early_packets.len(), packet.get_wire_bytes());
+        if early_count == 0
+            || self.uplink.has_room_for(early_count + 1, self.early_bytes + wire_bytes as u64)
+        {
+            self.now = self.now.max(now);
+            self.uplink.push_packet(self.now, wire_bytes, packet);
+        }
     }
 
     /// Returns when [`send_departed`](Self::send_departed) is next due, or [`Instant::NEVER`].
     pub fn poll_timeout(&self, config: &EmulatorConfig) -> Instant {
-        let min_delay = config.profile.uplink.delay + config.core.get_min_delay();
-        let slack = (min_delay - TRANSIT_MARGIN - config.tick).min(MAX_BUNDLING_TIME);
-        let deadline = self.deadlines.first().map_or(Instant::NEVER, |(deadline, _)| *deadline);
-        deadline.min(self.uplink.get_next_departure() + slack)
+        let slack = config.profile.uplink.delay + config.core.get_min_delay() - TRANSIT_MARGIN;
+        (self.uplink.get_next_departure() + slack).max(self.flushed_at + MIN_WAKE_INTERVAL)
     }
 
-    /// Bundles the packets that have left the uplink's queue, and sends the bundles that are due.
+    /// Sends the packets whose departure times are known, in one bundle for each route.
     pub fn send_departed(
         &mut self,
         now: Instant,
@@ -99,54 +108,59 @@ impl Outbound {
         socket: &UdpSocket,
         config: &EmulatorConfig,
     ) {
-        self.now = self.now.max(now);
-        while let Some((exit_time, packet)) = self.uplink.poll_departed(self.now) {
-            let Some(link) = LinkId::from_ip(*packet.destination.ip()) else { continue };
-            let route = Route { source: packet.source, destination: packet.destination, side };
-            let arrival = exit_time + config.core.get_delay(config.link, link);
-            let deadline = (arrival - TRANSIT_MARGIN - config.tick).min(now + MAX_BUNDLING_TIME);
-            let bundle = self.pending.entry(link).or_insert_with(|| {
-                self.deadlines.insert((deadline, link));
-                Bundle { route, packets: Vec::new() }
-            });
-            if bundle.route != route || bundle.packets.len() == MAX_PACKET_COUNT {
-                let bundle = std::mem::replace(bundle, Bundle { route, packets: Vec::new() });
-                self.transmitter.send_bundle(link, &bundle, socket, config);
-            }
-            // A packet that has passed a reordered one is due before the bundle's first.
-            if bundle.packets.last().is_some_and(|(previous, _)| arrival < *previous) {
-                self.deadlines.insert((deadline, link));
-            }
-            bundle.packets.push((arrival, packet.payload));
+        (self.now, self.flushed_at) = (self.now.max(now), now);
+        self.collect_departed(now, config);
+        while self.is_constant && self.uplink.get_next_departure() <= now + config.tick {
+            self.now = self.uplink.get_next_departure();
+            self.collect_departed(now, config);
         }
-        while let Some(&(_, link)) = self.deadlines.first().filter(|entry| entry.0 <= now) {
-            self.deadlines.pop_first();
-            if let Some(bundle) = self.pending.remove(&link) {
-                self.transmitter.send_bundle(link, &bundle, socket, config);
+        let get_route = |(.., packet): &(_, _, Packet)| (packet.destination, packet.source);
+        self.departed.sort_by_key(get_route);
+        for packets in self.departed.chunk_by(|a, b| get_route(a) == get_route(b)) {
+            for bundle in packets.chunks(MAX_PACKET_COUNT) {
+                self.transmitter.send_bundle(bundle, side, socket, config);
             }
         }
+        self.departed.clear();
         if let Some(threads) = &mut self.transmitter.threads {
             threads.flush();
+        }
+    }
+
+    /// Takes the packets that have left the queue by the uplink's time. `now` is the real time.
+    fn collect_departed(&mut self, now: Instant, config: &EmulatorConfig) {
+        while let Some((exit_time, packet)) = self.uplink.poll_departed(self.now) {
+            if self.now > now {
+                self.early_packets.push_back((self.now, packet.get_wire_bytes() as u64));
+                self.early_bytes += packet.get_wire_bytes() as u64;
+            }
+            if let Some(link) = LinkId::from_ip(*packet.destination.ip()) {
+                let arrival = exit_time + config.core.get_delay(config.link, link);
+                self.departed.push((link, arrival, packet));
+            }
         }
     }
 }
 
 impl Transmitter {
+    /// Sends `packets`, which have one source and one destination.
     fn send_bundle(
         &mut self,
-        link: LinkId,
-        bundle: &Bundle,
+        packets: &[(LinkId, Instant, Packet)],
+        side: u32,
         socket: &UdpSocket,
         config: &EmulatorConfig,
     ) {
+        let Some(&(link, _, Packet { source, destination, .. })) = packets.first() else { return };
         let Some(address) = config.directory.get_real_address(link) else { return };
         let next_sequence = self.sequences.entry(link).or_default();
-        let (run_id, sequence, route) = (config.run_id, *next_sequence, bundle.route);
-        *next_sequence = sequence.wrapping_add(bundle.packets.len() as u32);
+        let (run_id, sequence) = (config.run_id, *next_sequence);
+        *next_sequence = sequence.wrapping_add(packets.len() as u32);
         self.buffer.clear();
+        let route = Route { source, destination, side };
         Header { run_id, sent_at: read_clock(), sequence, route }.encode(&mut self.buffer);
-        for (arrival, payload) in &bundle.packets {
-            encode_packet(&mut self.buffer, *arrival, payload);
+        for (_, arrival, packet) in packets {
+            encode_packet(&mut self.buffer, *arrival, &packet.payload);
         }
         let (contents, datagram_bytes) = (&self.buffer, self.buffer.len());
         let batch = DatagramBatch { destination: address, contents, datagram_bytes };

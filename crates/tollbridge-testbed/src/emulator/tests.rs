@@ -72,7 +72,7 @@ impl Network {
         let endpoint = &mut self.endpoints[index];
         update(&mut endpoint.state);
         endpoint.socket.shared.get_slot(0).store_state(&endpoint.state);
-        self.run_for(MAX_READ_INTERVAL);
+        self.run_for(Duration::from_millis(25));
     }
 
     fn get_address(&self, index: usize) -> SocketAddr {
@@ -210,8 +210,36 @@ fn arrival_times_are_exact_whatever_the_tick() {
     let expected: Vec<_> = (1..=50).map(|n| (get_arrival(n), network.get_address(0))).collect();
     assert_eq!(network.endpoints[1].arrivals, expected);
     let health = network.endpoints[1].socket.take_health();
-    assert!(health.lateness_ms.get_percentile(100.0).unwrap() <= TICK.as_millis() as u32);
+    assert_eq!(health.lateness_ms.get_percentile(100.0), Some(0));
     assert_eq!(network.endpoints[0].socket.shared.get_slot(0).load_sent_bytes(), 50_000);
+}
+
+#[test]
+fn packets_that_were_sent_early_still_fill_the_queue() {
+    let mut network = Network::create_open();
+    // The queue holds 100 packets, and the first flush sends 4 of them early.
+    let mut config = network.endpoints[0].socket.config.clone();
+    (config.profile.uplink.nominal_rate, config.link) = (Bitrate::from_kbps(8_000), LinkId(22));
+    network.endpoints[0] = Endpoint::new(config);
+    network.update_state(0, |state| state.uplink = Bitrate::from_kbps(8_000));
+    network.send_packets(0, network.get_address(1), 90);
+    network.send_packets(0, network.get_address(1), 90);
+    network.run_for(Duration::from_secs(1));
+    let arrivals = &network.endpoints[1].arrivals;
+    assert_eq!(arrivals.len(), 100);
+    assert!(arrivals.windows(2).all(|pair| pair[1].0 - pair[0].0 == Duration::from_millis(1)));
+}
+
+#[test]
+fn read_that_misses_its_tick_counts_as_lateness() {
+    let mut network = Network::create_open();
+    network.run_for(TICK);
+    network.send_packets(0, network.get_address(1), 1);
+    network.now += Duration::from_millis(300);
+    network.run_for(TICK);
+    let (arrival, _) = network.endpoints[1].arrivals[0];
+    let lateness_ms = network.endpoints[1].socket.take_health().lateness_ms.get_percentile(100.0);
+    assert_eq!(lateness_ms, Some((network.now - TICK - arrival).as_millis() as u32));
 }
 
 #[test]

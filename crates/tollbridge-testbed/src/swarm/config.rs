@@ -16,8 +16,8 @@ use crate::emulator::{HostDirectory, SharedMemory};
 
 /// The first UDP port on each host, below the range of ephemeral ports.
 pub const DEFAULT_BASE_PORT: u16 = 10_000;
-/// Twice a real node's tick: a quarter less CPU at the same quality (`journal/swarm-emulator.md`).
-pub const DEFAULT_TICK: Duration = Duration::from_millis(8);
+/// A real node's read interval.
+pub const DEFAULT_TICK: Duration = tollbridge_node::READ_INTERVAL;
 /// Time from the start of a single host's runner to the publication of chunk 0.
 const START_DELAY: Duration = Duration::from_secs(1);
 /// A later start time is taken for a mistake, such as milliseconds in place of seconds.
@@ -36,7 +36,7 @@ pub struct SwarmConfig {
     pub hosts: HostSet,
     /// The first UDP port on each host.
     pub base_port: u16,
-    /// The least time between two wake-ups of a peer.
+    /// The interval at which a peer reads its socket.
     pub tick: Duration,
     /// A program that passes its last argument to [`run_peer`](super::run_peer).
     pub peer_program: PathBuf,

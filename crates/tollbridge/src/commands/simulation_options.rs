@@ -18,7 +18,7 @@ pub struct ProtocolArguments {
     /// Let the origins' work take no time, to measure what their CPU costs the audience
     #[arg(long)]
     unlimited_origin_cpu: bool,
-    /// Let viewers read their sockets only at their timeouts and at this interval, up to 1000
+    /// Let viewers read their sockets only at their urgent timeouts and at this interval, up to 1000
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = build_millis_parser())]
     read_interval_ms: u64,
     /// Make each arrival timestamp of a viewer late by a random time of up to N, at most 1000

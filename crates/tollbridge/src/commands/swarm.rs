@@ -42,7 +42,7 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// The least time between two wake-ups of a peer; a longer one fits more viewers on a host
+    /// The interval at which a peer reads its socket; a longer one fits more viewers on a host
     #[arg(long, value_name = "N", default_value_t = DEFAULT_TICK.as_millis())]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=50))]
     tick_ms: u64,
