@@ -12,11 +12,18 @@ pub struct Transmitter {
     /// When the pacer lets the next block leave.
     transmit_at: Instant,
     control_share: ControlShare,
+    /// Whether the blocks of the current transfer are dropped.
+    is_dropping: bool,
 }
 
 impl Transmitter {
     pub fn new(is_paced: bool) -> Self {
-        Self { is_paced, transmit_at: Instant::NEVER, control_share: ControlShare::default() }
+        Self {
+            is_paced,
+            transmit_at: Instant::NEVER,
+            control_share: ControlShare::default(),
+            is_dropping: false,
+        }
     }
 
     /// Sets whether the pacer applies to blocks.
@@ -66,6 +73,13 @@ impl Transmitter {
             let outgoing = uploads.pop_block()?;
             let (transfer, index) = (outgoing.transfer, outgoing.index);
             let segment = &transfer.segment;
+            // The receiver then takes the stripe elsewhere, and its base layer waits behind nothing.
+            if outgoing.is_first {
+                self.is_dropping = segment.get_stripe() > 0 && endpoint.is_backlogged(transfer.id);
+            }
+            if self.is_dropping {
+                continue;
+            }
             let block = Block {
                 stripe: segment.get_stripe() as u8,
                 chunk: segment.get_chunk(),

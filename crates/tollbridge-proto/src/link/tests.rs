@@ -144,3 +144,24 @@ fn padding_train_from_a_slow_uplink_leaves_the_downlink_estimate() {
     let estimate = estimate_downlink_during_slow_train(true);
     assert!(estimate.as_kbps() >= 4_800, "{estimate:?}");
 }
+
+#[test]
+fn reported_jitter_is_at_least_the_timestamp_precision() {
+    let measure_jitter = |precision| {
+        let (mut parent, mut child) =
+            (Link::new(Instant::from_test_millis(0)), Link::new(Instant::from_test_millis(0)));
+        let (mut to_child, mut to_parent) = (LinkPath::default(), LinkPath::default());
+        child.set_timestamp_precision(precision);
+        let jitters = (0..200).filter_map(|index| {
+            let now = Instant::from_test_millis(50 * index);
+            to_child.request_report();
+            let stamp = parent.stamp_packet(now, &mut to_child, 100, PacketKind::Control);
+            child.handle_packet(now, &mut to_parent, stamp, 100, false);
+            child.take_report(now, &mut to_parent).map(|report| report.get_jitter())
+        });
+        jitters.last()
+    };
+    let precision = Duration::from_millis(5);
+    assert_eq!(measure_jitter(Duration::ZERO), Some(Duration::ZERO));
+    assert_eq!(measure_jitter(precision), Some(precision));
+}

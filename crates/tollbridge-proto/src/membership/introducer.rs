@@ -7,7 +7,7 @@ use crate::allocation::{Need, Supplier, value};
 use crate::connection::{ConnectionTable, PeerKind};
 use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
 use crate::parameters::get_stripe_wire_rate;
-use crate::session::SessionId;
+use crate::session::{Contact, SessionId};
 use crate::stream::Layout;
 use crate::wire::{Advertisement, Query};
 use crate::{Duration, Instant};
@@ -25,8 +25,15 @@ const EXPECTED_SILENCE: Duration = Duration::from_micros(2 * ACKNOWLEDGEMENT_INT
 /// be beyond a partition, and the asker has no time for a dial that fails.
 const BASE_SILENCE_COST_PER_MS: f32 = 2.0;
 
-/// Neighbours to offer, each with its advertisement.
-pub type Offers = SmallVec<[(SessionId, Advertisement); MAX_OFFER_COUNT]>;
+/// A neighbour to offer.
+#[derive(Debug)]
+pub struct Offer {
+    pub id: SessionId,
+    pub contact: Contact,
+    pub advertisement: Advertisement,
+}
+
+pub type Offers = SmallVec<[Offer; MAX_OFFER_COUNT]>;
 /// Returns what a supplier would cost the asker, or `None` if it would not serve it.
 type CostFunction<'a> = &'a dyn Fn(&Supplier<'_>) -> Option<f32>;
 
@@ -36,8 +43,8 @@ pub struct OfferContext<'a> {
     pub connections: &'a ConnectionTable,
     pub layout: Layout,
     pub horizon: Duration,
-    /// Returns whether the asker may be offered a session's address.
-    pub is_eligible: &'a dyn Fn(SessionId) -> bool,
+    /// Returns the contact at which the asker reaches a neighbour, if they share a transport.
+    pub find_contact: &'a dyn Fn(SessionId, &Advertisement) -> Option<Contact>,
 }
 
 /// Ranks a random sample of a peer's neighbours for each query.
@@ -82,15 +89,20 @@ impl Introducer {
             let ranked = self.rank_sample(context, neighbours, asker, query, get_cost);
             let first_index = offers.len();
             let added: Offers = (ranked.iter().map(|&(_, id)| id))
-                .filter(|&id| {
-                    offers.iter().all(|(other, _)| *other != id) && (context.is_eligible)(id)
+                .filter(|&id| offers.iter().all(|other| other.id != id))
+                .filter_map(|id| {
+                    let advertisement = neighbours.get_advertisement(id)?.clone();
+                    Some(Offer {
+                        id,
+                        contact: (context.find_contact)(id, &advertisement)?,
+                        advertisement,
+                    })
                 })
-                .filter_map(|id| Some((id, neighbours.get_advertisement(id)?.clone())))
                 .take(count - first_index)
                 .collect();
             // The best is likely to be taken, so that part of its uplink is not offered again.
-            if let Some(&(id, _)) = added.first() {
-                neighbours.reserve_uplink(id, need.rate);
+            if let Some(best) = added.first() {
+                neighbours.reserve_uplink(best.id, need.rate);
             }
             offers.extend(added);
         }

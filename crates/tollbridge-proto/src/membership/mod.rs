@@ -9,7 +9,7 @@ mod origin_selector;
 
 pub use advertiser::{Advertiser, HEARTBEAT_INTERVAL};
 pub use discovery::{Discovery, Urgency};
-pub use introducer::{Introducer, OfferContext};
+pub use introducer::{Introducer, Offer, OfferContext};
 pub use neighbours::Neighbours;
 pub use origin_dialer::Attempt;
 pub use origin_selector::OriginSelector;

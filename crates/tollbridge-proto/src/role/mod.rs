@@ -5,6 +5,7 @@ mod origin;
 mod origin_feed;
 mod publisher;
 mod relay;
+mod transport;
 mod viewer;
 
 use std::sync::Arc;

@@ -20,7 +20,12 @@ use crate::{Duration, Instant, Locator, Suite};
 /// The initiator.
 impl<S: Suite> Sessions<S> {
     /// Sends a new initiation. Returns `None` if the remote key is invalid.
-    pub(super) fn start_handshake(&mut self, now: Instant, id: SessionId) -> Option<()> {
+    pub(super) fn start_handshake(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        setup_time: Duration,
+    ) -> Option<()> {
         self.table[id].state.local_sequence += 1;
         let (sender_index, payload) = self.create_payload(id, self.table[id].locator);
         let remote_key = self.table[id].state.remote_key;
@@ -40,9 +45,9 @@ impl<S: Suite> Sessions<S> {
             cookie,
             has_received_cookie: false,
             transmission_times: Vec::new(),
-            started_at: now,
+            started_at: now + setup_time,
             is_retransmitted: true,
-            deadline: get_handshake_deadline(now, now),
+            deadline: get_handshake_deadline(now + setup_time, now),
         }));
         self.send_initiation(now, id);
         Some(())
@@ -117,7 +122,9 @@ impl<S: Suite> Sessions<S> {
         let mut payload = vec![0; self.payload_bytes];
         let (id, handshake) = self.find_outgoing(reference)?;
         let sent_at = handshake.transmission_times.get(usize::from(transmission));
-        let round_trip = now - *sent_at.ok_or(DropReason::Malformed)?;
+        let sent_at = *sent_at.ok_or(DropReason::Malformed)?;
+        // An earlier transmission may have waited for the transport to open.
+        let round_trip = (sent_at >= handshake.started_at).then(|| now - sent_at);
         let keys = S::read_response(&mut handshake.initiator, message, &mut payload)
             .ok_or(DropReason::AuthenticationFailed)?;
         let Some((remote, credential)) = Parameters::parse(&payload) else {
@@ -141,7 +148,7 @@ impl<S: Suite> Sessions<S> {
         });
         let epoch = Epoch::new(keys, reference.sender_index, remote.index);
         self.install_epoch(now, id, CompletedHandshake { epoch, remote, token_expiry }, true);
-        self.table[id].state.round_trip = Some(round_trip);
+        self.table[id].state.round_trip = round_trip;
         if is_rekey {
             // The caller sees no rekey, so it may send nothing that confirms the keys.
             self.send_control(id, Control::EchoReply(0));

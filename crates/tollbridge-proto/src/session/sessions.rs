@@ -144,6 +144,17 @@ impl<S: Suite> Sessions<S> {
     /// Returns `None` if the table is full, or if the key is the local one, is invalid, or needs a
     /// token check before [`set_unix_time`](Self::set_unix_time).
     pub fn connect(&mut self, now: Instant, contact: Contact) -> Option<SessionId> {
+        self.connect_with_setup(now, contact, Duration::ZERO)
+    }
+
+    /// Like [`connect`](Self::connect), for a transport that takes `setup_time` to open. The first
+    /// initiation leaves at once, and the timers start after that time.
+    pub fn connect_with_setup(
+        &mut self,
+        now: Instant,
+        contact: Contact,
+        setup_time: Duration,
+    ) -> Option<SessionId> {
         if let Some(id) = self.find(&contact.key) {
             return Some(id);
         }
@@ -154,7 +165,7 @@ impl<S: Suite> Sessions<S> {
         let session = &mut self.table[id];
         session.state.phase = Phase::Connecting;
         session.locator = contact.locator;
-        if self.start_handshake(now, id).is_none() {
+        if self.start_handshake(now, id, setup_time).is_none() {
             self.close(id);
             return None;
         }
@@ -178,6 +189,11 @@ impl<S: Suite> Sessions<S> {
     pub fn get_contact(&self, id: SessionId) -> Option<Contact> {
         let session = self.table.get(id)?;
         Some(Contact { key: session.state.remote_key, locator: session.locator })
+    }
+
+    /// Returns the current remote locator, until `id` is closed.
+    pub fn get_locator(&self, id: SessionId) -> Option<Locator> {
+        Some(self.table.get(id)?.locator)
     }
 
     /// Forgets the session and its pending events, and frees `id` for reuse. It sends nothing: the

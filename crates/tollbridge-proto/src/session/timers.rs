@@ -171,7 +171,7 @@ impl<S: Suite> Sessions<S> {
             }
             None if now >= state.rekey_at => {
                 state.rekey_at = now + REKEY_RETRY_DELAY;
-                self.start_handshake(now, id);
+                self.start_handshake(now, id, Duration::ZERO);
             }
             _ => {}
         }

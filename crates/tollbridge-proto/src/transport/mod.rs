@@ -1,12 +1,30 @@
-//! The boundary to the code that carries datagrams. No other module looks inside a [`Locator`].
+//! The boundary to the code that carries datagrams.
+//!
+//! A transport moves unreliable datagrams of at most [`MAX_DATAGRAM_BYTES`](crate::MAX_DATAGRAM_BYTES)
+//! between [`Locator`]s. Sessions, link measurement and pacing stay in the peer. A driver with more
+//! than UDP passes each transport's [`TransportProperties`] to
+//! [`Peer::set_transports`](crate::Peer::set_transports), and then does the following for each
+//! transport with connections:
+//!
+//! - It opens a connection when the peer first sends to a locator, and holds or drops the datagrams
+//!   until then.
+//! - It exchanges what the two ends need for that as [`Signal`]s, which it repeats if they are lost.
+//! - It reports its send buffers to [`Peer::set_buffered_bytes`](crate::Peer::set_buffered_bytes).
 
 mod address_policy;
 mod locator;
+mod properties;
 mod reachability;
+mod signalling;
+mod table;
 
 pub(crate) use address_policy::AddressPolicy;
 pub use locator::Locator;
+pub use properties::{TransportId, TransportProperties, TransportSet};
 pub(crate) use reachability::ReachabilityTester;
+pub(crate) use signalling::Signalling;
+pub use signalling::{MAX_SIGNAL_BYTES, Signal, SignalError};
+pub(crate) use table::TransportTable;
 
 #[cfg(test)]
 mod tests;

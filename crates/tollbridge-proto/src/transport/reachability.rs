@@ -19,7 +19,8 @@ const FILTER_LIFETIME: Duration = Duration::from_secs(300);
 /// With this many contacts in one filter lifetime, every address counts as contacted.
 const CONTACT_CAPACITY: usize = 8_192;
 
-/// Classifies the NAT: by the ports that neighbours see, and by whether strangers get through.
+/// Classifies the NAT of the UDP socket: by the ports that neighbours see, and by whether strangers
+/// get through. Other transports show nothing about it.
 #[derive(Debug, Default)]
 pub struct ReachabilityTester {
     /// The results for IPv4 and for IPv6, whose paths have different NATs and filters.
@@ -64,6 +65,9 @@ impl ReachabilityTester {
     /// Records the address at which a new neighbour sees this peer. Only an origin's word shows
     /// that the public address has changed, which makes the results void.
     pub fn record_observation(&mut self, observer: PeerTag, locator: Locator, is_origin: bool) {
+        if locator.needs_signalling() {
+            return;
+        }
         let address = locator.get_address();
         let FamilyResult { observations, open_until } = &mut self.families[get_family(address)];
         if observations.back().is_some_and(|(_, known)| known.ip() != address.ip()) {
@@ -109,6 +113,9 @@ impl ReachabilityTester {
 
     /// Records a session that `locator` initiated.
     pub fn record_inbound_session(&mut self, now: Instant, locator: Locator) {
+        if locator.needs_signalling() {
+            return;
+        }
         let address = locator.get_address();
         let hash = hash_address(address);
         let is_contacted =

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use super::{Demand, StripeSet};
 use crate::Duration;
 use crate::stream::EpochTag;
+use crate::transport::TransportSet;
 
 /// Resolution of a lag on the wire.
 const LAG_UNIT: Duration = Duration::from_millis(20);
@@ -27,6 +28,7 @@ pub struct Advertisement {
     /// The most valuable stripe for which the peer finds no parent.
     pub unmet: Option<Demand>,
     pub reachability: Reachability,
+    pub transports: TransportSet,
     /// The stripes for which the peer takes bids.
     pub subscribable: StripeSet,
     /// At an origin, the stripes that no child relays.

@@ -219,7 +219,7 @@ fn punch_requests_are_reflected_only_up_to_the_action_limit() {
     for _ in 0..Duration::from_secs(10).as_micros() / STEP.as_micros() {
         for number in 0..20 {
             let contact = Contact { key: PublicKey([number; 32]), locator: address };
-            script.send_message(VIEWER, &Message::Punch(contact));
+            script.send_message(VIEWER, &Message::Introduction { contact, signal: &[] });
         }
         script.run_step();
         reflected_count += script.swarm.foreign_destinations.len();

@@ -5,7 +5,7 @@ use super::neighbours::create_viewers;
 use crate::allocation::{Need, Supplier};
 use crate::connection::{ConnectionTable, PeerKind};
 use crate::membership::{Introducer, Neighbours, OfferContext};
-use crate::session::SessionId;
+use crate::session::{Contact, PublicKey, SessionId};
 use crate::stream::Layout;
 use crate::wire::{Advertisement, Query, Reachability};
 use crate::{Duration, Instant};
@@ -37,17 +37,20 @@ impl Fixture {
         reachability: Reachability,
         count: u8,
     ) -> Vec<usize> {
+        let contact = Contact { key: PublicKey([0; 32]), locator: ([192, 0, 2, 1], 7000).into() };
         let context = OfferContext {
             now: self.now,
             connections: &self.connections,
             layout: Layout::default(),
             horizon: HORIZON,
-            is_eligible: &|id| Some(id.get_index()) != self.ineligible_index,
+            find_contact: &|id, _| {
+                (Some(id.get_index()) != self.ineligible_index).then_some(contact)
+            },
         };
         let demand = Need::for_leaf(stripe).get_demand();
         let query = Query { demand, subtree_size: 1, reachability, offer_count: count };
         let offers = self.introducer.select_offers(&context, &mut self.neighbours, ASKER, &query);
-        offers.iter().map(|(id, _)| id.get_index()).collect()
+        offers.iter().map(|offer| offer.id.get_index()).collect()
     }
 }
 

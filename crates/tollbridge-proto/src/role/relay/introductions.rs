@@ -3,9 +3,10 @@
 use super::Relay;
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::StreamState;
-use crate::membership::OfferContext;
-use crate::session::{PublicKey, SessionId};
-use crate::wire::{Message, Query};
+use crate::membership::{Offer, OfferContext};
+use crate::session::{Contact, PublicKey, SessionId};
+use crate::transport::{Locator, TransportId};
+use crate::wire::{Advertisement, Message, Query};
 use crate::{Instant, Suite};
 
 /// The strangers that dial a viewer back.
@@ -21,36 +22,42 @@ impl Relay {
         query: &Query,
     ) {
         let Some(asker) = endpoint.get_contact(id) else { return };
-        let is_eligible = |supplier| {
-            endpoint
-                .get_contact(supplier)
-                .is_some_and(|other| other.locator.is_same_family(asker.locator))
+        let transports = self.neighbours.get_advertisement(id).map(|own| own.transports);
+        let dialler = (asker.locator, transports.unwrap_or_default());
+        let find_contact = |supplier, advertisement: &Advertisement| {
+            let contact = endpoint.get_contact(supplier)?;
+            let locator =
+                Locator::select_route(dialler, (contact.locator, advertisement.transports))?;
+            Some(Contact { locator, ..contact })
         };
         let context = OfferContext {
             now,
             connections: endpoint.get_connections(),
             layout: stream.get_layout(),
             horizon: stream.get_horizon(),
-            is_eligible: &is_eligible,
+            find_contact: &find_contact,
         };
         let offers = self.introducer.select_offers(&context, &mut self.neighbours, id, query);
-        for (supplier, advertisement) in offers {
-            if let Some(contact) = endpoint.get_contact(supplier) {
-                endpoint.send_message(now, id, &Message::Offer { contact, advertisement });
-            }
+        for Offer { contact, advertisement, .. } in offers {
+            endpoint.send_message(now, id, &Message::Offer { contact, advertisement });
         }
     }
 }
 
-/// Tells the neighbour `key` that `id` is about to connect to it.
+/// Passes the `signal` of `id` to the neighbour `key`.
 pub(super) fn forward_introduction<S: Suite>(
     endpoint: &mut Endpoint<S>,
     now: Instant,
     id: SessionId,
     key: &PublicKey,
+    transport: TransportId,
+    signal: &[u8],
 ) {
-    if let Some((target, contact)) = endpoint.find_connection(key).zip(endpoint.get_contact(id)) {
-        endpoint.send_message(now, target, &Message::Punch(contact));
+    if let Some((target, sender)) = endpoint.find_connection(key).zip(endpoint.get_contact(id))
+        && let Some(locator) = sender.locator.convert_to(transport)
+    {
+        let contact = Contact { locator, ..sender };
+        endpoint.send_message(now, target, &Message::Introduction { contact, signal });
     }
 }
 
@@ -61,7 +68,8 @@ pub fn request_dial_backs<S: Suite>(
     id: SessionId,
     random: &mut fastrand::Rng,
 ) {
-    let Some(contact) = endpoint.get_contact(id) else { return };
+    let contact = endpoint.get_contact(id).filter(|own| !own.locator.needs_signalling());
+    let Some(contact) = contact else { return };
     let strangers: Vec<_> = (endpoint.get_connections().sample(random, 4 * DIAL_BACK_COUNT))
         .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != id)
         .map(|other| other.get_id())

@@ -235,6 +235,7 @@ impl Relay {
         advertisement.debt_ms = self.uploads.get_debt().as_millis().try_into().unwrap_or(u16::MAX);
         advertisement.unmet = self.advertisement.unmet;
         advertisement.reachability = self.advertisement.reachability;
+        advertisement.transports = endpoint.get_viewer_transports();
         advertisement.unseeded = self.allocator.get_unseeded_stripes();
         advertisement.epoch = stream.get_store().get_epoch_tag().unwrap_or_default();
         let message = Message::Advertisement(advertisement);
@@ -268,8 +269,8 @@ impl Relay {
                 self.handle_request(endpoint, stream, now, id, (demand, chunk, blocks))
             }
             Message::Query(query) => self.handle_query(endpoint, stream, now, id, &query),
-            Message::Introduce { key } => {
-                introductions::forward_introduction(endpoint, now, id, &key)
+            Message::Introduce { key, transport, signal } => {
+                introductions::forward_introduction(endpoint, now, id, &key, transport, signal)
             }
             Message::Advertisement(advertisement) => {
                 return self.neighbours.set_advertisement(id, advertisement);

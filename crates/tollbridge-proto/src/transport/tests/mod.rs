@@ -1,8 +1,13 @@
+mod locator;
 mod reachability;
+mod signalling;
+mod table;
 
 use std::net::SocketAddr;
 
-use super::Locator;
+use super::{Locator, TransportId};
+
+const CHANNEL: TransportId = TransportId::new(1).unwrap();
 
 pub fn parse_locator(address: &str) -> Locator {
     address.parse::<SocketAddr>().unwrap().into()

@@ -3,8 +3,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use super::CHANNEL;
 use crate::session::PublicKey;
-use crate::transport::ReachabilityTester;
+use crate::transport::{Locator, ReachabilityTester};
 use crate::wire::{PeerTag, Reachability};
 use crate::{Duration, Instant};
 
@@ -158,4 +159,16 @@ proptest! {
         let observations = [(0, 5_000), (1, 5_000)].into_iter().chain(false_ports.into_iter().map(|port| (2, port)));
         prop_assert_eq!(classify_mapping(observations), Reachability::Cone);
     }
+}
+
+#[test]
+fn connections_of_another_transport_show_nothing_about_the_nat() {
+    let mut tester = ReachabilityTester::default();
+    assert!(tester.poll_test(START));
+    for number in 1..4u8 {
+        let locator = Locator::new(CHANNEL, ([192, 0, 2, 1], 5_000 + u16::from(number)).into());
+        tester.record_observation(PeerTag::from(&PublicKey([number; 32])), locator, true);
+        tester.record_inbound_session(START, locator);
+    }
+    assert_eq!(tester.get_reachability(START), Reachability::Cone);
 }

@@ -7,6 +7,7 @@ use tollbridge_proto::Duration;
 use tollbridge_proto::audience::AudienceSummary;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::{Epoch, Timeline};
+use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
     Message, Participation, PeerTag, Pong, Query, Rank, Reachability, StripeSet, TreePath,
@@ -76,8 +77,15 @@ impl<'a> Generator<'a, '_> {
                 contact: self.generate_contact()?,
                 advertisement: self.generate_advertisement()?,
             },
-            11 => Message::Introduce { key: self.generate_key()? },
-            12 => Message::Punch(self.generate_contact()?),
+            11 => Message::Introduce {
+                key: self.generate_key()?,
+                transport: self.generate_transport()?,
+                signal: self.generate_signal()?,
+            },
+            12 => Message::Introduction {
+                contact: self.generate_contact()?,
+                signal: self.generate_signal()?,
+            },
             13 => Message::DialBackRequest,
             14 => Message::DialBack(self.generate_contact()?),
             15 => Message::Ping { sent_at: self.generate_duration()? },
@@ -151,6 +159,15 @@ impl<'a> Generator<'a, '_> {
         })
     }
 
+    fn generate_transport(&mut self) -> Result<TransportId> {
+        Ok(TransportId::new(self.input.arbitrary::<u8>()? % 32).unwrap_or(TransportId::UDP))
+    }
+
+    fn generate_signal(&mut self) -> Result<&'a [u8]> {
+        let size = usize::from(self.input.arbitrary::<u8>()? % 8);
+        self.input.bytes(size.min(self.input.len()))
+    }
+
     fn generate_key(&mut self) -> Result<PublicKey> {
         let byte: u8 = self.input.arbitrary()?;
         Ok(self.known_keys.get(usize::from(byte % 8)).copied().unwrap_or(PublicKey([byte; 32])))
@@ -163,7 +180,10 @@ impl<'a> Generator<'a, '_> {
     }
 
     fn generate_contact(&mut self) -> Result<Contact> {
-        Ok(Contact { key: self.generate_key()?, locator: self.generate_address()?.into() })
+        Ok(Contact {
+            key: self.generate_key()?,
+            locator: Locator::new(self.generate_transport()?, self.generate_address()?),
+        })
     }
 
     fn generate_path(&mut self) -> Result<TreePath> {

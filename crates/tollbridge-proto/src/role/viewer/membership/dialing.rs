@@ -4,7 +4,7 @@ use super::Membership;
 use crate::connection::{Endpoint, PeerKind};
 use crate::role::relay::Relay;
 use crate::session::{Contact, SessionId};
-use crate::transport::AddressPolicy;
+use crate::transport::{AddressPolicy, Locator, Signal, SignalError};
 use crate::wire::{Advertisement, Message, Reachability};
 use crate::{Instant, Suite};
 
@@ -27,7 +27,16 @@ impl Membership {
             {
                 self.follow_offer(endpoint, relay, now, id, (contact, advertisement));
             }
-            Message::Punch(contact) if is_dialable_viewer(endpoint, relay, contact) => {
+            Message::Introduction { contact, signal } if contact.locator.needs_signalling() => {
+                if self.signalling.has_route(contact, id)
+                    || is_dialable_viewer(endpoint, relay, contact)
+                {
+                    self.signalling.receive_signal(contact, id, signal);
+                }
+            }
+            Message::Introduction { contact, .. }
+                if is_dialable_viewer(endpoint, relay, contact) =>
+            {
                 self.tester.record_contact(now, contact.locator);
                 // A symmetric NAT maps a new port, which the other side learns only from a handshake.
                 match self.tester.get_reachability(now) {
@@ -49,6 +58,24 @@ impl Membership {
             }
             _ => {}
         }
+    }
+
+    /// Sends the transport's `signal` to `destination`, through their introducer.
+    pub fn send_signal<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        destination: Locator,
+        signal: &[u8],
+    ) -> Result<(), SignalError> {
+        let (introducer, key) = self.signalling.find_route(destination, signal)?;
+        let transport = destination.get_transport();
+        endpoint.send_message(now, introducer, &Message::Introduce { key, transport, signal });
+        Ok(())
+    }
+
+    pub fn poll_signal(&mut self) -> Option<Signal> {
+        self.signalling.poll_signal()
     }
 
     pub(super) fn test_reachability<S: Suite>(&mut self, endpoint: &mut Endpoint<S>, now: Instant) {
@@ -82,8 +109,15 @@ impl Membership {
         (contact, advertisement): (Contact, Advertisement),
     ) {
         let Some(id) = self.connect(endpoint, now, contact) else { return };
-        if advertisement.reachability != Reachability::Open {
-            endpoint.send_message(now, introducer, &Message::Introduce { key: contact.key });
+        if contact.locator.needs_signalling() {
+            self.signalling.add_route(contact, introducer);
+        } else if advertisement.reachability != Reachability::Open {
+            let (key, transport) = (contact.key, contact.locator.get_transport());
+            endpoint.send_message(
+                now,
+                introducer,
+                &Message::Introduce { key, transport, signal: &[] },
+            );
         }
         relay.neighbours.set_advertisement(id, advertisement);
     }
@@ -94,6 +128,7 @@ impl Membership {
 fn is_dialable_viewer<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact: Contact) -> bool {
     AddressPolicy::new(endpoint.get_directory().get_origins()).is_allowed(contact.locator)
         && endpoint.get_directory().classify_key(&contact.key) == PeerKind::Viewer
+        && endpoint.get_viewer_transports().contains(contact.locator.get_transport())
         && endpoint.find_connection(&contact.key).is_none()
         && !relay.neighbours.is_banned(&contact.key)
 }

@@ -12,7 +12,7 @@ use crate::membership::{Discovery, OriginSelector, Urgency};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
 use crate::session::{InboundPolicy, SessionId};
-use crate::transport::ReachabilityTester;
+use crate::transport::{ReachabilityTester, Signalling};
 use crate::wire::{Demand, Message, Query, Reachability};
 use crate::{Duration, Instant, Suite};
 
@@ -23,6 +23,7 @@ pub struct Membership {
     origins: OriginSelector,
     discovery: Discovery,
     tester: ReachabilityTester,
+    signalling: Signalling,
     standbys: SmallVec<[SessionId; STANDBY_COUNT]>,
     /// When the primary origin last lacked the feed.
     stalled_at: Option<Instant>,
@@ -34,6 +35,7 @@ impl Membership {
             origins: OriginSelector::new(random.fork()),
             discovery: Discovery::new(random.fork()),
             tester: ReachabilityTester::default(),
+            signalling: Signalling::default(),
             standbys: SmallVec::new(),
             stalled_at: None,
         }
@@ -149,6 +151,7 @@ impl Membership {
                 retry_after,
             } => {
                 self.standbys.retain(|standby| *standby != id);
+                self.signalling.remove_introducer(id);
                 if kind == PeerKind::Origin {
                     self.origins.remove_origin(now, id, is_refused && retry_after.is_none());
                     if let Some(retry_after) = retry_after {

@@ -1,0 +1,43 @@
+use super::{CHANNEL, parse_locator};
+use crate::Duration;
+use crate::transport::{TransportProperties, TransportSet, TransportTable};
+
+const SERVER_CHANNEL: TransportProperties = TransportProperties {
+    id: CHANNEL,
+    overhead_bytes: 50,
+    setup_time: Duration::from_secs(1),
+    timestamp_precision: Duration::from_millis(5),
+    connects_viewers: false,
+};
+
+#[test]
+fn overhead_adds_the_transport_to_the_headers_of_the_address_family() {
+    let table = TransportTable::new(&[TransportProperties::UDP, SERVER_CHANNEL]);
+    let [ipv4, mapped, ipv6] =
+        ["192.0.2.1:1", "[::ffff:192.0.2.1]:1", "[2001:db8::1]:1"].map(parse_locator);
+    let locators = [ipv4, mapped, ipv6, ipv4.convert_to(CHANNEL).unwrap()];
+    assert_eq!(locators.map(|locator| table.get_overhead_bytes(locator)), [28, 28, 48, 78]);
+    assert_eq!(table.get_viewer_transports(), TransportSet::default());
+    assert_eq!(table.get_timestamp_precision(), SERVER_CHANNEL.timestamp_precision);
+}
+
+#[test]
+fn missing_transport_has_no_setup_time() {
+    let (table, udp) = (TransportTable::new(&[SERVER_CHANNEL]), parse_locator("192.0.2.1:1"));
+    assert_eq!(table.get_setup_time(udp), None);
+    assert_eq!(
+        table.get_setup_time(udp.convert_to(CHANNEL).unwrap()),
+        Some(SERVER_CHANNEL.setup_time)
+    );
+}
+
+#[test]
+fn backlog_belongs_to_one_connection_and_ends_with_its_buffer() {
+    let mut table = TransportTable::new(&[SERVER_CHANNEL]);
+    let locators = ["192.0.2.1:1", "192.0.2.1:2"].map(parse_locator);
+    table.set_buffered_bytes(locators[0], 20_000);
+    table.set_buffered_bytes(locators[1], 8_000);
+    assert_eq!(locators.map(|locator| table.is_backlogged(locator)), [true, false]);
+    table.set_buffered_bytes(locators[0], 0);
+    assert!(!table.is_backlogged(locators[0]));
+}
