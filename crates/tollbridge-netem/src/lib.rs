@@ -22,7 +22,7 @@ pub use address::{LinkId, PEER_PORT};
 pub use driver::{
     Action, ActionKind, Driver, EmptySelectionError, Host, Ranking, TrueState, convert_seconds,
 };
-pub use fault::{Fault, falsify_report};
+pub use fault::{Fault, PlaintextHook, falsify_report};
 pub use link::{Link, LinkCounters, LinkMode, LinkSettings, UNLIMITED_RATE};
 pub use nat::{MAPPING_TIMEOUT, Nat};
 pub use placement::Placement;

@@ -11,7 +11,7 @@ use tollbridge_proto::inbox::{
 };
 use tollbridge_proto::session::MAX_INITIATION_AGE;
 use tollbridge_proto::{
-    Duration, Event, Instant, Load, Peer, PeerConfig, PlaintextHook, Role, StandardSuite, Status,
+    Bitrate, Duration, Event, Instant, Load, Peer, PeerConfig, Role, StandardSuite, Status,
     ViewerLimits,
 };
 
@@ -20,7 +20,7 @@ use crate::clock::{read_clock, read_unix_time};
 use crate::files::EndStore;
 use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
-use crate::socket::{DatagramBatch, DatagramSocket, UdpSocket};
+use crate::socket::{DatagramBatch, DatagramSocket, SocketBuffer, UdpSocket};
 use crate::workers::Workers;
 
 /// The longest time that a datagram waits in the socket of a busy node, and that a viewer's timers
@@ -171,10 +171,10 @@ impl<S: DatagramSocket> Node<S> {
         &mut self.socket
     }
 
-    /// Lets `hook` change or drop each outgoing plaintext, for a testbed that injects faults.
+    /// Makes the peer grant `budget` to children in place of its measured uplink, for a testbed.
     #[doc(hidden)]
-    pub fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
-        self.peer.set_plaintext_hook(hook);
+    pub fn set_fixed_budget(&mut self, budget: Option<Bitrate>) {
+        self.peer.set_fixed_budget(budget);
     }
 
     /// While datagrams keep arriving, sleeps for the read interval and ignores the socket, so that
@@ -281,15 +281,16 @@ impl<S: DatagramSocket> Node<S> {
 
     fn send_round(&mut self) {
         let now = self.now;
-        let mut send = |batch: DatagramBatch<'_>| self.socket.send(now, batch);
         self.has_unsent_datagrams = false;
-        while !self.has_unsent_datagrams
-            && let Some(transmit) = self.peer.poll_transmit(now, self.batcher.get_buffer_mut())
-        {
+        while !self.has_unsent_datagrams {
+            let mut buffer =
+                SocketBuffer { bytes: self.batcher.get_buffer_mut(), socket: &mut self.socket };
+            let Some(transmit) = self.peer.poll_transmit(now, &mut buffer) else { break };
+            let mut send = |batch: DatagramBatch<'_>| self.socket.send(now, batch);
             self.batcher.commit_datagram(transmit.destination.get_address(), &mut send);
             self.has_unsent_datagrams = read_clock() - now > MAX_ROUND_TIME;
         }
-        self.batcher.flush(send);
+        self.batcher.flush(|batch| self.socket.send(now, batch));
         self.socket.flush(now);
     }
 

@@ -16,6 +16,21 @@ pub struct Transmit {
     pub wire_bytes: usize,
 }
 
+/// The buffer to which a peer appends its datagrams, usually a `Vec<u8>`.
+pub trait PacketBuffer {
+    /// Returns the contents.
+    fn get_bytes(&mut self) -> &mut Vec<u8>;
+
+    /// Runs before the bytes from index `_start` on are encrypted. A testbed changes them here.
+    fn edit_plaintext(&mut self, _start: usize) {}
+}
+
+impl PacketBuffer for Vec<u8> {
+    fn get_bytes(&mut self) -> &mut Vec<u8> {
+        self
+    }
+}
+
 /// An output for the player. From its first chunk on, a viewer reports every chunk once, in order.
 /// If it has had to change to another stream clock, its numbers differ from the signed ones.
 #[derive(Debug, Clone)]

@@ -30,9 +30,7 @@ pub mod wire;
 
 pub use clock::StreamClock;
 pub use config::{Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
-#[doc(hidden)]
-pub use connection::PlaintextHook;
-pub use event::{Event, PlayedChunk, SkipReason, Transmit};
+pub use event::{Event, PacketBuffer, PlayedChunk, SkipReason, Transmit};
 pub use feed::{
     DEFAULT_PRIORITY, EndReport, EndState, RequestError, SigningPermission, SigningState,
     SourceState,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
-    Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, SourceState, Status, Transmit,
-    ViewerLimits,
+    Bitrate, Event, Instant, PacketBuffer, Peer, PeerConfig, SigningState, SourceState, Status,
+    Transmit, ViewerLimits,
 };
 
 use crate::SimulatedSuite;
@@ -18,7 +18,7 @@ pub trait SimulatedPeer: Send + 'static {
     fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self;
     fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]);
     fn handle_timeout(&mut self, now: Instant);
-    fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit>;
+    fn poll_transmit(&mut self, now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit>;
     fn poll_event(&mut self) -> Option<Event>;
     fn poll_timeout(&self) -> Instant;
     fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>);
@@ -33,7 +33,7 @@ pub trait SimulatedPeer: Send + 'static {
         self.poll_timeout()
     }
     fn set_limits(&mut self, _now: Instant, _limits: ViewerLimits) {}
-    fn set_plaintext_hook(&mut self, _hook: Option<PlaintextHook>) {}
+    fn set_fixed_budget(&mut self, _budget: Option<Bitrate>) {}
     fn start_drain(&mut self, _now: Instant) {}
     fn is_drained(&self) -> bool {
         true
@@ -53,7 +53,7 @@ impl SimulatedPeer for Peer<SimulatedSuite> {
         self.handle_timeout(now);
     }
 
-    fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    fn poll_transmit(&mut self, now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit> {
         self.poll_transmit(now, buffer)
     }
 
@@ -89,8 +89,8 @@ impl SimulatedPeer for Peer<SimulatedSuite> {
         self.set_limits(now, limits);
     }
 
-    fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
-        self.set_plaintext_hook(hook);
+    fn set_fixed_budget(&mut self, budget: Option<Bitrate>) {
+        self.set_fixed_budget(budget);
     }
 
     fn start_drain(&mut self, now: Instant) {

@@ -7,7 +7,9 @@ use fastrand::Rng;
 use tollbridge_netem::scenario::Operation;
 use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Scenario, convert_seconds};
 use tollbridge_proto::stream::Segment;
-use tollbridge_proto::{Duration, Event, Instant, PeerConfig, Role, Status, Transmit};
+use tollbridge_proto::{
+    Duration, Event, Instant, PacketBuffer, PeerConfig, Role, Status, Transmit,
+};
 use tollbridge_sim::{Options, SimulatedPeer, Simulation};
 
 const WIRE_BYTES: usize = 1250;
@@ -66,8 +68,9 @@ impl SimulatedPeer for EchoPeer {
         self.pending.push((destination, REQUEST, now));
     }
 
-    fn poll_transmit(&mut self, _now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    fn poll_transmit(&mut self, _now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit> {
         let (destination, kind, sent_at) = self.pending.pop()?;
+        let buffer = buffer.get_bytes();
         buffer.push(kind);
         buffer.extend(sent_at.as_micros().to_le_bytes());
         Some(Transmit { destination: destination.into(), wire_bytes: WIRE_BYTES })

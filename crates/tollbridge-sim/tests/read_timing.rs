@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
 use tollbridge_proto::stream::Segment;
-use tollbridge_proto::{Duration, Event, Instant, PeerConfig, Role, Status, Transmit};
+use tollbridge_proto::{
+    Duration, Event, Instant, PacketBuffer, PeerConfig, Role, Status, Transmit,
+};
 use tollbridge_sim::{Options, ReadTiming, SimulatedPeer, Simulation};
 
 const VIEWER: LinkId = LinkId(1);
@@ -36,7 +38,7 @@ impl SimulatedPeer for RecordingPeer {
         self.has_datagram = true;
     }
 
-    fn poll_transmit(&mut self, now: Instant, _buffer: &mut Vec<u8>) -> Option<Transmit> {
+    fn poll_transmit(&mut self, now: Instant, _buffer: &mut impl PacketBuffer) -> Option<Transmit> {
         self.read_times.resize(self.timestamps.len(), now);
         let transmit = Transmit { destination: VIEWER.get_address(0).into(), wire_bytes: 100 };
         std::mem::take(&mut self.has_datagram).then_some(transmit)

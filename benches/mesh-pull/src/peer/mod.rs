@@ -16,8 +16,8 @@ use tollbridge_proto::stream::{
     Block, Layout, MAX_STRIPE_COUNT, Playout, Segment, SegmentStore, get_chunk_at, get_chunk_time,
 };
 use tollbridge_proto::{
-    Bitrate, Duration, Event, Instant, LAYER_COUNT, PeerConfig, Phase, Role, SkipReason, Status,
-    StreamClock, Transmit,
+    Bitrate, Duration, Event, Instant, LAYER_COUNT, PacketBuffer, PeerConfig, Phase, Role,
+    SkipReason, Status, StreamClock, Transmit,
 };
 use tollbridge_sim::{SimulatedPeer, SimulatedSuite};
 
@@ -135,7 +135,8 @@ impl SimulatedPeer for MeshPeer {
         self.schedule_requests(now);
     }
 
-    fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    fn poll_transmit(&mut self, now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit> {
+        let buffer = buffer.get_bytes();
         (self.transport.poll_control(now, buffer))
             .or_else(|| self.poll_padding(now, buffer))
             .or_else(|| self.poll_block(now, buffer))

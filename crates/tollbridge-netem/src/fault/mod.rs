@@ -3,6 +3,7 @@
 //! The peer itself runs the honest protocol, with a false budget at most. No fault drops a packet,
 //! so its neighbours keep seeing a live peer on a lossless path.
 
+mod hook;
 mod replay;
 #[cfg(test)]
 mod tests;
@@ -10,8 +11,9 @@ mod tests;
 use tollbridge_proto::link::{Report, Stamp};
 use tollbridge_proto::session::{HEADER_BYTES, TAG_BYTES};
 use tollbridge_proto::wire::{Advertisement, Block, Message, Query, StripeSet, TreePath};
-use tollbridge_proto::{Bitrate, CHUNK_DURATION, MAX_DATAGRAM_BYTES, PlaintextHook};
+use tollbridge_proto::{Bitrate, CHUNK_DURATION, MAX_DATAGRAM_BYTES};
 
+pub use self::hook::PlaintextHook;
 use self::replay::BlockHistory;
 
 const MAX_PLAINTEXT_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - TAG_BYTES;
@@ -50,14 +52,12 @@ impl Fault {
             history: BlockHistory::default(),
             requested_stripes: StripeSet::EMPTY,
         };
-        PlaintextHook {
-            rewrite: Box::new(move |plaintext| {
-                injector.rewrite_plaintext(plaintext);
-                true
-            }),
-            false_budget: (self == Self::FalseCapacity)
-                .then_some(Bitrate::from_kbps(FALSE_BUDGET_KBPS.into())),
-        }
+        PlaintextHook::new(move |plaintext| injector.rewrite_plaintext(plaintext))
+    }
+
+    /// Returns the uplink that the peer grants in place of the measured one.
+    pub fn get_false_budget(self) -> Option<Bitrate> {
+        (self == Self::FalseCapacity).then_some(Bitrate::from_kbps(FALSE_BUDGET_KBPS.into()))
     }
 }
 

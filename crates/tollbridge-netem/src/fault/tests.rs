@@ -30,7 +30,7 @@ fn encode_plaintext(messages: &[Message<'_>]) -> Vec<u8> {
 
 fn apply_hook(hook: &mut PlaintextHook, messages: &[Message<'_>]) -> Vec<u8> {
     let mut plaintext = encode_plaintext(messages);
-    assert!((hook.rewrite)(&mut plaintext), "the hook dropped the packet");
+    hook.edit_plaintext(&mut plaintext, 0);
     plaintext
 }
 
@@ -79,7 +79,10 @@ fn false_message_that_exceeds_the_datagram_is_omitted() {
 #[test]
 fn false_capacity_advertises_free_uplink_and_refuses_nothing() {
     let hook = &mut Fault::FalseCapacity.create_hook(0);
-    assert_eq!(hook.false_budget, Some(Bitrate::from_kbps(FALSE_BUDGET_KBPS.into())));
+    assert_eq!(
+        Fault::FalseCapacity.get_false_budget(),
+        Some(Bitrate::from_kbps(FALSE_BUDGET_KBPS.into()))
+    );
     assert_rewrite(hook, &[build_bids(&[BID])], &[build_bids(&[BID])]);
     let mut honest = Advertisement::default();
     honest.set_lag(0, Duration::from_millis(400));

@@ -9,9 +9,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
-use tollbridge_proto::{Duration, Instant};
-
 pub use send_threads::SendThreads;
+use tollbridge_proto::{Duration, Instant, PacketBuffer};
 pub use udp::UdpSocket;
 
 /// What a [`Node`](crate::Node) sends and receives through: a [`UdpSocket`], or a link emulator.
@@ -29,6 +28,10 @@ pub trait DatagramSocket {
 
     /// Sends `batch`. A datagram that cannot be sent is lost, as it would be on the network.
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>);
+
+    /// Runs before `_bytes[_start..]` is encrypted. Only a testbed's socket changes them.
+    #[doc(hidden)]
+    fn edit_plaintext(&mut self, _bytes: &mut Vec<u8>, _start: usize) {}
 
     /// Ends one iteration's calls to [`send`](Self::send).
     fn flush(&mut self, _now: Instant) {}
@@ -50,6 +53,22 @@ pub trait DatagramSocket {
     /// Returns the longest time between two reads while the node does not wait for the descriptor.
     fn get_read_interval(&self) -> Duration {
         crate::READ_INTERVAL
+    }
+}
+
+/// The buffer for the datagrams that `socket` will send.
+pub(crate) struct SocketBuffer<'a, S> {
+    pub bytes: &'a mut Vec<u8>,
+    pub socket: &'a mut S,
+}
+
+impl<S: DatagramSocket> PacketBuffer for SocketBuffer<'_, S> {
+    fn get_bytes(&mut self) -> &mut Vec<u8> {
+        self.bytes
+    }
+
+    fn edit_plaintext(&mut self, start: usize) {
+        self.socket.edit_plaintext(self.bytes, start);
     }
 }
 

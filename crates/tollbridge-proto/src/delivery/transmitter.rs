@@ -4,7 +4,7 @@ use super::UploadScheduler;
 use crate::connection::{ControlShare, Endpoint};
 use crate::link::{PacketKind, Priority};
 use crate::wire::{Block, TreePath};
-use crate::{Instant, Suite, Transmit};
+use crate::{Instant, PacketBuffer, Suite, Transmit};
 
 #[derive(Debug)]
 pub struct Transmitter {
@@ -42,7 +42,7 @@ impl Transmitter {
         endpoint: &mut Endpoint<S>,
         uploads: &mut UploadScheduler,
         now: Instant,
-        buffer: &mut Vec<u8>,
+        buffer: &mut impl PacketBuffer,
         get_path: impl Fn(usize) -> TreePath,
     ) -> Option<Transmit> {
         if self.control_share.is_media_turn()
@@ -66,7 +66,7 @@ impl Transmitter {
         endpoint: &mut Endpoint<S>,
         uploads: &mut UploadScheduler,
         now: Instant,
-        buffer: &mut Vec<u8>,
+        buffer: &mut impl PacketBuffer,
         get_path: impl Fn(usize) -> TreePath,
     ) -> Option<Transmit> {
         while self.is_block_due(endpoint, uploads, now) {

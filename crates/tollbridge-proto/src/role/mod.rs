@@ -14,7 +14,7 @@ use self::origin::Origin;
 use self::publisher::Publisher;
 use self::viewer::Viewer;
 use crate::allocation::HANDOVER_DURATION;
-use crate::connection::{ConnectionEvent, Endpoint, PlaintextHook};
+use crate::connection::{ConnectionEvent, Endpoint};
 use crate::delivery::StreamState;
 use crate::feed::{EndReport, SigningElection};
 use crate::link::Link;
@@ -22,8 +22,8 @@ use crate::session::Contact;
 use crate::stream::{HashDomain, Segment};
 use crate::wire::PeerTag;
 use crate::{
-    Duration, Event, Instant, Locator, PeerConfig, Phase, RequestError, Role, SigningState,
-    SourceState, Status, Suite, Transmit, ViewerLimits,
+    Bitrate, Duration, Event, Instant, Locator, PacketBuffer, PeerConfig, Phase, RequestError,
+    Role, SigningState, SourceState, Status, Suite, Transmit, ViewerLimits,
 };
 
 /// The publisher, an origin or a viewer.
@@ -130,7 +130,11 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Appends the next datagram to `buffer`, if the pacer allows one at `now`.
-    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        buffer: &mut impl PacketBuffer,
+    ) -> Option<Transmit> {
         dispatch!(&mut self.role, role => role.poll_transmit(&mut self.endpoint, now, buffer))
     }
 
@@ -231,10 +235,10 @@ impl<S: Suite> Peer<S> {
         self.endpoint.set_unix_time(now, unix_time);
     }
 
-    /// Lets `hook` change or drop each outgoing plaintext, for a testbed that injects faults.
+    /// Makes the peer grant `budget` to children in place of its measured uplink, for a testbed.
     #[doc(hidden)]
-    pub fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
-        self.endpoint.set_hook(hook);
+    pub fn set_fixed_budget(&mut self, budget: Option<Bitrate>) {
+        self.endpoint.set_fixed_budget(budget);
     }
 
     /// Starts to hand children over. Keep driving the peer until it [is drained](Self::is_drained).

@@ -13,8 +13,8 @@ use crate::session::{Contact, SessionId};
 use crate::stream::{Segment, Timeline};
 use crate::wire::{Message, TreePath};
 use crate::{
-    CHUNK_DURATION, Duration, Instant, LAYER_COUNT, SigningState, Status, StreamClock, Suite,
-    Transmit,
+    CHUNK_DURATION, Duration, Instant, LAYER_COUNT, PacketBuffer, SigningState, Status,
+    StreamClock, Suite, Transmit,
 };
 
 /// The publisher redials an origin that has been silent for this long at an outdated address.
@@ -66,7 +66,7 @@ impl Publisher {
         &mut self,
         endpoint: &mut Endpoint<S>,
         now: Instant,
-        buffer: &mut Vec<u8>,
+        buffer: &mut impl PacketBuffer,
     ) -> Option<Transmit> {
         self.transmitter
             .poll_transmit(endpoint, &mut self.uploads, now, buffer, |_| TreePath::default())

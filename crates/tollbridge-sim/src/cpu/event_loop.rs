@@ -11,7 +11,7 @@ use tollbridge_proto::inbox::{
 };
 use tollbridge_proto::link::Link;
 use tollbridge_proto::session::MAX_INITIATION_AGE;
-use tollbridge_proto::{Duration, Instant, Peer, Transmit};
+use tollbridge_proto::{Duration, Instant, PacketBuffer, Peer, Transmit};
 
 use super::OriginCpu;
 use super::costs::{CpuCosts, OriginSize};
@@ -108,7 +108,7 @@ impl EventLoop {
         &mut self,
         now: Instant,
         peer: &mut Origin,
-        buffer: &mut Vec<u8>,
+        buffer: &mut impl PacketBuffer,
     ) -> Option<Transmit> {
         while self.get_resume_time() <= now {
             self.stage = match self.stage {

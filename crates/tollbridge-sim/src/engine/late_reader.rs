@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use fastrand::Rng;
-use tollbridge_proto::{Duration, Instant, Transmit};
+use tollbridge_proto::{Duration, Instant, PacketBuffer, Transmit};
 
 use super::Clock;
 use crate::SimulatedPeer;
@@ -66,7 +66,7 @@ impl LateReader {
         &mut self,
         now: Instant,
         peer: &mut impl SimulatedPeer,
-        buffer: &mut Vec<u8>,
+        buffer: &mut impl PacketBuffer,
     ) -> Option<Transmit> {
         if self.peer_time < now && self.get_wake_time() > now {
             return None;

@@ -257,7 +257,7 @@ impl<P: SimulatedPeer> Node<P> {
             }
             ActionKind::SetFault => {
                 let seed = (u64::from(state.address.ip().to_bits()) << u32::BITS) ^ now.as_micros();
-                process.peer.set_plaintext_hook(state.fault.map(|fault| fault.create_hook(seed)));
+                process.set_fault(state.fault, seed);
             }
             ActionKind::Crash => self.stop_process(now, records),
             ActionKind::Pause => {

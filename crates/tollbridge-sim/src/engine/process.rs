@@ -6,8 +6,9 @@ use smallvec::SmallVec;
 use tollbridge_netem::records::{
     LayerDigest, PeerRole, PlayerRecorder, RunRecords, StatusSampler, TimelineRow, TrafficRow,
 };
+use tollbridge_netem::{Fault, PlaintextHook};
 use tollbridge_proto::stream::join_layer;
-use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, Status, Transmit};
+use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, PacketBuffer, Status, Transmit};
 
 use super::clock::Clock;
 use super::packet::Packet;
@@ -35,6 +36,7 @@ pub struct Process<P> {
     runtime: Runtime,
     /// `None` for the publisher, which is in no record.
     observer: Option<Box<Observer>>,
+    hook: Option<PlaintextHook>,
     pub peer: P,
 }
 
@@ -85,6 +87,7 @@ impl<P: SimulatedPeer> Process<P> {
             socket_buffer: None,
             runtime: Runtime::new(now, setup.runtime, clock, &mut peer),
             observer: observer.map(Box::new),
+            hook: None,
             peer,
         }
     }
@@ -117,9 +120,23 @@ impl<P: SimulatedPeer> Process<P> {
         }
     }
 
+    /// Starts or ends the peer's misbehaviour. `seed` determines its random values.
+    pub fn set_fault(&mut self, fault: Option<Fault>, seed: u64) {
+        self.hook = fault.map(|fault| fault.create_hook(seed));
+        self.peer.set_fixed_budget(fault.and_then(Fault::get_false_budget));
+    }
+
     /// Appends the next datagram to `buffer`.
     #[inline]
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let Some(mut hook) = self.hook.take() else { return self.poll_runtime(now, buffer) };
+        let transmit = self.poll_runtime(now, &mut hook.wrap_buffer(buffer));
+        self.hook = Some(hook);
+        transmit
+    }
+
+    #[inline]
+    fn poll_runtime(&mut self, now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit> {
         let transmit = match &mut self.runtime {
             Runtime::Immediate => self.peer.poll_transmit(self.clock.convert_to_local(now), buffer),
             Runtime::EventLoop(event_loop) => {

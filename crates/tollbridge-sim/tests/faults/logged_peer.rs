@@ -6,12 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tollbridge_netem::LinkId;
+use tollbridge_netem::{LinkId, PlaintextHook};
 use tollbridge_proto::link::Stamp;
 use tollbridge_proto::stream::{Segment, get_chunk_time};
 use tollbridge_proto::wire::Message;
 use tollbridge_proto::{
-    Duration, Event, Instant, Peer, PeerConfig, PlaintextHook, SigningState, SkipReason,
+    Bitrate, Duration, Event, Instant, PacketBuffer, Peer, PeerConfig, SigningState, SkipReason,
     SourceState, Status, Transmit, ViewerLimits,
 };
 use tollbridge_sim::{SimulatedPeer, SimulatedSuite};
@@ -95,6 +95,7 @@ pub enum BlockedSources {
 
 pub struct LoggedPeer<const MAX_LAYER_COUNT: usize> {
     peer: Peer<SimulatedSuite>,
+    hook: PlaintextHook,
     started_at: Instant,
     /// The time of the last input.
     now: Instant,
@@ -107,18 +108,16 @@ pub struct LoggedPeer<const MAX_LAYER_COUNT: usize> {
 impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT> {
     fn new(mut config: PeerConfig, seed: [u8; 32], now: Instant) -> Self {
         config.limits.max_layer_count = MAX_LAYER_COUNT;
-        let mut peer = Peer::new(config, seed, now);
+        let peer = Peer::new(config, seed, now);
         let is_parent_pinned = Arc::new(AtomicBool::new(false));
         let is_pinned = Arc::clone(&is_parent_pinned);
-        let rewrite = Box::new(move |plaintext: &mut Vec<u8>| {
+        let hook = PlaintextHook::new(move |plaintext: &mut Vec<u8>| {
             if is_pinned.load(Ordering::Relaxed) {
                 remove_new_bids(plaintext);
             }
-            true
         });
-        peer.set_plaintext_hook(Some(PlaintextHook { rewrite, false_budget: None }));
         let (log, blocked_sources) = (PlayerLog::default(), Cell::new(BlockedSources::None));
-        Self { peer, started_at: now, now, log, blocked_sources, is_parent_pinned }
+        Self { peer, hook, started_at: now, now, log, blocked_sources, is_parent_pinned }
     }
 
     fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
@@ -139,8 +138,8 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
         self.peer.handle_timeout(now);
     }
 
-    fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        self.peer.poll_transmit(now, buffer)
+    fn poll_transmit(&mut self, now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit> {
+        self.peer.poll_transmit(now, &mut self.hook.wrap_buffer(buffer))
     }
 
     fn poll_event(&mut self) -> Option<Event> {
@@ -174,8 +173,8 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
     }
 
     /// Replaces the hook that pins the parent.
-    fn set_plaintext_hook(&mut self, hook: Option<PlaintextHook>) {
-        self.peer.set_plaintext_hook(hook);
+    fn set_fixed_budget(&mut self, budget: Option<Bitrate>) {
+        self.peer.set_fixed_budget(budget);
     }
 
     fn start_drain(&mut self, now: Instant) {

@@ -20,17 +20,16 @@ use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::BorrowedFd;
 
 use bytes::BytesMut;
-use serde::{Deserialize, Serialize};
-use tollbridge_netem::records::Histogram;
-use tollbridge_netem::trace::{TraceCursor, TraceSource};
-use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Nat};
-use tollbridge_node::{DatagramBatch, DatagramSocket, read_clock, sleep_until};
-use tollbridge_proto::{Duration, Instant};
-
 pub use directory::HostDirectory;
 use inbound::Inbound;
 use outbound::Outbound;
+use serde::{Deserialize, Serialize};
 pub use shared::{LinkState, SharedMemory, Slot};
+use tollbridge_netem::records::Histogram;
+use tollbridge_netem::trace::{TraceCursor, TraceSource};
+use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Nat, PlaintextHook};
+use tollbridge_node::{DatagramBatch, DatagramSocket, read_clock, sleep_until};
+use tollbridge_proto::{Duration, Instant};
 
 /// The IPv4 and UDP headers, which count toward a link's capacity.
 const HEADER_BYTES: usize = 28;
@@ -119,6 +118,7 @@ pub struct EmulatedSocket {
     inbound: Inbound,
     /// The time of the last [`receive`](DatagramSocket::receive).
     woke_at: Instant,
+    hook: Option<PlaintextHook>,
 }
 
 impl EmulatedSocket {
@@ -145,6 +145,7 @@ impl EmulatedSocket {
             outbound: Outbound::new(&config, state.uplink, uplink_trace),
             inbound: Inbound::new(&config, state.downlink, downlink_trace),
             woke_at: Instant::ZERO,
+            hook: None,
             config,
             socket,
             shared,
@@ -156,6 +157,11 @@ impl EmulatedSocket {
     /// Returns the link's state as of the last [`receive`](DatagramSocket::receive).
     pub fn get_state(&self) -> &LinkState {
         &self.state
+    }
+
+    /// Makes the peer on this socket misbehave, or ends that.
+    pub fn set_hook(&mut self, hook: Option<PlaintextHook>) {
+        self.hook = hook;
     }
 
     /// Returns the health since the previous call.
@@ -188,6 +194,12 @@ impl EmulatedSocket {
 }
 
 impl DatagramSocket for EmulatedSocket {
+    fn edit_plaintext(&mut self, bytes: &mut Vec<u8>, start: usize) {
+        if let Some(hook) = &mut self.hook {
+            hook.edit_plaintext(bytes, start);
+        }
+    }
+
     fn receive(
         &mut self,
         now: Instant,

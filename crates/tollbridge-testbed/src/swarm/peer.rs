@@ -112,7 +112,8 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
         if fault != node.get_socket_mut().get_state().fault {
             fault = node.get_socket_mut().get_state().fault;
             let seed = specification.emulator.link.0.into();
-            node.set_plaintext_hook(fault.map(|fault| fault.create_hook(seed)));
+            node.get_socket_mut().set_hook(fault.map(|fault| fault.create_hook(seed)));
+            node.set_fixed_budget(fault.and_then(|fault| fault.get_false_budget()));
         }
         let now = read_clock();
         while next_sample <= now {

@@ -25,7 +25,10 @@ use crate::parameters::{Deadlines, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::Segment;
 use crate::wire::{Demand, Message, Reachability, StripeSet, TreePath};
-use crate::{Bitrate, Duration, Instant, PeerConfig, Role, Status, Suite, Transmit, ViewerLimits};
+use crate::{
+    Bitrate, Duration, Instant, PacketBuffer, PeerConfig, Role, Status, Suite, Transmit,
+    ViewerLimits,
+};
 
 /// Periodic messages wait this long for a report or a block to carry them, which saves a packet.
 pub const PIGGYBACK_DELAY: Duration = Duration::from_millis(300);
@@ -135,7 +138,7 @@ impl Relay {
         &mut self,
         endpoint: &mut Endpoint<S>,
         now: Instant,
-        buffer: &mut Vec<u8>,
+        buffer: &mut impl PacketBuffer,
         get_path: impl Fn(usize) -> TreePath,
     ) -> Option<Transmit> {
         self.transmitter.poll_transmit(endpoint, &mut self.uploads, now, buffer, get_path)

@@ -93,17 +93,7 @@ impl<'a> Generator<'a, '_> {
             17 => Message::ObservedAddress(self.generate_address()?.into()),
             18 => Message::Audience(Box::new(self.generate_audience()?)),
             CLOSE_CODE => Message::Close,
-            20 => Message::Feed(Box::new(FeedStatus {
-                sent_at: self.generate_duration()?,
-                echo: Some(self.generate_duration()?),
-                uptime: self.generate_duration()?,
-                clock: Some(self.generate_clock_report()?),
-                epoch: Some(self.generate_epoch()?),
-                rank: Rank::default(),
-                end: self.generate_option(Self::generate_end)?,
-                participation: Participation::Ending(chunk),
-                checked_chunk: Some(chunk),
-            })),
+            20 => Message::Feed(Box::new(self.generate_feed_status(chunk)?)),
             21 => Message::FeedAnswer(Box::new(FeedAnswer {
                 sent_at: self.generate_duration()?,
                 echo: self.generate_duration()?,
@@ -156,6 +146,20 @@ impl<'a> Generator<'a, '_> {
             0..64 => &ZEROS,
             64..128 => &ZEROS[..1172],
             size => self.input.bytes(usize::from(size - 128).min(self.input.len()))?,
+        })
+    }
+
+    fn generate_feed_status(&mut self, chunk: u32) -> Result<FeedStatus> {
+        Ok(FeedStatus {
+            sent_at: self.generate_duration()?,
+            echo: Some(self.generate_duration()?),
+            uptime: self.generate_duration()?,
+            clock: Some(self.generate_clock_report()?),
+            epoch: Some(self.generate_epoch()?),
+            rank: Rank::default(),
+            end: self.generate_option(Self::generate_end)?,
+            participation: Participation::Ending(chunk),
+            checked_chunk: Some(chunk),
         })
     }
 

@@ -27,12 +27,12 @@ impl Membership {
             {
                 self.follow_offer(endpoint, relay, now, id, (contact, advertisement));
             }
-            Message::Introduction { contact, signal } if contact.locator.needs_signalling() => {
-                if self.signalling.has_route(contact, id)
-                    || is_dialable_viewer(endpoint, relay, contact)
-                {
-                    self.signalling.receive_signal(contact, id, signal);
-                }
+            Message::Introduction { contact, signal }
+                if contact.locator.needs_signalling()
+                    && (self.signalling.has_route(contact, id)
+                        || is_dialable_viewer(endpoint, relay, contact)) =>
+            {
+                self.signalling.receive_signal(contact, id, signal);
             }
             Message::Introduction { contact, .. }
                 if is_dialable_viewer(endpoint, relay, contact) =>

@@ -1,0 +1,127 @@
+//! Turns datagrams into the messages of a connection.
+
+use super::Endpoint;
+use crate::connection::PeerKind;
+use crate::link::Stamp;
+use crate::session::SessionId;
+use crate::stream::count_elided_bytes;
+use crate::wire::Message;
+use crate::{Duration, Instant, Locator, MAX_DATAGRAM_BYTES, Suite};
+
+/// A received packet of an established connection.
+#[derive(Debug)]
+pub struct Packet<'a> {
+    pub id: SessionId,
+    first_message: Option<Message<'a>>,
+    rest: &'a [u8],
+}
+
+impl<S: Suite> Endpoint<S> {
+    /// Decrypts a datagram in place, and measures the link with it.
+    pub fn receive_datagram<'a>(
+        &mut self,
+        now: Instant,
+        source: Locator,
+        datagram: &'a mut [u8],
+    ) -> Option<Packet<'a>> {
+        let packet_bytes = datagram.len() + self.transports.get_overhead_bytes(source);
+        let result = self.sessions.handle_datagram(now, source, datagram);
+        self.process_session_events(now);
+        let is_malformed = result.is_err_and(|reason| reason.is_malformed());
+        self.counters.dropped_datagram_count += u64::from(is_malformed);
+        let is_open = |(id, _): &(SessionId, _)| {
+            self.connections.get(*id).is_some_and(|c| c.is_established())
+        };
+        let Some((id, plaintext)) = result.ok().flatten().filter(is_open) else {
+            // A block of a closed session has its full size on a link, even if `S` elides it.
+            self.link.handle_stray_packet(
+                now,
+                (packet_bytes * S::PAYLOAD_SCALE).min(MAX_DATAGRAM_BYTES),
+            );
+            return None;
+        };
+        let packet = self.parse_plaintext(now, id, plaintext, packet_bytes);
+        self.counters.dropped_datagram_count += u64::from(packet.is_none());
+        packet
+    }
+
+    /// Returns the next message of `packet` that the role must handle. It ends at a malformed
+    /// message, and when the connection does.
+    pub fn read_message<'a>(
+        &mut self,
+        now: Instant,
+        packet: &mut Packet<'a>,
+    ) -> Option<Message<'a>> {
+        loop {
+            let connection = self.connections.get_mut(packet.id).filter(|c| c.is_established())?;
+            let message = match packet.first_message.take() {
+                Some(message) => message,
+                None if packet.rest.is_empty() => return None,
+                None => {
+                    let message = Message::decode(&mut packet.rest);
+                    self.counters.dropped_datagram_count += u64::from(message.is_none());
+                    message?
+                }
+            };
+            match message {
+                Message::Padding(_) => {}
+                Message::Report(mut report) => {
+                    if let Some(sequence) = report.get_sequence() {
+                        self.answer_clock.record_report(packet.id, sequence);
+                    }
+                    if self.is_viewer_delay_ambiguous && connection.get_kind() == PeerKind::Viewer {
+                        report.attribute_delays_to_downlink();
+                    }
+                    self.link.handle_report(now, &mut connection.path, &report)
+                }
+                Message::Close => self.remove_connection(packet.id),
+                message => {
+                    if !matches!(message, Message::Block(_) | Message::Advertisement(_)) {
+                        tracing::debug!(session = packet.id.get_index(), ?message, "received");
+                    }
+                    let cost = message.get_work_cost();
+                    if cost == Duration::ZERO
+                        || connection.get_kind() != PeerKind::Viewer
+                        || connection.charge_work(now, cost)
+                    {
+                        match &message {
+                            Message::Bids(bids) if !connection.accept_bids(bids) => {}
+                            _ => return Some(message),
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn parse_plaintext<'a>(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        plaintext: &'a [u8],
+        packet_bytes: usize,
+    ) -> Option<Packet<'a>> {
+        let (stamp, mut rest) = plaintext.split_first_chunk()?;
+        // Only the first message of a packet can have elided bytes.
+        let first_message = if rest.is_empty() { None } else { Some(Message::decode(&mut rest)?) };
+        let wire_bytes = packet_bytes
+            + match &first_message {
+                Some(Message::Block(block)) => {
+                    count_elided_bytes::<S>(block.index.into(), block.body)
+                }
+                Some(Message::Padding(filler)) => filler.len() * (S::PAYLOAD_SCALE - 1),
+                _ => 0,
+            };
+        self.counters.received_bytes += wire_bytes as u64;
+        self.received_at = now;
+        let is_media = matches!(first_message, Some(Message::Block(_)));
+        let connection = &mut self.connections[id];
+        let stamp = Stamp::from_bytes(*stamp);
+        let delay = self.link.handle_packet(now, &mut connection.path, stamp, wire_bytes, is_media);
+        connection.record_packet(now, delay);
+        if let Some(deadline) = connection.path.get_report_deadline() {
+            self.connections.schedule_flush(deadline, id);
+        }
+        Some(Packet { id, first_message, rest })
+    }
+}
