@@ -7,6 +7,8 @@ TEST_PACKAGES := chromium curl ffmpeg iproute2 jq nftables procps python3-venv s
 
 VENV := .venv/installed
 PROMTOOL := .venv/bin/promtool
+NEXTEST := $(if $(shell command -v cargo-nextest),,.venv/bin/cargo-nextest)
+TEST_FLAGS := --locked --workspace --all-features
 NODE_MODULES := node_modules/.package-lock.json
 BENCH := benches/p2p-media-loader
 BENCH_MODULES := $(BENCH)/node_modules/.package-lock.json
@@ -14,8 +16,10 @@ export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/node_modules/.bin:$(PATH)
 
 .PHONY: build demo test lint lint-rust lint-scripts test-rust test-real-time test-web deb side-by-side
 .PHONY: install-build-packages install-test-packages
-# The real-time tests need the machine to themselves.
+# The real-time tests need the machine to themselves. Only `lint` runs its parts in parallel.
+ifneq ($(MAKECMDGOALS),lint-rust lint-scripts)
 .NOTPARALLEL:
+endif
 
 build: install-build-packages
 	cargo build --release --locked
@@ -29,9 +33,12 @@ deb: build
 side-by-side: build $(BENCH_MODULES)
 	$(BENCH)/compare
 
+# Incremental compilation slows a build from scratch, and the simulations that it compiles.
+test: export CARGO_INCREMENTAL := 0
 test: lint test-rust test-real-time test-web
 
-lint: lint-rust lint-scripts
+lint: install-test-packages
+	$(MAKE) --jobs 2 --output-sync lint-rust lint-scripts
 
 lint-rust: install-build-packages
 	cargo fmt --all --check
@@ -48,13 +55,13 @@ lint-scripts: $(VENV) $(NODE_MODULES) $(BENCH_MODULES)
 	tsc
 	scripts/check-shell-scripts
 
-# Cargo runs one test program at a time. The tests with `real_time` in their path also run one at a
-# time within their program, so nothing competes with them for the CPU.
-test-rust: $(VENV) $(PROMTOOL)
-	cargo test --locked --workspace --all-features --no-fail-fast -- --skip real_time
+# .config/nextest.toml divides the tests between the two profiles, and gives each test its cores.
+test-rust: $(VENV) $(NEXTEST)
+	cargo nextest run $(TEST_FLAGS) --profile virtual-time
+	cargo test $(TEST_FLAGS) --doc
 
-test-real-time: $(VENV)
-	cargo test --locked --workspace --all-features --no-fail-fast -- --test-threads 1 real_time
+test-real-time: $(VENV) $(PROMTOOL) $(NEXTEST)
+	cargo nextest run $(TEST_FLAGS) --profile real-time
 
 test-web: $(NODE_MODULES)
 	npm test
@@ -73,6 +80,9 @@ $(VENV): requirements-dev.txt | install-test-packages
 
 $(PROMTOOL): | $(VENV)
 	scripts/extract-promtool $@
+
+.venv/bin/cargo-nextest: | $(VENV)
+	cargo install --locked --root .venv cargo-nextest@0.9.143
 
 $(NODE_MODULES): package-lock.json | install-test-packages
 	npm ci --no-audit --no-fund

@@ -1,7 +1,7 @@
 //! Creates streams and runs nodes as child processes on loopback.
 
 use std::io::{BufRead, BufReader};
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -16,6 +16,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// A directory that `keygen` has filled.
 pub struct Stream {
     directory: TempDir,
+    /// One for the port of each origin.
+    reservations: Vec<TcpListener>,
 }
 
 /// A running node, which is killed when this value is dropped.
@@ -28,11 +30,11 @@ pub struct NodeProcess {
 impl Stream {
     /// Creates a stream with one origin on a free port of each of `hosts`.
     pub fn create(hosts: &[&str], flags: &str) -> Self {
-        let stream = Self { directory: TempDir::new().unwrap() };
-        let sockets: Vec<_> = hosts.iter().map(|_| UdpSocket::bind("[::]:0").unwrap()).collect();
+        let reservations = hosts.iter().map(|_| reserve_udp_port()).collect();
+        let stream = Self { directory: TempDir::new().unwrap(), reservations };
         let mut arguments = format!("keygen --output . {flags}");
-        for (host, socket) in hosts.iter().zip(sockets) {
-            arguments += &format!(" --origin {host}:{}", socket.local_addr().unwrap().port());
+        for (host, reservation) in hosts.iter().zip(&stream.reservations) {
+            arguments += &format!(" --origin {host}:{}", reservation.local_addr().unwrap().port());
         }
         let output = stream.run_command(&arguments);
         assert!(output.status.success(), "{output:?}");
@@ -148,4 +150,14 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Returns a listener whose port number is free for UDP. No other test takes that number while the
+/// listener exists, and the kernel assigns it to no socket, since it is below the ephemeral range.
+fn reserve_udp_port() -> TcpListener {
+    let mut listeners = (25_000..32_768).filter_map(|port| {
+        let listener = TcpListener::bind(("127.0.0.1", port)).ok()?;
+        UdpSocket::bind(("::", port)).map(|_| listener).ok()
+    });
+    listeners.next().expect("a port is free")
 }
