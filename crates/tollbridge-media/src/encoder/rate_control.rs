@@ -37,11 +37,17 @@ pub(super) struct RatePolicy {
     peak_target: f64,
     /// A frame that exceeds this share is discarded.
     limit: f64,
+    /// The aim for the whole stream. Relays reserve the nominal rate, so the rest is idle uplink.
+    mean_target: f64,
+    /// The most bytes below that aim that later windows may spend.
+    max_credit: f64,
 }
 
 impl RatePolicy {
-    pub(super) const BASE: Self = Self { target: 0.94, peak_target: 0.96, limit: 1.0 };
-    pub(super) const ENHANCEMENT: Self = Self { target: 0.97, peak_target: 1.05, limit: 1.25 };
+    pub(super) const BASE: Self =
+        Self { target: 0.94, peak_target: 0.96, limit: 1.0, mean_target: 1.0, max_credit: 0.0 };
+    pub(super) const ENHANCEMENT: Self =
+        Self { target: 0.97, peak_target: 1.10, limit: 1.25, mean_target: 0.985, max_credit: 0.08 };
 }
 
 /// A picture that is about to be encoded, and what follows it.
@@ -91,8 +97,10 @@ pub(super) struct RateControl {
     window: [ChunkUsage; WINDOW_CHUNK_COUNT],
     /// The quantizer of inter frames at which the rate meets its target.
     steady_quantizer: f64,
-    /// Bytes above the nominal rate in past windows, which later chunks must save.
+    /// Bytes above the mean target in past windows, which later chunks must save. It is negative for
+    /// a credit.
     debt: f64,
+    chunk_count: usize,
 }
 
 impl RateControl {
@@ -104,16 +112,21 @@ impl RateControl {
             window: Default::default(),
             steady_quantizer: 0.0,
             debt: 0.0,
+            chunk_count: 0,
         }
     }
 
     pub(super) fn start_chunk(&mut self, budget_bytes: usize) {
         let usage = ChunkUsage { budget: budget_bytes as f64, spent: 0.0 };
-        if self.window[0].budget == 0.0 {
+        if self.chunk_count == 0 {
             self.window.fill(usage);
         }
-        let excess: f64 = self.window.iter().map(|usage| usage.spent - usage.budget).sum();
-        self.debt = (self.debt + excess / WINDOW_CHUNK_COUNT as f64).max(0.0);
+        let get_excess = |usage: &ChunkUsage| usage.spent - usage.budget * self.policy.mean_target;
+        // The entries from before the first chunk earn no credit.
+        let excess: f64 = self.window.iter().rev().take(self.chunk_count).map(get_excess).sum();
+        let max_credit = self.policy.max_credit * usage.budget * WINDOW_CHUNK_COUNT as f64;
+        self.debt = (self.debt + excess / WINDOW_CHUNK_COUNT as f64).max(-max_credit);
+        self.chunk_count += 1;
         self.window[0] = usage;
         self.window.rotate_left(1);
     }
@@ -122,7 +135,7 @@ impl RateControl {
     pub(super) fn get_allowance(&self) -> usize {
         let balances =
             self.window.iter().map(|usage| usage.budget * self.policy.limit - usage.spent);
-        (balances.sum::<f64>() - self.debt / 2.0) as usize
+        (balances.sum::<f64>() - self.debt.max(0.0) / 2.0) as usize
     }
 
     /// Returns whether the layer, now at `current_height`, can be encoded well at `height`.

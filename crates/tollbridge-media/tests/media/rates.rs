@@ -47,7 +47,10 @@ fn rates_change_at_a_keyframe_and_are_used() {
     assert_rate_limits(&chunks);
     for layer in 0..LAYER_COUNT {
         let ratio = get_rate_ratio(&chunks[25..], layer);
-        assert!(ratio > 0.8, "layer {layer} uses {ratio} of its rate");
+        assert!(
+            ratio > if layer == 0 { 0.9 } else { 0.96 },
+            "layer {layer} uses {ratio} of its rate"
+        );
     }
     assert_eq!(count_distinct_pictures(&chunks, 1), 200);
 }
