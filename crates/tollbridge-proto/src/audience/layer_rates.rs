@@ -41,8 +41,12 @@ impl LayerRateController {
     pub fn propose_layout(&mut self, now: Instant, audience: &AudienceSummary) -> Option<Layout> {
         let rates = AttainableRates::new(audience);
         let current_total = rates.sum_played_kbps(&self.layout.get_cumulative_kbps());
+        // Viewers on different layers use up a scarce uplink under any layout, so the uplink only
+        // bounds the gain.
+        let budget_kbps = audience.viewer_budget_kbps.saturating_add(audience.origin_budget_kbps);
         let candidate = rates.choose_layout(&self.layout).filter(|layout| {
-            rates.sum_played_kbps(&layout.get_cumulative_kbps()) > current_total * (1.0 + MIN_GAIN)
+            let total = rates.sum_played_kbps(&layout.get_cumulative_kbps());
+            total.min(budget_kbps as f64 / WIRE_COST) > current_total * (1.0 + MIN_GAIN)
         });
         self.gain_since = candidate.map(|_| self.gain_since.unwrap_or(now));
         if now - self.gain_since? < CONFIRMATION_TIME || now - self.changed_at < MIN_CHANGE_INTERVAL
@@ -54,30 +58,16 @@ impl LayerRateController {
     }
 }
 
-/// The distribution of the payload rates that the viewers' downlinks and the total uplink allow.
+/// The distribution of the payload rates that the viewers' downlinks allow.
 pub(super) struct AttainableRates {
     /// For each bucket, the number of viewers in it or above it.
     tail_counts: [f64; RATE_BUCKET_COUNT],
 }
 
 impl AttainableRates {
-    /// Caps the downlinks at the highest bucket whose lowest rate the uplink budget can serve.
     pub fn new(audience: &AudienceSummary) -> Self {
-        let budget_kbps = audience.viewer_budget_kbps.saturating_add(audience.origin_budget_kbps);
         let counts = &audience.downlink_counts;
-        let mut tail_counts = std::array::from_fn(|bucket| sum_counts(&counts[bucket..]) as f64);
-        // Raising the common rate through a bucket costs the bucket's width for each viewer in it
-        // or above it.
-        let mut demand_kbps = 0.0;
-        for bucket in 1..RATE_BUCKET_COUNT {
-            let width_kbps = RATE_BUCKET_KBPS[bucket] - RATE_BUCKET_KBPS[bucket - 1];
-            demand_kbps += WIRE_COST * f64::from(width_kbps) * tail_counts[bucket - 1];
-            if demand_kbps > budget_kbps as f64 {
-                tail_counts[bucket..].fill(0.0);
-                break;
-            }
-        }
-        Self { tail_counts }
+        Self { tail_counts: std::array::from_fn(|bucket| sum_counts(&counts[bucket..]) as f64) }
     }
 
     /// Returns the sum over all viewers of the highest of `cumulative_kbps` that each attains.

@@ -48,11 +48,15 @@ fn layers_move_to_the_clusters_of_the_audience_once() {
 }
 
 #[test]
-fn scarce_uplink_puts_a_layer_at_the_common_rate() {
-    // 2,300 kbit/s of uplink carry 2,090 kbit/s of payload.
-    let audience = summarize_viewers(&[9_000; 10], 2_300);
-    let proposals = run_controller(Layout::default(), |_| audience);
-    assert!(matches!(proposals[..], [(60, rates)] if rates.contains(&2_000)), "{proposals:?}");
+fn rates_change_only_if_the_uplink_carries_the_gain() {
+    // These downlinks play 1,400 kbit/s, and a gain of 5 % takes 1,617 kbit/s of uplink.
+    for (budget_kbps, expected_count) in [(1_000, 0), (1_600, 0), (1_650, 1)] {
+        let audience = summarize_viewers(&[2_300; 10], budget_kbps);
+        let proposals = run_controller(Layout::default(), |_| audience);
+        assert_eq!(proposals.len(), expected_count, "{budget_kbps} kbit/s: {proposals:?}");
+    }
+    let fast_audience = summarize_viewers(&[9_000; 10], 2_300);
+    assert_eq!(run_controller(Layout::default(), |_| fast_audience), []);
 }
 
 #[test]
