@@ -47,7 +47,7 @@ impl RatePolicy {
     pub(super) const BASE: Self =
         Self { target: 0.94, peak_target: 0.96, limit: 1.0, mean_target: 1.0, max_credit: 0.0 };
     pub(super) const ENHANCEMENT: Self =
-        Self { target: 0.97, peak_target: 1.10, limit: 1.25, mean_target: 0.985, max_credit: 0.08 };
+        Self { target: 0.97, peak_target: 1.10, limit: 1.25, mean_target: 0.975, max_credit: 0.08 };
 }
 
 /// A picture that is about to be encoded, and what follows it.
@@ -122,9 +122,12 @@ impl RateControl {
             self.window.fill(usage);
         }
         let get_excess = |usage: &ChunkUsage| usage.spent - usage.budget * self.policy.mean_target;
+        let excess: f64 = self.window.iter().map(get_excess).sum();
         // The entries from before the first chunk earn no credit.
-        let excess: f64 = self.window.iter().rev().take(self.chunk_count).map(get_excess).sum();
-        let max_credit = self.policy.max_credit * usage.budget * WINDOW_CHUNK_COUNT as f64;
+        let max_credit = match self.chunk_count {
+            ..WINDOW_CHUNK_COUNT => 0.0,
+            _ => self.policy.max_credit * usage.budget * WINDOW_CHUNK_COUNT as f64,
+        };
         self.debt = (self.debt + excess / WINDOW_CHUNK_COUNT as f64).max(-max_credit);
         self.chunk_count += 1;
         self.window[0] = usage;

@@ -48,7 +48,7 @@ fn rates_change_at_a_keyframe_and_are_used() {
     for layer in 0..LAYER_COUNT {
         let ratio = get_rate_ratio(&chunks[25..], layer);
         assert!(
-            ratio > if layer == 0 { 0.9 } else { 0.96 },
+            ratio > if layer == 0 { 0.9 } else { 0.955 },
             "layer {layer} uses {ratio} of its rate"
         );
     }
