@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 mod check;
 mod completions;
-#[cfg(feature = "encoder")]
+#[cfg(all(target_os = "linux", feature = "encoder"))]
 mod demo;
 mod evaluate;
 mod generate;
@@ -18,8 +18,11 @@ mod report;
 mod search;
 mod simulate;
 mod simulation_options;
+#[cfg(target_os = "linux")]
 mod swarm;
+#[cfg(target_os = "linux")]
 mod swarm_peer;
+#[cfg(target_os = "linux")]
 mod swarm_watchdog;
 mod token;
 mod view;
@@ -34,10 +37,13 @@ pub enum Command {
     Publish(publish::Arguments),
     Origin(origin::Arguments),
     View(view::Arguments),
-    #[cfg(feature = "encoder")]
+    #[cfg(all(target_os = "linux", feature = "encoder"))]
     Demo(demo::Arguments),
+    #[cfg(target_os = "linux")]
     Swarm(swarm::Arguments),
+    #[cfg(target_os = "linux")]
     SwarmPeer(swarm_peer::Arguments),
+    #[cfg(target_os = "linux")]
     SwarmWatchdog(swarm_watchdog::Arguments),
     Simulate(simulate::Arguments),
     Generate(generate::Arguments),
@@ -59,10 +65,13 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Publish(arguments) => publish::run_command(arguments),
         Command::Origin(arguments) => origin::run_command(arguments),
         Command::View(arguments) => view::run_command(arguments),
-        #[cfg(feature = "encoder")]
+        #[cfg(all(target_os = "linux", feature = "encoder"))]
         Command::Demo(arguments) => demo::run_command(arguments),
+        #[cfg(target_os = "linux")]
         Command::Swarm(arguments) => swarm::run_command(arguments),
+        #[cfg(target_os = "linux")]
         Command::SwarmPeer(arguments) => swarm_peer::run_command(arguments),
+        #[cfg(target_os = "linux")]
         Command::SwarmWatchdog(arguments) => swarm_watchdog::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::Report(arguments) => report::run_command(arguments),
