@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::feed::EPOCH_TIMEOUT;
+use crate::parameters::EPOCH_TIMEOUT;
 use crate::stream::Timeline;
 use crate::{Duration, Instant};
 

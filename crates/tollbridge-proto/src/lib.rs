@@ -17,6 +17,7 @@ pub mod link;
 mod membership;
 mod parameters;
 mod role;
+mod round_trip;
 pub mod session;
 mod status;
 pub mod stream;

@@ -13,6 +13,7 @@ mod end;
 mod epoch_filter;
 mod monitor;
 mod origin_table;
+mod pong;
 mod selector;
 mod status;
 #[cfg(test)]
@@ -25,10 +26,8 @@ pub use election::{EndState, SigningElection, SigningPermission, SigningState};
 pub use end::EndReport;
 pub use epoch_filter::EpochFilter;
 pub use monitor::FeedMonitor;
+pub use pong::Pong;
 pub use selector::PublisherSelector;
 pub use status::{EpochState, FeedAnswer, FeedStatus, Participation};
 
-use crate::Duration;
-
-/// An epoch without a new chunk for this long is no longer live: three chunks in a row are missing.
-pub const EPOCH_TIMEOUT: Duration = Duration::from_millis(800);
+pub use crate::parameters::EPOCH_TIMEOUT;

@@ -1,7 +1,6 @@
 //! A viewer's knowledge of why it receives no chunks.
 
-use super::EndReport;
-use crate::wire::Pong;
+use super::{EndReport, Pong};
 use crate::{Duration, Instant, Phase};
 
 /// Without an answer or a chunk for this long, no origin is reachable. It covers the interval

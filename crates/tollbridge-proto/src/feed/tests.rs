@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::session::{Contact, PublicKey, SessionId};
 use crate::stream::{ChunkHeader, Epoch, Layout, Timeline, get_chunk_at, get_chunk_time};
-use crate::{CHUNK_DURATION, Instant, Phase, StreamClock};
+use crate::{CHUNK_DURATION, Duration, Instant, Phase, StreamClock};
 
 const NODE_COUNT: usize = 3;
 /// 3 s.

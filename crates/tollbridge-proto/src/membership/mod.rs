@@ -6,6 +6,7 @@ mod introducer;
 mod neighbours;
 mod origin_dialer;
 mod origin_selector;
+mod signalling;
 
 pub use advertiser::{Advertiser, HEARTBEAT_INTERVAL};
 pub use discovery::{Discovery, Urgency};
@@ -13,6 +14,7 @@ pub use introducer::{Introducer, Offer, OfferContext};
 pub use neighbours::Neighbours;
 pub use origin_dialer::Attempt;
 pub use origin_selector::OriginSelector;
+pub use signalling::Signalling;
 
 #[cfg(test)]
 mod tests;

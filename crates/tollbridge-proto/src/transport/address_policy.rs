@@ -3,7 +3,6 @@
 use std::net::IpAddr;
 
 use super::Locator;
-use crate::session::Contact;
 
 /// Peers bind unprivileged ports, so a lower port belongs to another service.
 const MIN_PORT: u16 = 1024;
@@ -28,9 +27,8 @@ pub struct AddressPolicy {
 }
 
 impl AddressPolicy {
-    pub fn new(origins: &[Contact]) -> Self {
-        let widest =
-            origins.iter().map(|origin| get_scope(origin.locator.get_address().ip())).min();
+    pub fn new(origins: impl IntoIterator<Item = Locator>) -> Self {
+        let widest = origins.into_iter().map(|origin| get_scope(origin.get_address().ip())).min();
         Self { narrowest_scope: widest.unwrap_or(Scope::Public).min(Scope::Loopback) }
     }
 
@@ -63,12 +61,10 @@ fn get_scope(ip: IpAddr) -> Scope {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::session::PublicKey;
     use crate::transport::tests::parse_locator;
 
     fn is_allowed(origin: &str, address: &str) -> bool {
-        let origin = Contact { key: PublicKey([0; 32]), locator: parse_locator(origin) };
-        AddressPolicy::new(&[origin]).is_allowed(parse_locator(address))
+        AddressPolicy::new([parse_locator(origin)]).is_allowed(parse_locator(address))
     }
 
     #[test]

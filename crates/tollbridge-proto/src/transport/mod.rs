@@ -15,15 +15,15 @@ mod address_policy;
 mod locator;
 mod properties;
 mod reachability;
-mod signalling;
+mod signal;
 mod table;
 
 pub(crate) use address_policy::AddressPolicy;
 pub use locator::Locator;
 pub use properties::{TransportId, TransportProperties, TransportSet};
+pub use reachability::Reachability;
 pub(crate) use reachability::ReachabilityTester;
-pub(crate) use signalling::Signalling;
-pub use signalling::{MAX_SIGNAL_BYTES, Signal, SignalError};
+pub use signal::{MAX_SIGNAL_BYTES, Signal, SignalError};
 pub(crate) use table::TransportTable;
 
 #[cfg(test)]

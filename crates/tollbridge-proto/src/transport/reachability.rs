@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 
+use serde::{Deserialize, Serialize};
+
 use super::Locator;
-use crate::wire::{PeerTag, Reachability};
 use crate::{Duration, Instant};
 
 /// The recent observers that vote on the mapping.
@@ -18,6 +19,25 @@ const MAX_TEST_INTERVAL: Duration = Duration::from_secs(120);
 const FILTER_LIFETIME: Duration = Duration::from_secs(300);
 /// With this many contacts in one filter lifetime, every address counts as contacted.
 const CONTACT_CAPACITY: usize = 8_192;
+
+/// What a peer has learned about its NAT.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reachability {
+    /// Accepts connections without hole punching.
+    Open,
+    /// Has one public address, and may need hole punching.
+    #[default]
+    Cone,
+    /// Has another public port for each destination, so it reaches only open peers.
+    Symmetric,
+}
+
+impl Reachability {
+    /// Returns whether two such peers can open a session.
+    pub fn can_reach(self, other: Self) -> bool {
+        self == Self::Open || other == Self::Open || (self, other) == (Self::Cone, Self::Cone)
+    }
+}
 
 /// Classifies the NAT of the UDP socket: by the ports that neighbours see, and by whether strangers
 /// get through. Other transports show nothing about it.
@@ -35,8 +55,8 @@ pub struct ReachabilityTester {
 
 #[derive(Debug, Default)]
 struct FamilyResult {
-    /// The newest observers, each with the address at which it saw this peer.
-    observations: VecDeque<(PeerTag, SocketAddr)>,
+    /// The keys of the newest observers, each with the address at which it saw this peer.
+    observations: VecDeque<([u8; 32], SocketAddr)>,
     open_until: Instant,
 }
 
@@ -64,7 +84,7 @@ impl ReachabilityTester {
 
     /// Records the address at which a new neighbour sees this peer. Only an origin's word shows
     /// that the public address has changed, which makes the results void.
-    pub fn record_observation(&mut self, observer: PeerTag, locator: Locator, is_origin: bool) {
+    pub fn record_observation(&mut self, observer: [u8; 32], locator: Locator, is_origin: bool) {
         if locator.needs_signalling() {
             return;
         }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::{Demand, StripeSet};
 use crate::Duration;
 use crate::stream::EpochTag;
-use crate::transport::TransportSet;
+use crate::transport::{Reachability, TransportSet};
 
 /// Resolution of a lag on the wire.
 const LAG_UNIT: Duration = Duration::from_millis(20);
@@ -56,24 +56,5 @@ impl Advertisement {
         }
         let units = lag.as_micros().div_ceil(LAG_UNIT.as_micros());
         self.lags[stripe] = units.min(UNAVAILABLE.into()) as u8;
-    }
-}
-
-/// What a peer has learned about its NAT.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reachability {
-    /// Accepts connections without hole punching.
-    Open,
-    /// Has one public address, and may need hole punching.
-    #[default]
-    Cone,
-    /// Has another public port for each destination, so it reaches only open peers.
-    Symmetric,
-}
-
-impl Reachability {
-    /// Returns whether two such peers can open a session.
-    pub fn can_reach(self, other: Self) -> bool {
-        self == Self::Open || other == Self::Open || (self, other) == (Self::Cone, Self::Cone)
     }
 }

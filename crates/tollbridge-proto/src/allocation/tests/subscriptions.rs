@@ -14,7 +14,7 @@ const PARENT: SessionId = SessionId::from_index(0);
 const SIGNING_KEY: crate::stream::SigningKey = crate::stream::SigningKey([7; 32]);
 
 /// A relay with the same subtree on every stripe.
-struct Subtree(u16);
+pub struct Subtree(pub u16);
 
 impl RelayState for Subtree {
     fn get_subtree_size(&self, _: usize) -> u16 {
@@ -35,7 +35,7 @@ fn create_deadlines(stream_ms: u64) -> Deadlines {
 }
 
 /// Creates the context of a viewer whose downlink carries exactly `layer_count` layers.
-fn create_context<'a>(
+pub fn create_context<'a>(
     layer_count: usize,
     subtree: &'a Subtree,
     advertisements: &'a [Advertisement],
@@ -58,7 +58,7 @@ fn create_context<'a>(
 }
 
 /// Returns subscriptions that have upgraded as far as `context` allows, with [`PARENT`] granting all.
-fn run_upgrades(context: &mut SchedulingContext<'_>) -> Subscriptions {
+pub fn run_upgrades(context: &mut SchedulingContext<'_>) -> Subscriptions {
     let mut random = fastrand::Rng::with_seed(1);
     let mut subscriptions = Subscriptions::new(PeerTag::from(&PublicKey([1; 32])), &mut random);
     subscriptions.layers.start_base_layer(0);

@@ -5,3 +5,4 @@ mod discovery;
 mod introducer;
 mod neighbours;
 mod origin_selector;
+mod signalling;

@@ -1,6 +1,6 @@
 mod locator;
 mod reachability;
-mod signalling;
+
 mod table;
 
 use std::net::SocketAddr;

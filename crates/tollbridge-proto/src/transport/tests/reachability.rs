@@ -4,9 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::CHANNEL;
-use crate::session::PublicKey;
-use crate::transport::{Locator, ReachabilityTester};
-use crate::wire::{PeerTag, Reachability};
+use crate::transport::{Locator, Reachability, ReachabilityTester};
 use crate::{Duration, Instant};
 
 const START: Instant = Instant::from_test_millis(0);
@@ -21,7 +19,7 @@ fn record_observation(
     address: SocketAddr,
     is_origin: bool,
 ) {
-    tester.record_observation(PeerTag::from(&PublicKey([observer; 32])), address.into(), is_origin);
+    tester.record_observation([observer; 32], address.into(), is_origin);
 }
 
 /// Returns the result after the observers have reported their ports, as `(observer, port)`.
@@ -167,7 +165,7 @@ fn connections_of_another_transport_show_nothing_about_the_nat() {
     assert!(tester.poll_test(START));
     for number in 1..4u8 {
         let locator = Locator::new(CHANNEL, ([192, 0, 2, 1], 5_000 + u16::from(number)).into());
-        tester.record_observation(PeerTag::from(&PublicKey([number; 32])), locator, true);
+        tester.record_observation([number; 32], locator, true);
         tester.record_inbound_session(START, locator);
     }
     assert_eq!(tester.get_reachability(START), Reachability::Cone);

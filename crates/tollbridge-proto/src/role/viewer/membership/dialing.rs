@@ -19,7 +19,7 @@ impl Membership {
     ) {
         let connection = &endpoint.get_connections()[id];
         let (observer, is_origin) =
-            (connection.get_key().into(), connection.get_kind() == PeerKind::Origin);
+            (connection.get_key().0, connection.get_kind() == PeerKind::Origin);
         match message {
             Message::Offer { contact, advertisement }
                 if is_dialable_viewer(endpoint, relay, contact)
@@ -126,7 +126,8 @@ impl Membership {
 /// Returns whether a `contact` that a neighbour supplied is a viewer that this one may connect to.
 /// Only the descriptor names origins: a handshake with a false address would block the true one.
 fn is_dialable_viewer<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact: Contact) -> bool {
-    AddressPolicy::new(endpoint.get_directory().get_origins()).is_allowed(contact.locator)
+    let origins = endpoint.get_directory().get_origins();
+    AddressPolicy::new(origins.iter().map(|origin| origin.locator)).is_allowed(contact.locator)
         && endpoint.get_directory().classify_key(&contact.key) == PeerKind::Viewer
         && endpoint.get_viewer_transports().contains(contact.locator.get_transport())
         && endpoint.find_connection(&contact.key).is_none()

@@ -8,11 +8,11 @@ use smallvec::SmallVec;
 use crate::allocation::Supplier;
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
 use crate::delivery::StreamState;
-use crate::membership::{Discovery, OriginSelector, Urgency};
+use crate::membership::{Discovery, OriginSelector, Signalling, Urgency};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
 use crate::session::{InboundPolicy, SessionId};
-use crate::transport::{ReachabilityTester, Signalling};
+use crate::transport::ReachabilityTester;
 use crate::wire::{Demand, Message, Query, Reachability};
 use crate::{Duration, Instant, Suite};
 

@@ -1,8 +1,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use super::RoundTrip;
 use crate::Duration;
-use crate::connection::RoundTrip;
 
 fn create_round_trip(samples_ms: impl IntoIterator<Item = u64>) -> RoundTrip {
     let mut samples = samples_ms.into_iter().map(Duration::from_millis);

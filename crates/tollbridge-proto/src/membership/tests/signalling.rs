@@ -1,13 +1,13 @@
-use super::CHANNEL;
+use crate::membership::Signalling;
 use crate::session::{Contact, PublicKey, SessionId};
-use crate::transport::{Locator, MAX_SIGNAL_BYTES, SignalError, Signalling};
+use crate::transport::{Locator, MAX_SIGNAL_BYTES, SignalError, TransportId};
 
 const INTRODUCER: SessionId = SessionId::from_index(3);
 
 fn create_contact(number: u8) -> Contact {
     Contact {
         key: PublicKey([number; 32]),
-        locator: Locator::new(CHANNEL, ([192, 0, 2, number], 7000).into()),
+        locator: Locator::new(TransportId::new(1).unwrap(), ([192, 0, 2, number], 7000).into()),
     }
 }
 

@@ -48,3 +48,6 @@ impl RoundTrip {
         self.smoothed + self.deviation * 2 + MIN_MARGIN
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,34 +2,11 @@
 
 use std::collections::VecDeque;
 
-use super::Locator;
 use crate::session::{Contact, PublicKey, SessionId};
+use crate::transport::{Locator, MAX_SIGNAL_BYTES, Signal, SignalError};
 
-/// The largest payload of a signal. The credentials of a WebRTC connection take about 80 bytes.
-pub const MAX_SIGNAL_BYTES: usize = 256;
 /// The routes that are remembered, and the signals that wait for the driver. The oldest is dropped.
 const CAPACITY: usize = 64;
-
-/// Bytes from another viewer's transport, which the peer does not read.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Signal {
-    /// The sender. Its datagrams must be passed to the peer with this source.
-    pub source: Locator,
-    /// At most [`MAX_SIGNAL_BYTES`], which the sender and the introducer may have forged.
-    pub payload: Vec<u8>,
-}
-
-/// Why a signal was not sent.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum SignalError {
-    /// The payload is too long.
-    #[error("the signal has {0} bytes, and the limit is {MAX_SIGNAL_BYTES}")]
-    TooLong(usize),
-    /// The peer has neither dialled the destination nor had a signal from it, or the session with
-    /// the introducer has ended.
-    #[error("no neighbour has introduced {0}")]
-    NoIntroducer(Locator),
-}
 
 #[derive(Debug, Default)]
 pub struct Signalling {

@@ -1,0 +1,63 @@
+use super::get_segment;
+use crate::connection::tests::EndpointPair;
+use crate::delivery::{Transfer, Transmitter, UploadScheduler};
+use crate::wire::{Message, TreePath};
+use crate::{Bitrate, Instant};
+
+const START: Instant = Instant::from_test_millis(0);
+
+/// Queues one segment of each of `stripes`, and returns the stripe of each message that leaves at
+/// once. A control message has none.
+fn transmit_segments(
+    pair: &mut EndpointPair,
+    transmitter: &mut Transmitter,
+    stripes: &[usize],
+) -> Vec<Option<u8>> {
+    let (mut uploads, mut datagram, mut sent) =
+        (UploadScheduler::default(), Vec::new(), Vec::new());
+    for &stripe in stripes {
+        uploads.push_transfer(Transfer::for_push(pair.ids[0], get_segment(0, stripe)), 0);
+    }
+    while transmitter
+        .poll_transmit(&mut pair.ends[0], &mut uploads, START, &mut datagram, |_| {
+            TreePath::default()
+        })
+        .is_some()
+    {
+        sent.extend(pair.receive_datagram(1, &mut std::mem::take(&mut datagram), |message| {
+            match message {
+                Message::Block(block) => Some(block.stripe),
+                _ => None,
+            }
+        }));
+    }
+    sent
+}
+
+fn list_blocks(stripe: u8) -> Vec<Option<u8>> {
+    vec![Some(stripe); get_segment(0, stripe.into()).get_block_count()]
+}
+
+#[test]
+fn control_precedes_whole_segments() {
+    let mut pair = EndpointPair::connect();
+    pair.ends[0].send_message(START, pair.ids[0], &Message::DialBackRequest);
+    let sent = transmit_segments(&mut pair, &mut Transmitter::new(false), &[1, 0]);
+    assert_eq!(sent, [vec![None], list_blocks(1), list_blocks(0)].concat());
+}
+
+#[test]
+fn backlogged_connection_gets_only_the_base_layer() {
+    let mut pair = EndpointPair::connect();
+    pair.ends[0].set_buffered_bytes(EndpointPair::get_locator(1), 100_000);
+    let sent = transmit_segments(&mut pair, &mut Transmitter::new(false), &[1, 0, 2]);
+    assert_eq!(sent, list_blocks(0));
+}
+
+#[test]
+fn block_that_must_wait_arms_the_timer() {
+    let (mut pair, mut transmitter) = (EndpointPair::connect(), Transmitter::new(false));
+    pair.ends[0].set_max_upload(START, Some(Bitrate::from_kbps(100)));
+    assert_eq!(transmit_segments(&mut pair, &mut transmitter, &[0]), [Some(0)]);
+    assert!(START < transmitter.poll_timeout() && transmitter.poll_timeout() < Instant::NEVER);
+}

@@ -1,0 +1,28 @@
+//! What an origin tells a viewer about the feed.
+
+use serde::{Deserialize, Serialize};
+
+use super::EndReport;
+use crate::Duration;
+use crate::clock::ClockReport;
+
+/// The answer of an origin to a ping.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pong {
+    /// The `sent_at` of the ping.
+    pub ping_sent_at: Duration,
+    /// Absent until the origin has heard from the publisher.
+    pub clock: Option<ClockReport>,
+    /// For the expiry of tokens.
+    pub unix_time: Option<Duration>,
+    /// Whether the sender has stopped receiving chunks from the publisher.
+    pub is_feed_stalled: bool,
+    /// Whether a broadcast has ended, and no other has started.
+    pub has_ended: bool,
+    /// The latest end, and the last chunk of its broadcast.
+    pub end: Option<(EndReport, u32)>,
+    /// The newest chunk that the sender holds.
+    pub newest_chunk: u32,
+    /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.
+    pub keyframe_mask: u32,
+}

@@ -1,0 +1,51 @@
+//! The modules of the crate import each other without a cycle.
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use std::fs;
+use std::path::Path;
+
+/// Each module may import only those before it. Items at the crate's root are not checked.
+const MODULES: [&str; 18] = [
+    "round_trip",
+    "token_bucket",
+    "transport",
+    "stream",
+    "parameters",
+    "clock",
+    "session",
+    "inbox",
+    "link",
+    "audience",
+    "feed",
+    "wire",
+    "connection",
+    "allocation",
+    "delivery",
+    "membership",
+    "status",
+    "role",
+];
+
+/// Returns the source of the file or directory at `path`, without its tests.
+fn read_source(path: &Path) -> String {
+    match fs::read_dir(path) {
+        _ if path.file_stem().is_some_and(|stem| stem == "tests") || !path.exists() => {
+            String::new()
+        }
+        Ok(entries) => entries.map(|entry| read_source(&entry.unwrap().path())).collect(),
+        Err(_) => fs::read_to_string(path).unwrap().split("mod tests {").next().unwrap().to_owned(),
+    }
+}
+
+#[test]
+fn module_imports_no_later_one() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    for (index, module) in MODULES.iter().enumerate() {
+        let path = directory.join(module);
+        let source = read_source(&path) + &read_source(&path.with_extension("rs"));
+        assert!(!source.is_empty(), "there is no module {module}");
+        for later in &MODULES[index + 1..] {
+            assert!(!source.contains(&format!("use crate::{later}::")), "{module} imports {later}");
+        }
+    }
+}
