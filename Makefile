@@ -33,7 +33,7 @@ deb: build
 side-by-side: build $(BENCH_MODULES)
 	$(BENCH)/compare
 
-# Incremental compilation slows a build from scratch, and the simulations that it compiles.
+# Incremental compilation only adds time and gigabytes to a build from scratch.
 test: export CARGO_INCREMENTAL := 0
 test: lint test-rust test-real-time test-web
 
