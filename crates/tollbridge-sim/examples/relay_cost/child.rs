@@ -1,15 +1,17 @@
 //! A scripted child: it has a real session, and sends each kind of message in a datagram of its own.
 
 use tollbridge_proto::link::{Link, LinkPath, PacketKind, Stamp};
-use tollbridge_proto::session::{HEADER_BYTES, SessionConfig, SessionEvent, SessionId, Sessions};
+use tollbridge_proto::session::{
+    Contact, HEADER_BYTES, SessionConfig, SessionEvent, SessionId, Sessions,
+};
 use tollbridge_proto::stream::get_chunk_at;
 use tollbridge_proto::wire::{Advertisement, Bid, Demand, Message, Query, Reachability, StripeSet};
 use tollbridge_proto::{Duration, Instant, LAYER_COUNT, Role};
 use tollbridge_sim::SimulatedSuite;
 
-use super::{ORIGIN, STEP, create_config, create_seed, get_address, get_origin_contact};
+use super::{STEP, create_config, create_seed};
 
-/// A kind of call into the origin.
+/// A kind of call into the relay.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Work {
     /// Releases the child's stripe, if it has one, and bids for another.
@@ -22,7 +24,7 @@ pub enum Work {
     Feedback,
     Close,
     Handshake,
-    /// A datagram from the publisher. The last block of a segment queues it for the children.
+    /// A datagram from upstream. The last block of a segment queues it for the children.
     Feed,
     Timers,
     Send,
@@ -40,11 +42,12 @@ const SCHEDULE: [(Work, u64); 7] = [
 ];
 
 pub struct Child {
+    relay: Contact,
     sessions: Sessions<SimulatedSuite>,
     session: Option<SessionId>,
     path: LinkPath,
     connect_at: Instant,
-    /// The bid that the origin has granted or not yet answered.
+    /// The bid that the relay has granted or not yet answered.
     bid: Option<Bid>,
     /// Offsets the periodic messages from those of other children, in steps.
     phase: u64,
@@ -52,10 +55,11 @@ pub struct Child {
 }
 
 impl Child {
-    pub fn new(number: usize, connect_at: Instant) -> Self {
+    pub fn new(number: usize, relay: Contact, connect_at: Instant) -> Self {
         let config = SessionConfig::from(&create_config(Role::Viewer, number));
         let mut random = fastrand::Rng::with_seed(number as u64);
         Self {
+            relay,
             sessions: Sessions::new(config, create_seed(number), Instant::ZERO),
             session: None,
             path: LinkPath::default(),
@@ -101,7 +105,7 @@ impl Child {
     pub fn handle_datagram(&mut self, now: Instant, link: &mut Link, datagram: &mut [u8]) {
         let wire_bytes = datagram.len();
         if let Ok(Some((_, plaintext))) =
-            self.sessions.handle_datagram(now, get_address(ORIGIN), datagram)
+            self.sessions.handle_datagram(now, self.relay.locator, datagram)
             && let Some((stamp, mut rest)) = plaintext.split_first_chunk()
         {
             link.handle_packet(now, &mut self.path, Stamp::from_bytes(*stamp), wire_bytes, false);
@@ -129,7 +133,7 @@ impl Child {
         match self.session {
             // The first packet confirms the keys.
             Some(_) => datagrams.extend(self.seal_message(now, link, Work::Handshake, None)),
-            None => drop(self.sessions.connect(now, get_origin_contact())),
+            None => drop(self.sessions.connect(now, self.relay)),
         }
         let mut datagram = Vec::new();
         while self.sessions.poll_transmit(now, &mut datagram).is_some() {
@@ -139,7 +143,7 @@ impl Child {
 
     fn build_message(&mut self, now: Instant, work: Work) -> Option<Message<'static>> {
         let live_chunk = get_chunk_at(now - Instant::ZERO);
-        // The origin limits the value to the range of the stripe's layer.
+        // The relay limits the value to the range of the stripe's layer.
         let demand = Demand {
             stripe: self.random.u8(..LAYER_COUNT as u8),
             value: self.random.u16(2_500..8_000),

@@ -1,9 +1,10 @@
-//! Measures an origin's processor time per message, and per child and second, by its child count.
+//! Measures a relay's processor time per message, and per child and second, by its child count.
 //!
-//! Usage: `relay_cost CHILD_COUNT...`
+//! Usage: `relay_cost [--viewer] CHILD_COUNT...`
 //!
-//! A real publisher feeds a real origin, whose uplink has room for nine of ten scripted children.
-//! The time excludes cryptography, system calls and handshakes.
+//! A real publisher feeds a real origin. The relay is that origin, or with `--viewer` a real viewer
+//! below it. Its uplink has room for nine of ten scripted children. The time excludes cryptography,
+//! system calls and handshakes.
 
 mod child;
 
@@ -28,8 +29,10 @@ use self::child::{Child, Work};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const STEP: Duration = Duration::from_millis(5);
+/// A viewer finds its parent before the first child joins.
+const JOIN_START: Duration = Duration::from_secs(10);
 const JOIN_DURATION: Duration = Duration::from_secs(10);
-const WARM_UP_DURATION: Duration = Duration::from_secs(20);
+const WARM_UP_DURATION: Duration = Duration::from_secs(30);
 const MEASURED_DURATION: Duration = Duration::from_secs(10);
 /// Five stripes of 100 kbit/s. Each child takes one.
 const LAYER_KBPS: [u32; 5] = [100, 200, 300, 400, 500];
@@ -40,15 +43,18 @@ const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 /// Node numbers. The children follow.
 const PUBLISHER: usize = 0;
 const ORIGIN: usize = 1;
-const FIRST_CHILD: usize = 2;
+const VIEWER: usize = 2;
+const FIRST_CHILD: usize = 3;
 
 /// The number of calls and their total time, for each kind of work.
 type Costs = BTreeMap<Work, (u32, time::Duration)>;
 
 struct Benchmark {
     now: Instant,
-    publisher: Peer<SimulatedSuite>,
-    origin: Peer<SimulatedSuite>,
+    /// Indexed by node number. The last is the relay.
+    peers: Vec<Peer<SimulatedSuite>>,
+    /// The source and the destination of each datagram between two of `peers`, for the next step.
+    in_flight: Vec<(usize, usize, Vec<u8>)>,
     children: Vec<Child>,
     /// The children share one estimator, which only stamps packets and builds reports.
     link: Link,
@@ -59,20 +65,25 @@ struct Benchmark {
 }
 
 fn main() -> Result<()> {
-    let arguments = std::env::args().skip(1).map(|argument| argument.parse::<usize>());
-    let counts = arguments.collect::<std::result::Result<Vec<_>, _>>()?;
-    if counts.is_empty() || !counts.iter().all(|count| (10..=20_000).contains(count)) {
-        return Err("usage: relay_cost CHILD_COUNT..., each from 10 to 20000".into());
+    let mut arguments = std::env::args().skip(1).peekable();
+    let (relay, max_count) = match arguments.next_if_eq("--viewer") {
+        Some(_) => (VIEWER, 1_000),
+        None => (ORIGIN, 20_000),
+    };
+    let counts: Vec<usize> = arguments.map(|argument| argument.parse().unwrap_or(0)).collect();
+    if counts.is_empty() || !counts.iter().all(|count| (10..=max_count).contains(count)) {
+        let usage = "usage: relay_cost [--viewer] CHILD_COUNT...";
+        return Err(format!("{usage}, each from 10 to {max_count}").into());
     }
-    counts.into_iter().try_for_each(measure_origin)
+    counts.into_iter().try_for_each(|count| measure_relay(relay, count))
 }
 
-fn measure_origin(child_count: usize) -> Result<()> {
-    let mut benchmark = Benchmark::new(child_count)?;
+fn measure_relay(relay: usize, child_count: usize) -> Result<()> {
+    let mut benchmark = Benchmark::new(relay, child_count)?;
     benchmark.run_steps(WARM_UP_DURATION)?;
     benchmark.costs.clear();
     benchmark.run_steps(MEASURED_DURATION)?;
-    let status = benchmark.origin.get_status(benchmark.now);
+    let status = benchmark.peers[relay].get_status(benchmark.now);
     println!(
         "{child_count} sessions: {} subscriptions, {} Mbit/s granted",
         status.child_count,
@@ -97,20 +108,24 @@ fn measure_origin(child_count: usize) -> Result<()> {
 }
 
 impl Benchmark {
-    fn new(child_count: usize) -> Result<Self> {
+    fn new(relay: usize, child_count: usize) -> Result<Self> {
         let now = Instant::ZERO;
-        let mut config = create_config(Role::Origin, ORIGIN);
-        // Control packets and the margins of admission take a fifth of the limit.
-        config.limits.max_upload = Some(UPLINK_PER_CHILD * child_count as u64);
-        let create_child = |index| {
-            let join_at = now + JOIN_DURATION * index as u64 / child_count as u64;
-            Child::new(FIRST_CHILD + index, join_at)
+        let roles = [Role::Publisher { stream_time: Duration::ZERO }, Role::Origin, Role::Viewer];
+        let create_peer = |number: usize| {
+            let mut config = create_config(roles[number], number);
+            // Control packets and the margins of admission take a fifth of the limit.
+            config.limits.max_upload =
+                (number == relay).then_some(UPLINK_PER_CHILD * child_count as u64);
+            Peer::new(config, create_seed(number), now)
         };
-        let publisher = create_config(Role::Publisher { stream_time: Duration::ZERO }, PUBLISHER);
+        let create_child = |index| {
+            let join_at = now + JOIN_START + JOIN_DURATION * index as u64 / child_count as u64;
+            Child::new(FIRST_CHILD + index, get_contact(relay), join_at)
+        };
         Ok(Self {
             now,
-            publisher: Peer::new(publisher, create_seed(PUBLISHER), now),
-            origin: Peer::new(config, create_seed(ORIGIN), now),
+            peers: (0..=relay).map(create_peer).collect(),
+            in_flight: Vec::new(),
             children: (0..child_count).map(create_child).collect(),
             link: Link::new(now),
             source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
@@ -123,51 +138,65 @@ impl Benchmark {
     fn run_steps(&mut self, duration: Duration) -> Result<()> {
         for _ in 0..duration.as_micros() / STEP.as_micros() {
             self.now += STEP;
-            let mut datagrams = self.drive_publisher()?;
+            self.publish_due_chunk()?;
+            let mut datagrams = self.drive_upstream_peers();
             for (number, child) in (FIRST_CHILD..).zip(&mut self.children) {
                 let sent = child.run_step(self.now, &mut self.link);
                 datagrams.extend(sent.into_iter().map(|(work, datagram)| (work, number, datagram)));
             }
-            self.drive_origin(datagrams);
+            self.drive_relay(datagrams);
         }
         Ok(())
     }
 
-    /// Publishes the chunk that is due, and returns the publisher's datagrams.
-    fn drive_publisher(&mut self) -> Result<Vec<(Work, usize, Vec<u8>)>> {
+    fn publish_due_chunk(&mut self) -> Result<()> {
         if self.now - Instant::ZERO >= get_chunk_time(self.next_chunk)
-            && let Some(state) = self.publisher.get_signing_state(self.now)
+            && let Some(state) = self.peers[PUBLISHER].get_signing_state(self.now)
             && let SigningPermission::Start(epoch) | SigningPermission::Continue(epoch) =
                 state.permission
         {
             let header =
                 ChunkHeader { epoch, ..self.source.build_header(self.next_chunk, self.layout) };
             let segments = self.source.generate_segments(&SIGNING_KEY, &header)?;
-            self.publisher.publish_chunk(self.now, segments);
+            self.peers[PUBLISHER].publish_chunk(self.now, segments);
             self.next_chunk += 1;
         }
-        self.publisher.handle_timeout(self.now);
-        let poll_datagram = || {
-            let mut datagram = Vec::new();
-            self.publisher.poll_transmit(self.now, &mut datagram)?;
-            Some((Work::Feed, PUBLISHER, datagram))
-        };
-        Ok(std::iter::from_fn(poll_datagram).collect())
+        Ok(())
     }
 
-    /// Times the origin's calls of one step, and then delivers what it has sent.
-    fn drive_origin(&mut self, datagrams: Vec<(Work, usize, Vec<u8>)>) {
-        let Self { now, origin, costs, .. } = self;
+    /// Runs the peers above the relay, and returns their datagrams to it.
+    fn drive_upstream_peers(&mut self) -> Vec<(Work, usize, Vec<u8>)> {
+        let (relay, mut datagram) = (self.peers.len() - 1, Vec::new());
+        for (source, destination, mut datagram) in self.in_flight.drain(..) {
+            self.peers[destination].handle_datagram(self.now, get_address(source), &mut datagram);
+        }
+        for (number, peer) in self.peers[..relay].iter_mut().enumerate() {
+            peer.handle_timeout(self.now);
+            while let Some(transmit) = peer.poll_transmit(self.now, &mut datagram) {
+                let destination = get_number(transmit.destination.get_address());
+                self.in_flight.push((number, destination, std::mem::take(&mut datagram)));
+            }
+        }
+        let feed = self.in_flight.extract_if(.., |(_, destination, _)| *destination == relay);
+        feed.map(|(source, _, datagram)| (Work::Feed, source, datagram)).collect()
+    }
+
+    /// Times the relay's calls of one step, and then delivers what it has sent.
+    fn drive_relay(&mut self, datagrams: Vec<(Work, usize, Vec<u8>)>) {
+        let Self { now, peers, costs, .. } = self;
+        let relay_number = peers.len() - 1;
+        let relay = &mut peers[relay_number];
         for (work, number, mut datagram) in datagrams {
             time_call(costs, work, || {
-                origin.handle_datagram(*now, get_address(number), &mut datagram)
+                relay.handle_datagram(*now, get_address(number), &mut datagram)
             });
         }
-        time_call(costs, Work::Timers, || origin.handle_timeout(*now));
+        time_call(costs, Work::Timers, || relay.handle_timeout(*now));
+        while relay.poll_event().is_some() {}
         let mut sent = Vec::new();
         let mut buffer = Vec::new();
         while let Some(transmit) =
-            time_call(costs, Work::Send, || origin.poll_transmit(*now, &mut buffer))
+            time_call(costs, Work::Send, || relay.poll_transmit(*now, &mut buffer))
         {
             sent.push((get_number(transmit.destination.get_address()), buffer.clone()));
             buffer.clear();
@@ -178,7 +207,7 @@ impl Benchmark {
                 Some(index) => {
                     self.children[index].handle_datagram(*now, &mut self.link, &mut datagram)
                 }
-                None => self.publisher.handle_datagram(*now, get_address(ORIGIN), &mut datagram),
+                None => self.in_flight.push((relay_number, number, datagram)),
             }
         }
     }
@@ -214,8 +243,8 @@ fn derive_key(number: usize) -> PublicKey {
     SimulatedSuite::derive_public_key(&SecretKey(create_seed(number)))
 }
 
-fn get_origin_contact() -> Contact {
-    Contact { key: derive_key(ORIGIN), locator: get_address(ORIGIN).into() }
+fn get_contact(number: usize) -> Contact {
+    Contact { key: derive_key(number), locator: get_address(number).into() }
 }
 
 fn create_config(role: Role, number: usize) -> PeerConfig {
@@ -224,7 +253,7 @@ fn create_config(role: Role, number: usize) -> PeerConfig {
         descriptor: StreamDescriptor {
             verifying_key: SimulatedSuite::derive_verifying_key(&SIGNING_KEY),
             feed_key: derive_key(PUBLISHER),
-            origins: vec![get_origin_contact()],
+            origins: vec![get_contact(ORIGIN)],
             playout_delay: Duration::from_secs(3),
             token_key: None,
         },
