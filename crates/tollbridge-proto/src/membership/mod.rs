@@ -1,6 +1,7 @@
 //! Whom a peer knows: its neighbours, how it finds more, and its origin.
 
 mod advertiser;
+mod candidates;
 mod discovery;
 mod introducer;
 mod neighbours;

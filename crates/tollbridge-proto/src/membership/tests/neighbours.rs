@@ -1,5 +1,6 @@
 use crate::connection::{ConnectionTable, PeerKind};
 use crate::membership::Neighbours;
+use crate::membership::candidates::CandidateSet;
 use crate::session::{PublicKey, SessionId};
 use crate::wire::{Advertisement, Demand};
 use crate::{Duration, Instant};
@@ -9,7 +10,7 @@ const ID: SessionId = SessionId::from_index(0);
 
 /// Creates one viewer for each advertisement. Its session index is its index in the slice.
 pub(super) fn create_viewers(advertisements: &[Advertisement]) -> (Neighbours, ConnectionTable) {
-    let (mut neighbours, mut connections) = (Neighbours::default(), ConnectionTable::default());
+    let (mut neighbours, mut connections) = (Neighbours::new(true), ConnectionTable::default());
     for (id, advertisement) in (0..).map(SessionId::from_index).zip(advertisements) {
         connections.insert_established(START, id, PeerKind::Viewer);
         neighbours.set_advertisement(id, advertisement.clone());
@@ -28,6 +29,31 @@ fn removed_unresponsive_and_silent_neighbours_are_no_suppliers() {
     };
     assert_eq!(list_suppliers(START), [ID]);
     assert_eq!(list_suppliers(START + Duration::from_secs(10)), []);
+}
+
+#[test]
+fn suppliers_are_the_last_to_advertise_and_the_needed_ones() {
+    let (mut neighbours, connections) = create_viewers(&vec![Advertisement::default(); 1_000]);
+    neighbours.set_advertisement(SessionId::from_index(7), Advertisement::default());
+    neighbours.limit_suppliers(|id| id == ID);
+    let suppliers = neighbours.list_suppliers(START, &connections);
+    let indices: Vec<_> = suppliers.iter().map(|supplier| supplier.id.get_index()).collect();
+    let expected: Vec<_> =
+        [0, 7].into_iter().chain(1_001 - CandidateSet::CAPACITY..1_000).collect();
+    assert_eq!(indices, expected);
+}
+
+#[test]
+fn neighbour_is_due_when_it_is_added_and_after_each_interval_until_it_is_removed() {
+    let (mut neighbours, interval) = (Neighbours::default(), Duration::from_secs(1));
+    neighbours.add_neighbour(START, ID);
+    for now in [START, START + interval] {
+        assert_eq!(neighbours.take_due_neighbours(now)[..], [ID]);
+        assert!(neighbours.take_advertisement_turn(now, ID, interval));
+        assert!(neighbours.take_due_neighbours(now + interval / 2).is_empty());
+    }
+    neighbours.remove_neighbour(ID);
+    assert!(neighbours.take_due_neighbours(START + interval * 9).is_empty());
 }
 
 #[test]

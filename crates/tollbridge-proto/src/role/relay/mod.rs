@@ -89,7 +89,7 @@ impl Relay {
             transmitter: Transmitter::new(true),
             allocator: UplinkAllocator::new(is_origin),
             availability: Availability::default(),
-            neighbours: Neighbours::default(),
+            neighbours: Neighbours::new(!is_origin),
             advertisement: RoleAdvertisement::default(),
             admission: RequestAdmission::default(),
             advertiser: Advertiser::new(is_origin.then_some(ORIGIN_ADVERTISEMENT_INTERVAL)),
