@@ -1,10 +1,13 @@
 //! Measures a relay's processor time per message, and per child and second, by its child count.
 //!
-//! Usage: `relay_cost [--viewer] CHILD_COUNT...`
+//! Usage: `relay_cost [--viewer] [--equal-memory] CHILD_COUNT...`
 //!
 //! A real publisher feeds a real origin. The relay is that origin, or with `--viewer` a real viewer
 //! below it. Its uplink has room for nine of ten scripted children. The time excludes cryptography,
 //! system calls and handshakes.
+//!
+//! More children fit the processor's caches less well. `--equal-memory` removes that effect: it runs
+//! as many relays side by side as give each count the total of the largest.
 
 mod child;
 
@@ -61,7 +64,6 @@ struct Benchmark {
     source: SyntheticSource<SimulatedSuite>,
     layout: Layout,
     next_chunk: u32,
-    costs: Costs,
 }
 
 fn main() -> Result<()> {
@@ -70,35 +72,43 @@ fn main() -> Result<()> {
         Some(_) => (VIEWER, 1_000),
         None => (ORIGIN, 20_000),
     };
+    let has_equal_memory = arguments.next_if_eq("--equal-memory").is_some();
     let counts: Vec<usize> = arguments.map(|argument| argument.parse().unwrap_or(0)).collect();
     if counts.is_empty() || !counts.iter().all(|count| (10..=max_count).contains(count)) {
-        let usage = "usage: relay_cost [--viewer] CHILD_COUNT...";
+        let usage = "usage: relay_cost [--viewer] [--equal-memory] CHILD_COUNT...";
         return Err(format!("{usage}, each from 10 to {max_count}").into());
     }
-    counts.into_iter().try_for_each(|count| measure_relay(relay, count))
+    let total_count = counts.iter().copied().max().filter(|_| has_equal_memory);
+    (counts.into_iter())
+        .try_for_each(|count| measure_relays(relay, total_count.unwrap_or(count) / count, count))
 }
 
-fn measure_relay(relay: usize, child_count: usize) -> Result<()> {
-    let mut benchmark = Benchmark::new(relay, child_count)?;
-    benchmark.run_steps(WARM_UP_DURATION)?;
-    benchmark.costs.clear();
-    benchmark.run_steps(MEASURED_DURATION)?;
-    let status = benchmark.peers[relay].get_status(benchmark.now);
+fn measure_relays(relay: usize, relay_count: usize, child_count: usize) -> Result<()> {
+    let benchmarks = (0..relay_count).map(|_| Benchmark::new(relay, child_count));
+    let (mut benchmarks, mut costs) = (benchmarks.collect::<Result<Vec<_>>>()?, Costs::new());
+    for duration in [WARM_UP_DURATION, MEASURED_DURATION] {
+        costs.clear();
+        for _ in 0..duration.as_micros() / STEP.as_micros() {
+            benchmarks.iter_mut().try_for_each(|benchmark| benchmark.run_step(&mut costs))?;
+        }
+    }
+    let status = benchmarks[0].peers[relay].get_status(benchmarks[0].now);
     println!(
         "{child_count} sessions: {} subscriptions, {} Mbit/s granted",
         status.child_count,
         status.granted_kbps / 1_000
     );
-    let child_seconds = child_count as f64 * MEASURED_DURATION.as_secs_f64();
+    let relay_seconds = relay_count as f64 * MEASURED_DURATION.as_secs_f64();
+    let child_seconds = child_count as f64 * relay_seconds;
     println!("  {:<14}{:>10}{:>10}{:>18}", "work", "calls/s", "µs/call", "µs/child/second");
     let mut total_micros = 0.0;
-    for (work, (count, duration)) in benchmark.costs {
+    for (work, (count, duration)) in costs {
         let micros = duration.as_secs_f64() * 1e6;
         total_micros += micros;
         println!(
             "  {:<14}{:>10.0}{:>10.2}{:>18.2}",
             format!("{work:?}"),
-            f64::from(count) / MEASURED_DURATION.as_secs_f64(),
+            f64::from(count) / relay_seconds,
             micros / f64::from(count),
             micros / child_seconds
         );
@@ -131,21 +141,18 @@ impl Benchmark {
             source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
             layout: Layout::new(LAYER_KBPS)?,
             next_chunk: 0,
-            costs: Costs::new(),
         })
     }
 
-    fn run_steps(&mut self, duration: Duration) -> Result<()> {
-        for _ in 0..duration.as_micros() / STEP.as_micros() {
-            self.now += STEP;
-            self.publish_due_chunk()?;
-            let mut datagrams = self.drive_upstream_peers();
-            for (number, child) in (FIRST_CHILD..).zip(&mut self.children) {
-                let sent = child.run_step(self.now, &mut self.link);
-                datagrams.extend(sent.into_iter().map(|(work, datagram)| (work, number, datagram)));
-            }
-            self.drive_relay(datagrams);
+    fn run_step(&mut self, costs: &mut Costs) -> Result<()> {
+        self.now += STEP;
+        self.publish_due_chunk()?;
+        let mut datagrams = self.drive_upstream_peers();
+        for (number, child) in (FIRST_CHILD..).zip(&mut self.children) {
+            let sent = child.run_step(self.now, &mut self.link);
+            datagrams.extend(sent.into_iter().map(|(work, datagram)| (work, number, datagram)));
         }
+        self.drive_relay(datagrams, costs);
         Ok(())
     }
 
@@ -182,8 +189,8 @@ impl Benchmark {
     }
 
     /// Times the relay's calls of one step, and then delivers what it has sent.
-    fn drive_relay(&mut self, datagrams: Vec<(Work, usize, Vec<u8>)>) {
-        let Self { now, peers, costs, .. } = self;
+    fn drive_relay(&mut self, datagrams: Vec<(Work, usize, Vec<u8>)>, costs: &mut Costs) {
+        let Self { now, peers, .. } = self;
         let relay_number = peers.len() - 1;
         let relay = &mut peers[relay_number];
         for (work, number, mut datagram) in datagrams {
