@@ -198,7 +198,11 @@ impl<S: DatagramSocket> Node<S> {
         let wake_fd = self.wake_receiver.as_fd();
         let mut fds = [wake_fd, socket_fd.unwrap_or(wake_fd)]
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        let fd_count = 1 + usize::from(socket_fd.is_some());
+        let fd_count = match socket_fd {
+            Some(_) => 2,
+            // A viewer's commands wait for the read interval too.
+            None => usize::from(self.handle.get_role() != Role::Viewer),
+        };
         match rustix::event::poll(&mut fds[..fd_count], Some(&timeout)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error.into()),
