@@ -79,8 +79,10 @@ pub struct UploadScheduler {
     entries_by_receiver: SessionMap<Vec<QueueEntry>>,
     /// For each receiver, a chunk at or before the oldest that waits.
     oldest_chunks: SessionTimers<u32>,
-    /// The transfer that has started, which nothing interrupts.
+    /// The transfer that has started.
     current: Option<Transfer>,
+    /// The started enhancement transfer that base transfers have interrupted.
+    interrupted: Option<Transfer>,
     transfer_count: u64,
     waiting_bytes: u64,
     max_waiting_bytes: Option<u64>,
@@ -191,6 +193,7 @@ impl UploadScheduler {
 
     pub fn remove_receiver(&mut self, id: SessionId) {
         self.current.take_if(|transfer| transfer.id == id);
+        self.interrupted.take_if(|transfer| transfer.id == id);
         self.cancel_transfers(id, |_| true);
         self.entries_by_receiver.remove(id);
     }
@@ -218,20 +221,29 @@ impl UploadScheduler {
         self.capacity = capacity;
     }
 
-    /// Returns the transfer of the next block, and whether that block continues it.
+    /// Returns the transfer of the next block, and whether that block continues it. Only the base
+    /// layer interrupts a transfer.
     pub fn peek_transfer(&self) -> Option<(&Transfer, bool)> {
         let current = self.current.as_ref().filter(|transfer| transfer.blocks != 0);
-        let waiting = || self.waiting.first_key_value().map(|(_, transfer)| (transfer, false));
-        current.map(|transfer| (transfer, true)).or_else(waiting)
+        let first_waiting = self.waiting.first_key_value().map(|(_, transfer)| transfer);
+        let is_base = |transfer: &Transfer| transfer.segment.get_stripe() == 0;
+        match current.or(self.interrupted.as_ref()) {
+            Some(started) if is_base(started) || !first_waiting.is_some_and(is_base) => {
+                Some((started, true))
+            }
+            _ => first_waiting.map(|transfer| (transfer, false)),
+        }
     }
 
     pub fn pop_block(&mut self) -> Option<OutgoingBlock<'_>> {
-        let is_first = self.current.as_ref().is_none_or(|transfer| transfer.blocks == 0);
+        self.current.take_if(|transfer| transfer.blocks == 0);
+        let is_first = !self.peek_transfer()?.1;
         if is_first {
-            self.current = None;
             let (key, transfer) = self.waiting.pop_first()?;
             self.remove_entry(key, &transfer);
-            self.current = Some(transfer);
+            self.interrupted = self.current.replace(transfer).or(self.interrupted.take());
+        } else if self.current.is_none() {
+            self.current = self.interrupted.take();
         }
         let transfer = self.current.as_mut()?;
         let index = transfer.blocks.trailing_zeros() as usize;

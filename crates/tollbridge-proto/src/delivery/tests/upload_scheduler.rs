@@ -49,13 +49,25 @@ fn order_is_base_layer_then_deadline_then_value_then_arrival() {
 }
 
 #[test]
-fn only_the_removal_of_its_receiver_interrupts_a_transfer() {
-    for (is_removed, expected) in [(false, &[0, 1][..]), (true, &[1])] {
+fn only_the_base_layer_interrupts_a_burst() {
+    let mut scheduler = UploadScheduler::default();
+    queue_push(&mut scheduler, 0, 1, 15);
+    scheduler.pop_block();
+    queue_push(&mut scheduler, 1, 1, 1);
+    assert_eq!(scheduler.pop_block().unwrap().transfer.id.get_index(), 0);
+    queue_push(&mut scheduler, 2, 2, 0);
+    assert_eq!(drain_receivers(&mut scheduler), [2, 0, 1]);
+}
+
+#[test]
+fn of_all_cancellations_only_the_removal_of_its_receiver_ends_a_started_transfer() {
+    for (is_removed, expected) in [(false, &[1, 0][..]), (true, &[1])] {
         let mut scheduler = UploadScheduler::default();
         queue_push(&mut scheduler, 0, 0, 15);
         scheduler.pop_block();
         queue_push(&mut scheduler, 0, 1, 15);
         queue_push(&mut scheduler, 1, 0, 0);
+        scheduler.pop_block();
         match is_removed {
             true => scheduler.remove_receiver(SessionId::from_index(0)),
             false => scheduler.cancel_enhancements(SessionId::from_index(0)),
@@ -142,7 +154,7 @@ proptest! {
                     }
                 },
                 5..8 => {
-                    scheduler.push_extra_transfer(Transfer::for_request(id, segment, 0), 0);
+                    scheduler.push_extra_transfer(Transfer::for_request(id, segment, 0), Need::for_leaf(stripe.into()).value);
                     expected.insert((id, chunk, stripe), true);
                 }
                 _ => {
