@@ -13,13 +13,20 @@ const PACKET_RESERVE: Bitrate = Bitrate::from_kbps(2);
 #[derive(Debug, Default)]
 pub struct SendLimit {
     rate: Option<Bitrate>,
+    /// The rate that `rate` has replaced, and until when it applies if it is higher.
+    previous_rate: (Option<Bitrate>, Instant),
     paid_at: Instant,
 }
 
 impl SendLimit {
-    pub fn set_limit(&mut self, now: Instant, limit: Option<Bitrate>) {
-        self.rate =
+    /// Sets the limit. If it is lower than before, it is enforced only after `delay`.
+    pub fn set_limit(&mut self, now: Instant, limit: Option<Bitrate>, delay: Duration) {
+        let rate =
             limit.map(|limit| (limit.scale_by(SUSTAINED_SHARE) - PACKET_RESERVE).max(limit / 2));
+        let previous = std::mem::replace(&mut self.rate, rate);
+        if rate != previous {
+            self.previous_rate = (previous, now + delay);
+        }
         self.paid_at = self.paid_at.min(now + BURST);
     }
 
@@ -39,7 +46,9 @@ impl SendLimit {
     }
 
     pub fn record_packet(&mut self, now: Instant, wire_bytes: usize) {
-        if let Some(rate) = self.rate {
+        let (previous, expires_at) = self.previous_rate;
+        let previous = if now < expires_at { previous } else { self.rate };
+        if let Some(rate) = self.rate.zip(previous).map(|(rate, previous)| rate.max(previous)) {
             self.paid_at = self.paid_at.max(now) + rate.get_transfer_time(wire_bytes as u64);
         }
     }

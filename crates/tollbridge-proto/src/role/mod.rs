@@ -206,10 +206,13 @@ impl<S: Suite> Peer<S> {
         self.get_election_mut()?.request_takeover(now)
     }
 
-    /// Replaces the user's limits. The upload limit applies at once.
+    /// Replaces the user's limits. A lower upload limit applies at once, or at a peer with children
+    /// after their handover.
     pub fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
         self.limits = limits;
-        self.endpoint.set_max_upload(now, limits.max_upload);
+        let has_children = dispatch!(&self.role, role => role.has_receivers());
+        let delay = if has_children { HANDOVER_DURATION } else { Duration::ZERO };
+        self.endpoint.set_max_upload(now, limits.max_upload, delay);
         match &mut self.role {
             RoleState::Publisher(_) => {}
             RoleState::Origin(origin) => origin.set_limits(limits),

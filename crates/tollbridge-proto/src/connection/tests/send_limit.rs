@@ -10,7 +10,7 @@ const MAX_PACKET_BYTES: usize = 1_280;
 
 fn create_limit(kbps: u64) -> SendLimit {
     let mut limit = SendLimit::default();
-    limit.set_limit(START, Some(Bitrate::from_kbps(kbps)));
+    limit.set_limit(START, Some(Bitrate::from_kbps(kbps)), Duration::ZERO);
     limit
 }
 
@@ -41,10 +41,27 @@ fn packets_do_not_wait_without_a_limit() {
     let mut limit = create_limit(10);
     limit.record_packet(START, MAX_PACKET_BYTES);
     assert!(limit.get_send_time() > START);
-    limit.set_limit(START, None);
+    limit.set_limit(START, None, Duration::ZERO);
     limit.record_packet(START, 1_000_000);
     assert!(limit.get_send_time() <= START);
     assert_eq!(limit.get_rate(), None);
+}
+
+#[test]
+fn only_a_lower_limit_waits_for_its_delay() {
+    let delay = Duration::from_secs(2);
+    // Each case is the new limit, the time of a packet of 10 kbit, and whether the next one waits.
+    for (kbps, now, expected) in
+        [(20, START, false), (20, START + delay, true), (9_000, START, false)]
+    {
+        let mut limit = create_limit(if kbps > 1_000 { 20 } else { 1_000 });
+        limit.set_limit(START, Some(Bitrate::from_kbps(kbps)), delay);
+        // The same limit again does not extend the delay.
+        limit.set_limit(now, Some(Bitrate::from_kbps(kbps)), delay);
+        limit.record_packet(now, 1_250);
+        assert_eq!(limit.get_send_time() > now, expected, "{kbps} kbit/s at {now:?}");
+        assert!(limit.get_rate() <= Some(Bitrate::from_kbps(kbps)));
+    }
 }
 
 #[test]
