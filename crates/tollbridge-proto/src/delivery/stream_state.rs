@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{BaseLayer, UploadScheduler};
 use crate::clock::StreamClock;
-use crate::parameters::{Deadlines, MAX_HORIZON, get_layers_wire_rate};
+use crate::parameters::{BASE_MISS_TIMEOUT, Deadlines, MAX_HORIZON, get_layers_wire_rate};
 use crate::session::SessionId;
 use crate::stream::{self, InsertOutcome, Layout, Segment, SegmentStore, VerifyingKey};
 use crate::wire::Block;
@@ -79,6 +79,12 @@ impl<S: Suite> StreamState<S> {
 
     pub fn get_base_layer(&self, now: Instant) -> BaseLayer {
         BaseLayer::new(self.get_base_age(now), self.get_horizon())
+    }
+
+    /// Returns whether an origin has reported chunks for longer after the last base segment than a
+    /// parent takes to pass one on. The publisher is then not the cause of the gap.
+    pub fn is_behind_feed(&self, now: Instant) -> bool {
+        self.get_base_age(now) - self.clock.get_feed_age(now) > BASE_MISS_TIMEOUT
     }
 
     /// Moves the store to the chunks between playout and publication, and drops the transfers that

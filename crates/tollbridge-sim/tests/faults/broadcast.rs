@@ -67,7 +67,6 @@ fn origin_that_alone_loses_its_feed_costs_no_skip() {
 
 /// No viewer is open, so those behind symmetric NATs can be children of origins only.
 #[test]
-#[ignore = "unmet gate: promise 3, because children take their origin's outage for the publisher's"]
 fn origin_with_many_children_that_alone_loses_its_feed_costs_no_skip() {
     check_seeds(&SEEDS, |seed, checks| {
         let mut scenario = build_audience(seed, 150, 40.0);

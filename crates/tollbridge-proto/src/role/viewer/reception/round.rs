@@ -175,8 +175,10 @@ impl Reception {
         let max_count = if base.is_silent() { 1 } else { usize::MAX };
         let needs: SmallVec<[Need; 16]> =
             self.subscriptions.get_needs().iter().take(max_count).copied().collect();
-        let plans: SmallVec<[StripePlan; 16]> =
-            needs.iter().filter_map(|need| self.plan_stripe(endpoint, context, need)).collect();
+        let plans: SmallVec<[StripePlan; 16]> = needs
+            .iter()
+            .filter_map(|need| self.plan_stripe(endpoint, stream, context, need))
+            .collect();
         let received_count = self.subscriptions.layers.get_layer_count();
         let lower_count = self
             .subscriptions
@@ -262,6 +264,7 @@ impl Reception {
     fn plan_stripe<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
         context: &mut SchedulingContext<'_>,
         need: &Need,
     ) -> Option<StripePlan> {
@@ -275,13 +278,16 @@ impl Reception {
             .iter()
             .find(|supplier| parents.is_parent(stripe, supplier.id))
             .copied();
-        parents.set_responsive(stripe, parent.is_some());
+        let is_stalled =
+            parent.is_some_and(|parent| !parent.advertisement.subscribable.contains(stripe));
+        // A stalled relay finds another parent itself, but an origin has only the publisher.
+        let is_origin = parents.get_path(stripe).get_depth() == 1;
+        let has_lost_feed = is_stalled && is_origin && stream.is_behind_feed(context.now);
+        parents.set_responsive(stripe, parent.is_some() && !has_lost_feed);
         if !parents.has_working_parent(stripe) && (stripe == 0 || !self.window.is_closed()) {
             self.place_bid(endpoint, context, need);
         }
         let subscriptions = &self.subscriptions;
-        let is_stalled =
-            parent.is_some_and(|parent| !parent.advertisement.subscribable.contains(stripe));
         let promised_lag = parent.and_then(|parent| parent.predict_lag(need));
         let overdue_age =
             StripePlan::compute_overdue_age(need, &context.deadlines, promised_lag, is_stalled);
