@@ -11,8 +11,8 @@ use tollbridge_netem::scenario::Operation;
 use tollbridge_proto::{Bitrate, Phase, SkipReason, ViewerLimits};
 
 use crate::harness::{
-    AllLayersRun, BaseLayerRun, PLAYOUT_DELAY_S, PROMISED_GAP_S, build_audience, build_join,
-    build_options, check_links,
+    AllLayersRun, BaseLayerRun, PLAYOUT_DELAY_S, build_audience, build_join, build_options,
+    check_links,
 };
 use crate::logged_peer::BlockedSources;
 use crate::seeds::{Checks, SEEDS, check_seeds};
@@ -92,8 +92,8 @@ fn start_handover(
 }
 
 /// Requires that each child keeps the relay until it has another parent, that no child has a gap
-/// above `max_gap_s`, and that no viewer skips.
-fn check_handover(trigger: Trigger, max_gap_s: f64) {
+/// above [`MAX_GAP_S`], and that no viewer skips.
+fn check_handover(trigger: Trigger) {
     check_seeds(&SEEDS, |seed, checks| {
         let (mut run, relay, children) = start_handover(seed, checks, trigger);
         // For each child, the first state in which the relay is not its parent.
@@ -114,7 +114,7 @@ fn check_handover(trigger: Trigger, max_gap_s: f64) {
 
         let interval_s = HANDOVER_S..HANDOVER_S + OBSERVED_S;
         run.play_until(interval_s.end);
-        run.check_gaps(checks, &children, interval_s.clone(), max_gap_s);
+        run.check_gaps(checks, &children, interval_s.clone(), MAX_GAP_S);
         run.check_no_skip(checks, &run.list_links(PeerRole::Viewer), interval_s);
         match trigger {
             Trigger::Exit => {}
@@ -144,14 +144,8 @@ fn check_isolated_children(trigger: Trigger) {
 }
 
 #[test]
-#[ignore = "unmet gate: the children bid at each other, and the loop costs a gap of up to 1 s"]
 fn relay_that_exits_hands_its_children_over_without_a_gap() {
-    check_handover(Trigger::Exit, MAX_GAP_S);
-}
-
-#[test]
-fn relay_that_exits_hands_its_children_over_without_a_skip() {
-    check_handover(Trigger::Exit, PROMISED_GAP_S);
+    check_handover(Trigger::Exit);
 }
 
 #[test]
@@ -160,14 +154,8 @@ fn relay_that_exits_serves_its_children_while_no_other_supplier_answers() {
 }
 
 #[test]
-#[ignore = "unmet gate: the children bid at each other, and the loop costs a gap of up to 1 s"]
 fn relay_that_stops_relaying_hands_its_children_over_without_a_gap() {
-    check_handover(Trigger::StopRelaying, MAX_GAP_S);
-}
-
-#[test]
-fn relay_that_stops_relaying_hands_its_children_over_without_a_skip() {
-    check_handover(Trigger::StopRelaying, PROMISED_GAP_S);
+    check_handover(Trigger::StopRelaying);
 }
 
 #[test]
@@ -176,14 +164,8 @@ fn relay_that_stops_relaying_serves_its_children_while_no_other_supplier_answers
 }
 
 #[test]
-#[ignore = "unmet gate: the limit applies at once, and some children have a gap above 0.5 s"]
 fn lower_upload_limit_hands_only_the_excess_children_over() {
-    check_handover(Trigger::LowerUploadLimit, MAX_GAP_S);
-}
-
-#[test]
-fn lower_upload_limit_hands_the_excess_children_over_without_a_skip() {
-    check_handover(Trigger::LowerUploadLimit, PROMISED_GAP_S);
+    check_handover(Trigger::LowerUploadLimit);
 }
 
 #[test]

@@ -111,6 +111,38 @@ fn working_parent_is_left_only_for_a_large_gain_and_not_at_once() {
 }
 
 #[test]
+fn base_layer_leaves_a_delivering_parent_only_for_a_similar_lag() {
+    let deadlines =
+        Deadlines { stream_time: Duration::from_secs(60), playout_delay: PLAYOUT_DELAY };
+    for (stripe, subtree_size, lag_ms, is_responsive, expected) in [
+        (0, 2, 200, true, true),
+        (0, 2, 220, true, false),
+        (0, 1, 300, true, true),
+        (0, 1, 320, true, false),
+        (0, 2, 600, false, true),
+        (1, 2, 220, true, true),
+    ] {
+        let Viewer { mut selector, mut advertisements, now } = Viewer::new();
+        let need = Need { subtree_size, ..Need::for_leaf(stripe) };
+        let place_bid = |selector: &mut ParentSelector, now, advertisements: &[Advertisement]| {
+            let mut suppliers = Supplier::from_advertisements(advertisements);
+            selector.place_bid(now, &deadlines, (&need, 0), &mut suppliers)
+        };
+        place_bid(&mut selector, now, &advertisements);
+        selector.handle_grant(now, CHEAP, stripe, &TreePath::default()).unwrap();
+        selector.set_responsive(stripe, is_responsive);
+        for (advertisement, (price, lag_ms)) in
+            advertisements.iter_mut().zip([(2_500, 200), (0, lag_ms)])
+        {
+            advertisement.price = price;
+            advertisement.set_lag(stripe, Duration::from_millis(lag_ms));
+        }
+        let has_bid = place_bid(&mut selector, now + Duration::from_secs(30), &advertisements);
+        assert_eq!(has_bid, expected, "stripe {stripe}, {subtree_size} peers, lag {lag_ms} ms");
+    }
+}
+
+#[test]
 fn parent_with_a_low_delivery_ratio_is_replaced_and_backed_off() {
     let mut viewer = Viewer::with_parent();
     viewer.record_deliveries(1, false);
