@@ -74,6 +74,9 @@ was reverted. Ten generated audiences of 300 viewers per row, without and with i
 I expected a gain on slow uplinks, where one segment takes 200 ms, and found none. That wait is short against the horizon. An
 interrupted receiver also requests the missing blocks after 130 ms, which probably cancels what is left.
 
+It was restored later, because it bounds the base layer's wait on any uplink and the longer gaps did not recur. Generated audiences
+301–320 of 400 viewers scored 0.9422 without it and 0.9421 with it, with mean longest gaps of 1.67 and 1.66 s, and 28 and 14 skips per million.
+
 ## Handover and order
 
 A lower user limit now keeps the previous shedding limit for 2 s, and asks the children beyond the new one to move. An exit

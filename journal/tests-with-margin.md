@@ -25,8 +25,8 @@ then fails a test of 300 such viewers about every second time. More seeds make t
 Enabled again, without their looser twins, since [the fixes](moves-after-a-relay-failure.md): the publisher outage,
 the layout change, both double faults, the partition, the shortage at 0.8, and the 1.5 s gap below a large relay.
 
-Still ignored in `faults`: the three handovers within 0.5 s, the origin with many children that loses its feed,
-and the slow viewer's first picture within 4 s.
+The three handovers within 0.5 s and the origin with many children that loses its feed [followed](gapless-handover.md).
+Still ignored in `faults`: the slow viewer's first picture within 4 s.
 
 ## What eight seeds found
 

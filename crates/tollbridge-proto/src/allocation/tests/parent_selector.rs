@@ -117,8 +117,8 @@ fn base_layer_leaves_a_delivering_parent_only_for_a_similar_lag() {
     for (stripe, subtree_size, lag_ms, is_responsive, expected) in [
         (0, 2, 200, true, true),
         (0, 2, 220, true, false),
-        (0, 1, 300, true, true),
-        (0, 1, 320, true, false),
+        (0, 1, 400, true, true),
+        (0, 1, 420, true, false),
         (0, 2, 600, false, true),
         (1, 2, 220, true, true),
     ] {
@@ -132,7 +132,7 @@ fn base_layer_leaves_a_delivering_parent_only_for_a_similar_lag() {
         selector.handle_grant(now, CHEAP, stripe, &TreePath::default()).unwrap();
         selector.set_responsive(stripe, is_responsive);
         for (advertisement, (price, lag_ms)) in
-            advertisements.iter_mut().zip([(2_500, 200), (0, lag_ms)])
+            advertisements.iter_mut().zip([(1_500, 200), (0, lag_ms)])
         {
             advertisement.price = price;
             advertisement.set_lag(stripe, Duration::from_millis(lag_ms));

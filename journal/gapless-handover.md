@@ -1,0 +1,49 @@
+# Handover without a gap
+
+All figures are from the simulator. A run fails if one of 24 children has a gap above 0.5 s within 4 s of the handover.
+
+## Problem
+A relay that exited or stopped relaying cost its children up to 1 s, on about half of the seeds. A lower upload limit cost
+0.5 to 0.8 s on every seed.
+
+I expected that the children bid at each other. They do, but the check of a grant's path refuses that. A log of every message
+showed the gap 2 to 3 s later. The large children had moved to origins, and left them for their price as soon as they were allowed to,
+all within 300 ms. Two of them moved into each other's subtrees, whose paths were still the old ones. No block flows around
+a loop, so its paths spread only with renewals, 700 ms per hop. Moves to parents with a higher lag made the smaller gaps.
+
+## The lower upload limit
+It capped the send rate at once, so 24 children shared 1 Mbit/s while they looked for parents. It now applies after the
+2 s of the handover, as in the first core. That alone left 7 of 16 seeds failing, like an exit.
+
+## Moves of the base layer
+Each option adds a cost to a supplier whose lag exceeds a reference, while the parent still delivers. Efficiency is the paired
+difference on 10 to 18 generated audiences of 400 viewers (seeds 401 to 420), with a standard error of 0.0005 to 0.001.
+
+| Reference | Cost | A leaf may add | Failing runs | Efficiency |
+|---|---|---|---|---|
+| None | | | 22 of 48 | |
+| None; a changed path is sent to the children at once | | | 29 of 48 | not run |
+| The viewer's own lag | 3,000 | 100 ms | 6 of 48, up to 1.4 s | −0.0005 (seeds 301 to 320) |
+| The same, with paths sent at once | 3,000 | 100 ms | 1 of 48, 0.55 s | −0.0004 |
+| The parent's lag | 3,000 | 0 | Leaves never leave an origin | −0.012 |
+| The parent's lag | 3,000 | 100 ms | 0 of 48 | −0.0034 |
+| The parent's lag | 3,000 | 200 ms | 0 of 40 | −0.0024 |
+| The same; subtrees of up to 7 count as leaves | 3,000 | 200 ms | 1 of 40 | −0.0010 |
+| The parent's lag | 1,200 | 200 ms | 0 of 48 | −0.0005 |
+| The parent's lag | 810 | 200 ms | 0 of 48 | +0.0003 |
+
+The own lag fails because a new parent restarts its estimate 150 ms too high, which is when the viewer moves again. A cost of 3,000
+keeps base children on origins whose uplink is scarce. **The parent's lag, 1,000 and 200 ms** were chosen. Loops remain possible where
+prices differ by more than that cost. Sending paths at once would shorten those, but lets a hostile parent make a subtree send packets.
+
+## An origin that alone loses its feed
+A child stays with a stalled parent, since that parent recovers for its subtree. An origin cannot, and its children skipped
+up to 3 s on 10 of 24 seeds.
+
+| A child leaves a stalled origin | Seeds with a skip | Bids per subscription in a publisher outage (limit 0.25) |
+|---|---|---|
+| By its delivery ratio | 10 of 24 | 0.05 to 0.11 |
+| After 600 ms without a segment | 0 of 16 | 0.60 to 0.87: old advertisements still invite bids |
+| **Once another origin reports a chunk that is 400 ms newer** | 0 of 24 | 0.04 to 0.15 |
+
+The viewer's clock already held that report, so no message was added.
