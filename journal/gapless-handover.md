@@ -33,8 +33,21 @@ difference on 10 to 18 generated audiences of 400 viewers (seeds 401 to 420), wi
 | The parent's lag | 810 | 200 ms | 0 of 48 | +0.0003 |
 
 The own lag fails because a new parent restarts its estimate 150 ms too high, which is when the viewer moves again. A cost of 3,000
-keeps base children on origins whose uplink is scarce. **The parent's lag, 1,000 and 200 ms** were chosen. Loops remain possible where
-prices differ by more than that cost. Sending paths at once would shorten those, but lets a hostile parent make a subtree send packets.
+keeps base children on origins whose uplink is scarce. **The parent's lag, 1,000 and 200 ms** were chosen.
+
+Applied to every move, that cost broke the tests of a relay with 2,000 descendants, which 400 viewers had not shown. I did not
+trace why; probably base children stay on the small origin, which the orphans need.
+
+| The cost applies | Failing handovers | Runs of `crash_keeps_promise_3_on_400_kbps_downlinks` that fail |
+|---|---|---|
+| Never | 22 of 48 | 0 of 16 |
+| Always | 0 of 48 | 3 of 16 |
+| Always at relays, and for 10 s after a forced move at leaves | 0 of 48 | 2 of 8 |
+| For 10 s after any grant | 3 of 48 | not run |
+| **For 10 s after a forced move, and in a handover** | 1 of 48, 0.52 s | 0 of 12 |
+
+The 10 s were not varied. Other voluntary moves can still form a loop or add to a lag, but no common event aligns them.
+Sending paths at once would shorten such loops, but lets a hostile parent make a subtree send packets.
 
 ## An origin that alone loses its feed
 A child stays with a stalled parent, since that parent recovers for its subtree. An origin cannot, and its children skipped

@@ -111,16 +111,17 @@ fn working_parent_is_left_only_for_a_large_gain_and_not_at_once() {
 }
 
 #[test]
-fn base_layer_leaves_a_delivering_parent_only_for_a_similar_lag() {
+fn base_layer_moves_only_to_a_similar_lag_soon_after_a_forced_move() {
     let deadlines =
         Deadlines { stream_time: Duration::from_secs(60), playout_delay: PLAYOUT_DELAY };
-    for (stripe, subtree_size, lag_ms, is_responsive, expected) in [
-        (0, 2, 200, true, true),
-        (0, 2, 220, true, false),
-        (0, 1, 400, true, true),
-        (0, 1, 420, true, false),
-        (0, 2, 600, false, true),
-        (1, 2, 220, true, true),
+    for (stripe, subtree_size, lag_ms, (is_forced, age_s), expected) in [
+        (0, 2, 200, (true, 5), true),
+        (0, 2, 220, (true, 5), false),
+        (0, 1, 400, (true, 5), true),
+        (0, 1, 420, (true, 5), false),
+        (0, 2, 420, (true, 10), true),
+        (0, 2, 420, (false, 5), true),
+        (1, 2, 420, (true, 5), true),
     ] {
         let Viewer { mut selector, mut advertisements, now } = Viewer::new();
         let need = Need { subtree_size, ..Need::for_leaf(stripe) };
@@ -128,16 +129,18 @@ fn base_layer_leaves_a_delivering_parent_only_for_a_similar_lag() {
             let mut suppliers = Supplier::from_advertisements(advertisements);
             selector.place_bid(now, &deadlines, (&need, 0), &mut suppliers)
         };
-        place_bid(&mut selector, now, &advertisements);
-        selector.handle_grant(now, CHEAP, stripe, &TreePath::default()).unwrap();
-        selector.set_responsive(stripe, is_responsive);
+        for _ in 0..=u8::from(is_forced) {
+            selector.release_parent(now, stripe);
+            place_bid(&mut selector, now, &advertisements);
+            selector.handle_grant(now, CHEAP, stripe, &TreePath::default()).unwrap();
+        }
         for (advertisement, (price, lag_ms)) in
-            advertisements.iter_mut().zip([(1_500, 200), (0, lag_ms)])
+            advertisements.iter_mut().zip([(1_400, 200), (0, lag_ms)])
         {
             advertisement.price = price;
             advertisement.set_lag(stripe, Duration::from_millis(lag_ms));
         }
-        let has_bid = place_bid(&mut selector, now + Duration::from_secs(30), &advertisements);
+        let has_bid = place_bid(&mut selector, now + Duration::from_secs(age_s), &advertisements);
         assert_eq!(has_bid, expected, "stripe {stripe}, {subtree_size} peers, lag {lag_ms} ms");
     }
 }

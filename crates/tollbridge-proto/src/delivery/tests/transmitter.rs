@@ -57,7 +57,7 @@ fn backlogged_connection_gets_only_the_base_layer() {
 #[test]
 fn block_that_must_wait_arms_the_timer() {
     let (mut pair, mut transmitter) = (EndpointPair::connect(), Transmitter::new(false));
-    pair.ends[0].set_max_upload(START, Some(Bitrate::from_kbps(100)));
+    pair.ends[0].set_max_upload(START, Some(Bitrate::from_kbps(100)), crate::Duration::ZERO);
     assert_eq!(transmit_segments(&mut pair, &mut transmitter, &[0]), [Some(0)]);
     assert!(START < transmitter.poll_timeout() && transmitter.poll_timeout() < Instant::NEVER);
 }
