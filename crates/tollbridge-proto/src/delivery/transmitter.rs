@@ -74,10 +74,11 @@ impl Transmitter {
             let (transfer, index) = (outgoing.transfer, outgoing.index);
             let segment = &transfer.segment;
             // The receiver then takes the stripe elsewhere, and its base layer waits behind nothing.
-            if outgoing.is_first {
-                self.is_dropping = segment.get_stripe() > 0 && endpoint.is_backlogged(transfer.id);
+            let is_enhancement = segment.get_stripe() > 0;
+            if is_enhancement && outgoing.is_first {
+                self.is_dropping = endpoint.is_backlogged(transfer.id);
             }
-            if self.is_dropping {
+            if is_enhancement && self.is_dropping {
                 continue;
             }
             let block = Block {

@@ -2,7 +2,7 @@ use super::get_segment;
 use crate::connection::tests::EndpointPair;
 use crate::delivery::{Transfer, Transmitter, UploadScheduler};
 use crate::wire::{Message, TreePath};
-use crate::{Bitrate, Instant};
+use crate::{Bitrate, Duration, Instant};
 
 const START: Instant = Instant::from_test_millis(0);
 
@@ -42,8 +42,8 @@ fn list_blocks(stripe: u8) -> Vec<Option<u8>> {
 fn control_precedes_whole_segments() {
     let mut pair = EndpointPair::connect();
     pair.ends[0].send_message(START, pair.ids[0], &Message::DialBackRequest);
-    let sent = transmit_segments(&mut pair, &mut Transmitter::new(false), &[1, 0]);
-    assert_eq!(sent, [vec![None], list_blocks(1), list_blocks(0)].concat());
+    let sent = transmit_segments(&mut pair, &mut Transmitter::new(false), &[1, 2]);
+    assert_eq!(sent, [vec![None], list_blocks(1), list_blocks(2)].concat());
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn backlogged_connection_gets_only_the_base_layer() {
 #[test]
 fn block_that_must_wait_arms_the_timer() {
     let (mut pair, mut transmitter) = (EndpointPair::connect(), Transmitter::new(false));
-    pair.ends[0].set_max_upload(START, Some(Bitrate::from_kbps(100)), crate::Duration::ZERO);
+    pair.ends[0].set_max_upload(START, Some(Bitrate::from_kbps(100)), Duration::ZERO);
     assert_eq!(transmit_segments(&mut pair, &mut transmitter, &[0]), [Some(0)]);
     assert!(START < transmitter.poll_timeout() && transmitter.poll_timeout() < Instant::NEVER);
 }
