@@ -104,6 +104,45 @@ fn reports_that_slow_downlinks_delay_are_no_silence_and_missing_reports_are() {
     assert_eq!(find_admission_stop_ms(7_000), Some(7_500));
 }
 
+/// Pushes to twenty children, of which all but `reachable_count` are cut off at 3 s. Returns the
+/// number of updates between 4.5 and 7 s at which the link admits nobody.
+fn count_closed_updates(reachable_count: usize) -> usize {
+    let mut link = Link::new(Instant::ZERO);
+    let mut children: [_; 20] = std::array::from_fn(|_| {
+        (LinkPath::default(), Link::new(Instant::ZERO), LinkPath::default())
+    });
+    let load = LinkLoad { granted: Bitrate::from_kbps(20_000), ..LinkLoad::default() };
+    let is_closed = |now_ms: &u64| {
+        let now = Instant::ZERO + Duration::from_millis(*now_ms);
+        link.update(now, &load);
+        let is_closed = link.get_uplink_budget().admission_limit == Bitrate::ZERO;
+        for (index, (path, child, parent_path)) in children.iter_mut().enumerate() {
+            let kinds = [(true, false), (false, true)]
+                .map(|(is_first, is_last)| PacketKind::Media { is_first, is_last });
+            for kind in kinds.into_iter().chain([PacketKind::Control]) {
+                let stamp = link.stamp_packet(now, path, 50, kind);
+                // A reachable child exchanges packets as rarely as a viewer that only pings.
+                if *now_ms < 3_000 || (index < reachable_count && now_ms.is_multiple_of(500)) {
+                    child.handle_packet(now, parent_path, stamp, 50, false);
+                    let answer = child.stamp_packet(now, parent_path, 50, PacketKind::Control);
+                    link.handle_packet(now, path, answer, 50, false);
+                    if let Some(report) = child.take_report(now, parent_path) {
+                        link.handle_report(now, path, &report);
+                    }
+                }
+            }
+        }
+        is_closed && *now_ms >= 4_500
+    };
+    (0..7_000).step_by(Link::UPDATE_INTERVAL.as_millis() as usize).filter(is_closed).count()
+}
+
+#[test]
+fn children_that_are_cut_off_stop_admission_only_until_a_reachable_neighbour_reports() {
+    assert!(count_closed_updates(0) > 10);
+    assert_eq!(count_closed_updates(1), 0);
+}
+
 /// Returns the downlink estimate 350 ms after a new neighbour's padding train starts to arrive at
 /// 400 kbit/s. With `is_downlink_intact`, two parents' blocks still arrive on time.
 fn estimate_downlink_during_slow_train(is_downlink_intact: bool) -> Bitrate {
