@@ -29,8 +29,6 @@ pub enum OriginSearch {
     Normal,
     /// It has none, and lacks the base layer.
     Urgent,
-    /// The same, and it receives no packet at all, so one origin may be its only supplier.
-    Isolated,
 }
 
 /// An attempt to reach the origin with this index in the descriptor.
@@ -66,7 +64,7 @@ impl OriginDialer {
         }
     }
 
-    /// Returns the attempts to make now. An urgent search may first probe every origin once.
+    /// Returns the attempts to make now. An urgent search may first probe every origin twice.
     pub fn poll_attempts(
         &mut self,
         now: Instant,
@@ -76,12 +74,9 @@ impl OriginDialer {
         let is_join = origin_count > 0 && !std::mem::replace(&mut self.has_dialled, true);
         let (max_count, burst) = match search {
             _ if is_join => (PARALLEL_DIAL_COUNT, PARALLEL_DIAL_COUNT),
-            // A join's own dials get their time before the search widens.
+            // A join's own dials get their time before the search widens. The second round
+            // replaces a lost probe, which would wait for all other origins' turns.
             OriginSearch::Urgent if self.pending_dials.has_token(now, 1) => {
-                (URGENT_PROBE_COUNT, origin_count)
-            }
-            // A second round replaces a lost probe, which would wait for all other origins' turns.
-            OriginSearch::Isolated if self.pending_dials.has_token(now, 1) => {
                 (URGENT_PROBE_COUNT, origin_count + origin_count.saturating_sub(1))
             }
             _ => (1, 1),
@@ -123,6 +118,6 @@ impl OriginDialer {
 fn get_dial_burst(search: OriginSearch) -> usize {
     match search {
         OriginSearch::Replacement => DIAL_BURST - PARALLEL_DIAL_COUNT,
-        OriginSearch::Normal | OriginSearch::Urgent | OriginSearch::Isolated => DIAL_BURST,
+        OriginSearch::Normal | OriginSearch::Urgent => DIAL_BURST,
     }
 }

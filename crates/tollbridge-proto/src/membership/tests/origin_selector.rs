@@ -125,17 +125,13 @@ fn urgent_search_probes_every_origin_and_dials_none_that_is_silent() {
 }
 
 #[test]
-fn only_an_isolated_viewer_repeats_each_probe_within_2_s() {
-    for is_isolated in [false, true] {
-        let mut viewer = Viewer::new(1);
-        (viewer.origins, viewer.is_base_silent) = ([OriginState::Down; ORIGIN_COUNT], true);
-        viewer.selector.set_isolated(is_isolated);
-        viewer.run_for(2_000);
-        let count_probes = |index| viewer.probes.iter().filter(|other| *other == index).count();
-        let is_repeated = viewer.probes.iter().all(|index| count_probes(index) >= 2);
-        assert_eq!(is_repeated, is_isolated, "{:?}", viewer.probes);
-        assert!((ORIGIN_COUNT..3 * ORIGIN_COUNT).contains(&viewer.probes.len()));
-    }
+fn urgent_search_repeats_each_probe_within_2_s() {
+    let mut viewer = Viewer::new(1);
+    (viewer.origins, viewer.is_base_silent) = ([OriginState::Down; ORIGIN_COUNT], true);
+    viewer.run_for(2_000);
+    let count_probes = |index| viewer.probes.iter().filter(|other| *other == index).count();
+    assert!(viewer.probes.iter().all(|index| count_probes(index) >= 2), "{:?}", viewer.probes);
+    assert!((ORIGIN_COUNT..3 * ORIGIN_COUNT).contains(&viewer.probes.len()));
 }
 
 #[test]

@@ -34,8 +34,6 @@ impl Membership {
         if is_isolated && !is_shortage {
             self.origins.suspect_primary();
         }
-        let is_silence_long = endpoint.get_silence(now) > BASE_SILENCE_TIMEOUT;
-        self.origins.set_isolated(is_isolated && is_silence_long);
         let primary = self.origins.get_primary().and_then(|id| endpoint.get_connections().get(id));
         let timeout =
             primary.map_or(Duration::from_secs(1), |origin| origin.get_round_trip().get_timeout());
