@@ -4,7 +4,7 @@ use super::Transfer;
 use crate::allocation::value;
 use crate::connection::SessionMap;
 use crate::session::SessionId;
-use crate::{Bitrate, Duration, Instant};
+use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
 
 /// A neighbour's own debt is repaid with at least one part in this many of the budget.
 const BUDGET_SHARE_DIVISOR: u64 = 16;
@@ -111,8 +111,13 @@ impl RequestAdmission {
         let rate = share + requester.paused_rate + requester.pushed_rate / REPAIR_SHARE_DIVISOR;
         let (debt, is_base) = (self.debts.get_mut(transfer.id), transfer.segment.get_stripe() == 0);
         let is_within_limit = |repaid_at: Instant| repaid_at - now < uplink.horizon;
-        let is_admitted =
-            is_within_limit(debt.repaid_at) || (is_base && is_within_limit(debt.base_repaid_at));
+        let is_overloaded = uplink.debt > value::get_repair_debt_limit(uplink.horizon);
+        let is_admitted = if is_base && is_overloaded && !transfer.is_partial() {
+            // The backlogs of the first requesters must leave room for the later ones' first segments.
+            debt.base_repaid_at - now <= CHUNK_DURATION / BASE_RATE_FACTOR
+        } else {
+            is_within_limit(debt.repaid_at) || (is_base && is_within_limit(debt.base_repaid_at))
+        };
         let charge_bytes = |repaid_at: &mut Instant, rate: Bitrate| {
             // A transfer that only the other limit admits must not add up to an unbounded debt.
             let start = (*repaid_at).clamp(now, now + uplink.horizon * 2);

@@ -105,6 +105,23 @@ fn base_layer_gets_twice_its_rate_whatever_else_its_neighbour_requests() {
 }
 
 #[test]
+fn overloaded_uplink_serves_each_neighbour_the_start_of_its_base_backlog_and_repairs() {
+    let overloaded = UplinkState { debt: Duration::from_millis(500), ..FULL_UPLINK };
+    let (mut admission, value) = (RequestAdmission::default(), Need::for_leaf(0).value);
+    let mut count_admitted = |uplink, index, blocks| {
+        let (requester, transfer) = (Requester::default(), create_transfer(index, 0, blocks));
+        let is_admitted =
+            |_: &_| admission.admit_request(START, uplink, &requester, &transfer, value);
+        (0..5).filter(is_admitted).count()
+    };
+    assert_eq!(count_admitted(&FULL_UPLINK, 0, 0), 5);
+    for index in [1, 2] {
+        assert!((1..=2).contains(&count_admitted(&overloaded, index, 0)), "neighbour {index}");
+        assert_eq!(count_admitted(&overloaded, index, 0b10), 5, "neighbour {index}");
+    }
+}
+
+#[test]
 fn idle_uplink_adds_nothing_to_the_debt_of_a_neighbour() {
     let (mut admission, transfer) = (RequestAdmission::default(), create_transfer(0, 1, 0));
     let idle = UplinkState { debt: Duration::from_millis(100), ..FULL_UPLINK };
