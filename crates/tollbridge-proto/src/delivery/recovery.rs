@@ -1,7 +1,12 @@
 //! The state of a viewer's base layer, and what the viewer gives up while it lacks that layer.
 
+use super::receive_window::MIN_WINDOW_BYTES;
 use crate::parameters::{BASE_LATE_TIMEOUT, BASE_MISS_TIMEOUT, BASE_SILENCE_TIMEOUT};
-use crate::{CHUNK_DURATION, Duration, Instant};
+use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
+
+/// The share of its rate at which the base layer is requested while no answer arrives. More would
+/// refill a collapsed downlink with segments out of order.
+const RETRY_RATE_SHARE: f64 = 0.3;
 
 /// How long the base layer has been missing. Each state implies the measures of those before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +48,26 @@ impl BaseLayer {
 
     pub fn is_silent(self) -> bool {
         self.state >= RecoveryState::Silent
+    }
+
+    /// Returns whether a segment is missing, and the next may still arrive within the horizon.
+    pub fn is_recovering(self) -> bool {
+        (RecoveryState::Missed..RecoveryState::Stopped).contains(&self.state)
+    }
+
+    /// Returns the bytes of this layer that may be requested and unanswered while nobody pushes it.
+    ///
+    /// The limit grows with the gap and with `answer_lag`. A full queue drops answers, and shows
+    /// that only when it has drained, so further requests must not wait for the earlier ones.
+    pub fn compute_window_bytes(
+        self,
+        rate: Bitrate,
+        answer_lag: Duration,
+        is_window_closed: bool,
+    ) -> u64 {
+        let gap = if self.is_recovering() { self.age - BASE_MISS_TIMEOUT } else { Duration::ZERO };
+        let min_bytes = if is_window_closed { 0 } else { MIN_WINDOW_BYTES };
+        min_bytes + rate.scale_by(RETRY_RATE_SHARE).get_transfer_bytes(gap.max(answer_lag))
     }
 
     /// Returns whether the failure that has stopped the base layer may also have hit a neighbour

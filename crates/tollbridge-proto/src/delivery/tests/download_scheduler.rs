@@ -131,6 +131,31 @@ fn neighbour_that_declines_everything_gets_few_requests_until_it_answers() {
 }
 
 #[test]
+fn growing_base_window_requests_the_next_chunk_while_the_first_is_unanswered() {
+    let mut viewer = Viewer::new(&[0]);
+    viewer.window_bytes = None;
+    let answer_lag = Duration::from_secs(1);
+    for (bytes, expected) in [(0, vec![]), (1, vec![(0, 0)]), (1, vec![]), (10_000, vec![(1, 0)])] {
+        let min_base_window_bytes = Some(bytes);
+        let link = LinkState { answer_lag, min_base_window_bytes, ..LinkState::default() };
+        viewer.scheduler.set_link_state(link);
+        assert_eq!(list_segments(&viewer.schedule_after(200)), expected, "{bytes} bytes");
+    }
+}
+
+#[test]
+fn base_holder_is_asked_first_whatever_its_price_and_not_again_after_a_decline() {
+    for (base_holder, expected) in [(None, PARENT), (Some(HOLDER), HOLDER)] {
+        let mut viewer = Viewer::new(&[0]);
+        viewer.advertisements[HOLDER.get_index()].price = 5_000;
+        viewer.scheduler.set_link_state(LinkState { base_holder, ..LinkState::default() });
+        assert_eq!(viewer.poll_request(0), Some((expected, 0)));
+        viewer.scheduler.record_decline(START, expected, (0, 0), true);
+        assert!(viewer.poll_request(0).is_some_and(|(id, _)| id != expected));
+    }
+}
+
+#[test]
 fn stripes_that_yield_the_downlink_get_no_request() {
     let mut viewer = Viewer::new(&[0, 1, 2]);
     viewer.receive_segment(0, 0);

@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 
 use crate::delivery::{BaseLayer, Recovery, RecoveryState};
-use crate::{Duration, Instant};
+use crate::{Bitrate, Duration, Instant};
 
 const HORIZON: Duration = Duration::from_secs(3);
 
@@ -22,6 +22,21 @@ fn state_follows_the_age_of_the_last_segment() {
     let states = [0, 500, 700, 900, 3_000].map(|age_ms| create_base_layer(age_ms).state);
     assert_eq!(states, [Flowing, Missed, Late, Silent, Stopped]);
     assert_eq!(BaseLayer::new(Duration::MAX, HORIZON).state, Joining);
+    let is_recovering = |age_ms| create_base_layer(age_ms).is_recovering();
+    assert_eq!([399, 400, 2_999, 3_000].map(is_recovering), [false, true, true, false]);
+}
+
+#[test]
+fn base_window_grows_with_the_gap_or_the_answer_lag_until_the_layer_has_stopped() {
+    let compute_bytes = |age_ms, lag_ms, is_closed| {
+        let (rate, answer_lag) = (Bitrate::from_kbps(320), Duration::from_millis(lag_ms));
+        create_base_layer(age_ms).compute_window_bytes(rate, answer_lag, is_closed)
+    };
+    assert_eq!([false, true].map(|is_closed| compute_bytes(100, 0, is_closed)), [10_000, 0]);
+    assert_eq!(compute_bytes(100, 1_000, true), 12_000);
+    assert_eq!(compute_bytes(1_400, 500, true), 12_000);
+    assert_eq!(compute_bytes(1_400, 0, false), 22_000);
+    assert_eq!(compute_bytes(60_000, 0, false), 10_000);
 }
 
 #[test]

@@ -4,10 +4,11 @@ use smallvec::SmallVec;
 
 use super::Reception;
 use crate::allocation::{Need, RelayState, SchedulingContext, Supplier};
-use crate::connection::Endpoint;
-use crate::delivery::{CreditInput, LinkState, MIN_WINDOW_BYTES, StreamState, StripePlan};
+use crate::connection::{Endpoint, PeerKind};
+use crate::delivery::{BaseLayer, CreditInput, LinkState, StreamState, StripePlan};
 use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
+use crate::session::SessionId;
 use crate::wire::Reachability;
 use crate::{CHUNK_DURATION, Duration, Instant, Suite};
 
@@ -136,7 +137,8 @@ impl Reception {
             .iter()
             .any(|other| is_recent(other) && other.advertisement.subscribable.contains(0))
         {
-            suppliers.retain(is_recent);
+            let holder = select_base_holder(endpoint, now, base, suppliers);
+            suppliers.retain(|other| is_recent(other) || Some(other.id) == holder);
         }
     }
 
@@ -184,10 +186,13 @@ impl Reception {
             .subscriptions
             .is_lower_layer_late(context, stream.get_store())
             .then(|| received_count - 1);
+        let (answer_lag, base_rate) =
+            (endpoint.get_answer_lag(now), get_stripe_wire_rate(&layout, 0));
         self.downloads.set_link_state(LinkState {
-            answer_lag: endpoint.get_answer_lag(now),
-            min_base_window_bytes: (!self.subscriptions.is_pushed(0)).then_some(MIN_WINDOW_BYTES),
-            is_overloaded: self.window.is_closed(),
+            answer_lag,
+            min_base_window_bytes: (!self.subscriptions.is_pushed(0))
+                .then(|| base.compute_window_bytes(base_rate, answer_lag, self.window.is_closed())),
+            base_holder: select_base_holder(endpoint, now, base, &context.suppliers),
             end_stripe: lower_count.map(|count| layout.get_cumulative_stripe_count(count)),
         });
         let blocked_stripe = self.send_requests(endpoint, stream, context, &plans);
@@ -307,4 +312,20 @@ impl Reception {
             may_pull: self.mechanisms.pull,
         })
     }
+}
+
+/// Returns the origin to ask first for a missing base layer while the answer clock is stopped. The
+/// viewer's queues may then leave time for one attempt, and any other holder may have stalled.
+fn select_base_holder<S: Suite>(
+    endpoint: &Endpoint<S>,
+    now: Instant,
+    base: BaseLayer,
+    suppliers: &[Supplier<'_>],
+) -> Option<SessionId> {
+    if !base.is_recovering() || endpoint.get_answer_lag(now) == Duration::ZERO {
+        return None;
+    }
+    let origins = (suppliers.iter())
+        .filter(|other| endpoint.get_connections()[other.id].get_kind() == PeerKind::Origin);
+    origins.min_by_key(|origin| origin.silence).map(|origin| origin.id)
 }
