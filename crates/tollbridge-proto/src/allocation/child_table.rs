@@ -45,7 +45,7 @@ impl Child {
     }
 
     fn get_credit(&self) -> Option<u32> {
-        self.first_chunk.filter(|_| !self.is_silent || self.stripe == 0)
+        self.first_chunk.filter(|_| !self.is_silent)
     }
 
     fn get_key(&self) -> ChildKey {
