@@ -15,6 +15,8 @@ pub struct BudgetInput {
     /// The link's limits, which include `max_upload`.
     pub measured: UplinkBudget,
     pub debt: Duration,
+    /// At an origin, the value of the child that the next grant would displace.
+    pub origin_marginal_value: Option<u16>,
     pub horizon: Duration,
     /// Whether the link has room for any child. Without it, there is no handover either.
     pub is_enabled: bool,
@@ -94,6 +96,9 @@ pub fn estimate_capacity(measured: UplinkBudget) -> Bitrate {
 /// Returns the rate that pays, within the horizon, the debt beyond what requests may cause at a
 /// relay whose least valuable child has `lowest_value`.
 fn compute_repayment_rate(input: &BudgetInput, lowest_value: Option<u16>) -> Bitrate {
+    // An origin refuses the base layer only for a debt at which it would also shed children.
+    let is_last_resort = input.origin_marginal_value.is_some_and(value::exceeds_enhancements);
+    let lowest_value = if is_last_resort { Some(0) } else { lowest_value };
     let limit = value::get_debt_limit(2 * value::LAYER_VALUE, lowest_value, input.horizon) * 3 / 2;
     let excess_bytes = estimate_capacity(input.measured).get_transfer_bytes(input.debt - limit);
     Bitrate::from_transfer(excess_bytes, input.horizon)

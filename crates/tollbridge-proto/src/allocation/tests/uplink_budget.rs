@@ -1,7 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::allocation::{BudgetController, BudgetInput, HANDOVER_DURATION};
+use crate::allocation::{BudgetController, BudgetInput, HANDOVER_DURATION, Need};
 use crate::link::UplinkBudget;
 use crate::{Bitrate, Duration, Instant};
 
@@ -13,6 +13,7 @@ fn create_input(max_upload_kbps: Option<u64>) -> BudgetInput {
     BudgetInput {
         measured: UplinkBudget { admission_limit: limit * 9 / 10, shedding_limit: limit },
         debt: Duration::ZERO,
+        origin_marginal_value: None,
         horizon: Duration::from_secs(3),
         is_enabled: true,
         is_allowed: true,
@@ -30,6 +31,21 @@ fn run_tick(
     controller.update_limits(now, &input);
     let notice_kbps = controller.poll_handover(now).map(Bitrate::as_kbps);
     (controller.get_budget().as_kbps(), controller.get_shedding_limit().as_kbps(), notice_kbps)
+}
+
+#[test]
+fn origin_with_only_base_children_admits_more_until_its_debt_sheds_children() {
+    let is_budget_whole = |stripe: Option<usize>, debt_ms| {
+        let input = BudgetInput {
+            debt: Duration::from_millis(debt_ms),
+            origin_marginal_value: stripe.map(|stripe| Need::for_leaf(stripe).value),
+            ..create_input(None)
+        };
+        run_tick(&mut BudgetController::default(), 0, input).0 == 9_000
+    };
+    let stripes = [None, Some(1), Some(0)];
+    assert_eq!(stripes.map(|stripe| is_budget_whole(stripe, 850)), [false, false, true]);
+    assert!(!is_budget_whole(Some(0), 950));
 }
 
 #[test]

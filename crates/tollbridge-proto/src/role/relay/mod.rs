@@ -326,6 +326,7 @@ impl Relay {
         let input = BudgetInput {
             measured,
             debt: self.uploads.get_debt(),
+            origin_marginal_value: self.allocator.get_lowest_value().filter(|_| self.is_origin),
             horizon,
             is_enabled,
             is_allowed: self.is_relaying_allowed(endpoint),
