@@ -27,7 +27,7 @@ pub enum OriginSearch {
     Replacement,
     /// It has none.
     Normal,
-    /// It has none, and lacks the base layer.
+    /// Either of those, and it lacks the base layer.
     Urgent,
 }
 

@@ -96,6 +96,20 @@ fn answering_primary_is_kept_for_a_while_and_then_rotated() {
 }
 
 #[test]
+fn primary_that_supplies_no_base_layer_is_replaced_at_once_if_most_origins_are_down() {
+    let mut viewer = Viewer::new(1);
+    viewer.run_for(10_000);
+    let primary = viewer.get_primary_index().unwrap();
+    // The origin before the last dialled one has the last turn.
+    let other = (primary + ORIGIN_COUNT - 1) % ORIGIN_COUNT;
+    (viewer.origins, viewer.is_base_silent) = ([OriginState::Down; ORIGIN_COUNT], true);
+    (viewer.origins[primary], viewer.origins[other]) = (OriginState::Live, OriginState::Live);
+    viewer.selector.limit_primary_duration(viewer.now, Duration::ZERO);
+    viewer.run_for(400);
+    assert_eq!(viewer.get_primary_index(), Some(other));
+}
+
+#[test]
 fn stall_of_every_origin_causes_no_urgent_search() {
     let mut viewer = Viewer::new(1);
     (viewer.origins, viewer.is_base_silent) = ([OriginState::Stalled; ORIGIN_COUNT], true);
