@@ -19,6 +19,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Layer rates](layer-rates.md) | How does the publisher choose the three middle rates? |
 | [Link measurement](link-measurement.md) | How does a peer estimate its links from media timing? |
 | [Base protection](base-protection.md) | Standby parents, neighbour repair, or two base stripes? |
+| [Base recovery](base-recovery.md) | How does the base layer return behind a collapsed link, and at a full origin? |
 | [Failover](failover.md) | Which rare failures broke the promises, and what removed them? |
 | [Sessions](sessions.md) | Which handshake and transport? |
 | [Segment verification](segment-verification.md) | Verify each block, or each segment? |

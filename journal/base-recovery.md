@@ -82,10 +82,11 @@ later ones got neither a segment nor a slot, and looked for another origin at on
 | The budget and the search, without the first | 24 | 22, 5, 1 |
 | All three | 24 | 6, 0, 0 |
 | All three, on new seeds | 15 | 8, 4, 1 |
-PSO_FINAL
+| **All three, with the budget as described below** | 21 | 9, 1, 0 |
 
 The first row was lucky: other variants without these three had 1 to 4 violators in 16 runs. A budget that ignores debt altogether let a
 lasting shortage serve only 0.64 and 0.70 viewers per slot on 2 of 32 seeds, so it now ignores debt only below the shedding threshold.
+The first of those seeds then passed and the second did not; without this rule, the lowest of 32 was 0.83.
 Sharing from a debt of `0.08 H` delayed the first picture by about 0.1 s. A lower debt limit for the base layer gave more gaps, and
 up to twenty times the skips.
 

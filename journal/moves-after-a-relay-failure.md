@@ -37,7 +37,7 @@ The orphan's cost is worth another trial: it still bids at its orphaned siblings
 | A downlink collapse took 0.20 s to detect. | The confirming delay was the minimum of a fixed 120 ms interval. | It is that of the last two packets. On 40 new seeds, the median fell from 0.19 to 0.16 s and the ninth decile from 0.26 to 0.20 s. |
 | A viewer that is cut off with one origin skipped 7 to 19 chunks, in about one run of 12. | In one trace it found that origin 3.6 s late, which fits one lost probe. | A viewer that receives nothing for 800 ms probes each origin twice. |
 
-In another such run, the answer clock stopped for 1.2 s, and the origin kept advertising a budget of 0. That remains.
+In another such run, the answer clock stopped for 1.2 s, and the origin kept advertising a budget of 0. [Base recovery](base-recovery.md) has the cause.
 Probing a neighbour again once it has sent a packet showed no gain.
 
 ## Margin
