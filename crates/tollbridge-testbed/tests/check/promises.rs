@@ -1,8 +1,11 @@
 //! Each kind of fault breaks its promise and no other, and is named with its viewer.
 
+use tollbridge_netem::Scenario;
 use tollbridge_netem::records::{
     EventMarker, HostStallRow, LayerDigest, PeerState, RunRecords, TimelineRow,
 };
+use tollbridge_netem::scenario::{Event, EventKind};
+use tollbridge_sim::{Options, Simulation};
 use tollbridge_testbed::check::{Violation, check_run};
 
 use crate::fixtures::{EDITED_PEER, Line, build_run, create_viewer_row, get_digests};
@@ -232,4 +235,21 @@ fn promise_4_needs_a_steady_period_only_if_the_scenario_has_one() {
     records.run.events.push(EventMarker { at_s: 10.0, duration_s: 50.0, action: "steady".into() });
     let result = check_run(&records).unwrap();
     assert_eq!((result.metrics.steady_efficiency, result.promises[&4]), (None, Some(false)));
+}
+
+#[test]
+fn takeover_after_a_change_of_the_layer_rates_records_the_return_to_the_first_ones() {
+    let text = include_str!("../../../../scenarios/rate-mismatch.toml");
+    let mut scenario = Scenario { duration_s: 80.0, ..Scenario::parse_text(text).unwrap() };
+    scenario.events.retain(|event| matches!(event.kind, EventKind::Join { .. }));
+    scenario.events.push(Event { at_s: 70.0, kind: EventKind::CrashPublisher });
+    scenario.rescale_viewers(20).unwrap();
+    let options = Options { adapt_layer_rates: true, ..Options::default() };
+    let records = Simulation::new(&scenario, options).unwrap().run_to_end().unwrap();
+
+    let is_adapted = |chunk| records.get_layer_kbps(chunk) != records.run.layer_kbps;
+    assert_eq!([250, 345, 360].map(is_adapted), [false, true, false]);
+    assert!(records.published.iter().any(|row| row.chunk == 360), "the standby publishes");
+    let result = check_run(&records).unwrap();
+    assert!(!result.has_broken_promise(), "{result}");
 }
