@@ -17,6 +17,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [The viewer's components](viewer-components.md) | How is the viewer's policy separated from its role? |
 | [Allocation](allocation.md) | How do bids, prices and damping divide scarce uplink? |
 | [Layer rates](layer-rates.md) | How does the publisher choose the three middle rates? |
+| [Real video in scenarios](recorded-chunk-sizes.md) | What do real chunk sizes and rate adaptation cost or gain? Revises "Layer rates". |
 | [Link measurement](link-measurement.md) | How does a peer estimate its links from media timing? |
 | [Base protection](base-protection.md) | Standby parents, neighbour repair, or two base stripes? |
 | [Base recovery](base-recovery.md) | How does the base layer return behind a collapsed link, and at a full origin? |
@@ -45,6 +46,8 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Evaluation](evaluation.md) | On which audiences is the protocol measured, and against which optimum? |
 | [Tests with margin](tests-with-margin.md) | How does a fault test get a verdict that an unrelated change does not flip? |
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |
+| [The watchdog and the standby](host-watchdog.md) | How does a swarm record frozen hosts, and run a publisher takeover? |
+| [Test time](test-time.md) | How do the tests use all cores? |
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |
 | [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? |

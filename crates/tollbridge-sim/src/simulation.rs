@@ -29,7 +29,8 @@ pub struct Options {
     /// The mechanisms of every peer.
     pub mechanisms: Mechanisms,
     /// Lets the publisher fit the three middle layer rates to the audience. It is off by default
-    /// because a run is scored against the scenario's rates; `journal/layer-rates.md` has the gain.
+    /// because a run is scored against the scenario's rates; `journal/recorded-chunk-sizes.md` has
+    /// the gain.
     pub adapt_layer_rates: bool,
     /// What an origin's work costs. With `None`, it takes no time.
     pub origin_costs: Option<CpuCosts>,
