@@ -3,6 +3,7 @@
 
 mod broadcast;
 mod collapse;
+mod cross_traffic;
 mod false_capacity;
 mod handover;
 mod harness;

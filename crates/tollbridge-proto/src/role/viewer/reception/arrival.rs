@@ -48,7 +48,9 @@ impl Reception {
             let answer =
                 self.downloads.record_block(now, id, (chunk, stripe), (is_parent, remaining_bytes));
             if let Some(round_trip) = answer.round_trip {
-                endpoint.record_answer(now, id, round_trip);
+                // A block that was already on its way resembles an answer within any short time.
+                let minimum = endpoint.get_connections()[id].get_round_trip().get_minimum();
+                endpoint.record_answer(now, id, round_trip.max(minimum));
             }
             if answer.is_parent_late {
                 self.subscriptions.parents.record_delivery(stripe, false);

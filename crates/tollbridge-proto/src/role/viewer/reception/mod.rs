@@ -130,7 +130,7 @@ impl Reception {
         let link = endpoint.get_link();
         let headroom = link.get_downlink_capacity() - pushed.map(|need| need.rate).sum::<Bitrate>();
         self.window.update(
-            link.get_downlink_queue_delay(now),
+            (link.get_downlink_queue_delay(now), link.get_cross_traffic_delay(now)),
             (link.get_downlink_capacity(), headroom),
             round_trip,
         );
@@ -146,7 +146,7 @@ impl Reception {
         let link = endpoint.get_link();
         let downlink = DownlinkState {
             capacity: link.get_downlink_capacity(),
-            queue_delay: self.window.get_queue_delay(),
+            queue_delay: self.window.get_own_queue_delay(),
             silence: link.get_downlink_silence(now),
             is_congested: link.is_downlink_congested(now),
         };

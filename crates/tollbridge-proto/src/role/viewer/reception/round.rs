@@ -117,6 +117,7 @@ impl Reception {
         let (queue_delay, parents) =
             (self.get_queue_delay(endpoint), self.subscriptions.list_parents());
         let (answer_lag, base) = (endpoint.get_answer_lag(now), stream.get_base_layer(now));
+        let cross_traffic_delay = endpoint.get_link().get_cross_traffic_delay(now);
         // A parent is silent once it has missed two heartbeats.
         let max_silence =
             HEARTBEAT_INTERVAL * 5 / 2 + self.window.get_queue_delay().max(answer_lag);
@@ -124,7 +125,7 @@ impl Reception {
         self.epochs.set_base_epoch(stream.get_store().get_epoch_tag(), base.age);
         suppliers.retain(|other| self.epochs.admit_supplier(now, other.advertisement.epoch));
         suppliers.retain_mut(|supplier| {
-            supplier.timeout += segment_time;
+            supplier.timeout += segment_time + cross_traffic_delay;
             supplier.round_trip += queue_delay.max(answer_lag);
             // In a shortage, those who are not served may request only what delays no child.
             if context.is_refused && supplier.get_repayment_time(base_rate) >= horizon {
@@ -203,6 +204,7 @@ impl Reception {
             blocked_layer: blocked_stripe.map(|stripe| layout.get_layer(stripe)),
             is_queued: self.window.is_queued(),
             is_window_closed: self.window.is_closed(),
+            has_cross_traffic: self.window.has_cross_traffic(),
             recovery: base.state,
         };
         let credit = self.credit.update_credit(now, input);
