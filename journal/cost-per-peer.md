@@ -91,3 +91,56 @@ uplink estimate once fell from 7 Gbit/s to 124 Mbit/s and it shed its children f
 34 to 71 % of the time, it sent only 44 to 878 Mbit/s, and in most runs its children skipped base chunks.
 Admission looks at the uplink, not at the CPU, and handshakes are served before media. An origin
 therefore needs a core of its own.
+
+## Second pass: from 1.41 to 0.92 %
+The target was 0.7 % of a core, and 3,500 viewers of a swarm on 32 cores. Both are missed.
+
+On an otherwise idle 32-core virtual machine, in turn, a viewer that relays took 1.40, 1.41 and 1.44 % at `332d1ff`, and 0.91,
+0.92 and 0.96 % with all changes below. Its wake-ups fell from 149 to 71 a second.
+
+### Each change alone
+Broadcasts of 24 viewers ran side by side, one for each variant, on a machine with a load of 14 to 33. Only figures in one row
+compare. Two copies of one variant differed by up to 6 %, so smaller gains are uncertain.
+
+| Change | Without, % of a core | With | Kept |
+|---|---|---|---|
+| One read interval of 16 ms for datagrams and timers | 2.05 | 1.57 | |
+| The same at 25, 34 and 50 ms | 2.05 | 1.43, 1.33, 1.27 | At 20 ms |
+| Padding after block 0 (the loop's thread) | 1.75, 1.66 | 1.61, 1.51 | Yes |
+| Vector base64, and no blocking thread without a quota (the service threads) | 0.19, 0.19 | 0.13, 0.13 | Yes |
+| Commands wait for the next read | 1.23, 1.30 | 1.24, 1.19 | Yes |
+| Fat LTO and one codegen unit | 1.60, 1.69 | 1.55, 1.59 | Yes; the build takes 150 s instead of 45 |
+| The same with `opt-level = "s"` | 1.60, 1.69 | 1.78, 1.77 | No |
+| The heap on huge pages | 1.28, 1.31 | 1.31 | No |
+| mimalloc, preloaded | 1.28, 1.31; in a swarm 1.57 | 1.24; 1.55 | No: 2 MiB more |
+
+The loop's time fitted 0.66 % plus 97 µs for each wake-up. The rest of the profile is flat, because all code is cold at
+each wake-up: kernel 41 %, protocol 20 %, `malloc` 6 %, cipher 5 %, signatures 5 %, hashes 3 %, and no function above 4 %.
+
+Block 0 was up to 12 bytes shorter than the next, which ended a batch, so each segment took two `sendmsg` calls. The padding
+adds at most 0.16 % to the bytes. In the simulator it changed the efficiency by −0.0010 ± 0.0008, on 14 audiences.
+
+### What a longer sleep costs
+Simulator, paired differences in `quality_efficiency` against the old policy: reads every 16 ms, and timers 4 ms apart.
+
+| Read interval, ms | Least time to a wake-up for the pacer, ms | Generated audiences 301 to 316, 400 viewers | First 50 s of audience 50001, 1,000 viewers, 9 to 16 seeds |
+|---|---|---|---|
+| 16 | 4 | +0.001 ± 0.001 | −0.001 |
+| 16 | 16 | −0.011 ± 0.004 | −0.001 |
+| **20** | **4** | −0.001 ± 0.001 | |
+| 20 | 10 | −0.002 ± 0.001 | |
+| 25 | 4 | −0.002 ± 0.001 | −0.002 |
+| 34 | 4 | | −0.004 |
+| 34 | 16 | −0.014 ± 0.004 | −0.005 |
+| 50 | 4 | | −0.008 |
+
+In the four collapse scenarios and those audiences, 34 ms had six violators of promise 3 in 24 runs, and 16 ms none. So the pacer and
+the periodic tick keep their own wake-ups, and the interval stays at 20 ms. Reaching 0.7 % needs about 50 ms (computed), which is
+not worth 0.008 of quality.
+
+### Wrong guesses
+- A pacer that waits 16 ms looked free, in a swarm and on audience 50001. Other audiences lose 0.011 on average.
+- `malloc` had 10 % of a swarm's profile, but another allocator saved 2 %. It was probably only the first to touch cold memory.
+- Smaller code was expected to help cold caches, and was 8 % slower.
+- One simulation on huge pages took 17 s against 26. Two repeats reversed the order: it was the core, not the pages.
+- `perf record -p` on 24 processes doubled their CPU time, and put 12 % in the context switch. Sampling all cores shows 3 %.

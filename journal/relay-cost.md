@@ -72,3 +72,30 @@ Simulator, `evaluate --viewers 300`, mean `quality_efficiency`. The standard err
 | The bound on the backlog | 101–110 | 0.9564 | 0.9564 |
 | [Debt per neighbour](neighbour-limits.md) | 201–210 | 0.9519 | 0.9512 |
 | The last three, paced declines and recent offers together | 201–210 | 0.9519 | 0.9518 |
+
+## The rise at 10,000 is the cache
+
+One origin's bid still takes three to five times as long at 10,000 children as at 100. Two controls show that no algorithm causes it.
+
+| Children of each origin | 100 | 1,000 | 10,000 |
+|---|---|---|---|
+| New bid with 10,000 children in all (`--equal-memory`), µs, three runs | 6.3, 6.7, 8.6 | 5.9, 6.7, 6.8 | 5.9, 6.0, 6.3 |
+| One origin, million instructions per child over 30 s | 2.2 | 1.8 | 1.8 |
+| One origin, misses per child in a simulated cache of 1 MiB (`callgrind`) | 83 | 3,500 | 9,400 |
+
+A hundred origins with 100 children each are as slow as one with 10,000. Denser indexes were not tried: at 10,000 children all bids
+take 2 % of a core.
+
+## A viewer's scans
+
+A viewer has at most 1,024 sessions, and visited all of them to advertise, to list suppliers in each round, and to choose a probe's
+receiver. Advertisements now come from a deadline queue. Suppliers are the 128 neighbours that advertised last, with the parents,
+sources, standbys and the primary origin; every neighbour advertises each 1.2 s, so the set rotates. A probe chooses among 128 sessions.
+
+**This gains no measurable time.** With `relay_cost --viewer 1000`, the timers took 2.4, 3.1 and 3.8 µs per session and second before,
+and 3.1, 3.3 and 3.4 after, on a busy machine. The children's heartbeats dominate, and the benchmark's viewer runs few rounds. What it buys is
+a bound on each round. The efficiency changed by +0.0001 ± 0.0005 on 12 generated audiences of 400, and by +0.0006 ± 0.0006 in eight runs of
+1,000 and 2,000 viewers.
+
+Three scans remain, none of them in a relay's ordinary tick: the count of neighbours in a status, the start of a reachability test, and
+the closing of sessions at a viewer that keeps only the base layer.

@@ -57,6 +57,28 @@ of the bytes. It took about 130 kB of memory a peer, against 120 kB at 40,000. C
 1,000 viewers, and parent changes 17 a minute against 8. The smaller run had twice the origin uplink per viewer, because
 scaling stops at 10 Mbit/s an origin, so size and seed capacity were not separated.
 
+## Control bytes by audience size
+The first 50 s of generated audience 50001 in the simulator, at `332d1ff`, with `--no-origin-floor`, one run each. The origins have
+250 kbit/s per viewer as at 40,000 viewers, or 50 kbit/s as at 200,000. Bytes are per viewer and second.
+
+| Viewers | 1,000 | 4,000 | 16,000 | 1,000 | 4,000 | 16,000 |
+|---|---|---|---|---|---|---|
+| Origin kbit/s per viewer | 250 | 250 | 250 | 50 | 50 | 50 |
+| Headers of control packets | 2,712 | 2,771 | 2,796 | 2,366 | 2,342 | 2,242 |
+| Advertisements | 845 | 879 | 894 | 720 | 725 | 687 |
+| Handshakes | 409 | 455 | 477 | 400 | 416 | 396 |
+| Bids | 210 | 208 | 209 | 173 | 168 | 163 |
+| Reports | 170 | 164 | 161 | 142 | 136 | 131 |
+| Offers | 85 | 88 | 89 | 77 | 74 | 68 |
+| `control_share`, % | 1.07 | 1.12 | 1.16 | 1.21 | 1.25 | 1.27 |
+| Mean played kbit/s | 3,620 | 3,563 | 3,482 | 3,001 | 2,888 | 2,713 |
+| `quality_efficiency` | 0.938 | 0.936 | 0.933 | 0.816 | 0.797 | 0.764 |
+
+No kind of message grows with the audience in a way that could be removed. Handshakes grow most, by less at each step, as an offer
+names a current neighbour less often. At equal origin uplink per viewer, the share grows by 9 % and 5 % up to 16,000, and by about 15 % and
+8 % up to 200,000 (extrapolated). Between the first column and the last, it grows by 19 %, because less media flows and not more control.
+That probably explains much of the 40 % above. The low efficiency behind small origins, which falls with the size, was not examined.
+
 ## Endurance
 Two hours of `two-hours` on real processes, at commit `77c0eef`: 200 viewers at a time and 1,397 in all.
 

@@ -82,3 +82,35 @@ counter, so that loss on the real network shows too.
 - With eight reading threads, and about 9 cores taken by other jobs, the first 54 s scored 0.994 on 20 cores
   (1.06 % of a core per process), with no late chunk. Lateness at p99 was 32 ms, so the run still counts as
   host-limited. The load differed between these three runs, so they do not isolate each change.
+
+## Sending ahead
+
+The tick of 8 ms woke a peer 155 times a second, and also delayed its pacer, which a real node does not. The tick is now the node's
+read interval of 20 ms, and the node wakes for its pacer by itself. The emulated uplink's queue would still have needed a wake-up for
+each departure. At a constant rate no later packet changes a departure time, so each flush also sends the packets of the next tick.
+They count toward the queue's limit until they depart. A link with a trace or with cross traffic is not run ahead: its queue
+would look empty, and lose the rest of a delivery opportunity or its position before the other flow. Bundles no longer wait for more
+packets, which leaves the whole emulated delay to absorb real transit.
+
+Lateness now excludes the wait for the tick, and a host counts as the limit from 12 ms instead of 20.
+
+With 80 viewers of audience 50001, side by side on a busy machine, one run each. The new rows include the cheaper service thread.
+
+| Variant | % of a core per process | Wake-ups a second |
+|---|---|---|
+| Before, tick of 8 ms | 2.13 | 155 |
+| **Tick of 20 ms** | 1.63 | 98 |
+| 25 ms | 1.59 | 95 |
+| 34 ms | 1.49 | 86 |
+
+The first 45 s of `origin-load` on a 32-core virtual machine that ran nothing else, with all of
+[the second pass](cost-per-peer.md#second-pass-from-141-to-092-). The simulator gives 0.904 to 0.913.
+
+| Viewers | `quality_efficiency` at `332d1ff` | Now | CPU at p95, now | Wait for the hypervisor, core-seconds, before and now |
+|---|---|---|---|---|
+| 1,500 | 0.146 | 0.828 | 82 % | 796, 466 |
+| 2,000 | 0.137 | 0.907 | 76 % | 429, 5 |
+| 2,500 | 0.365 | 0.905 | 87 % | 1, 1 |
+| 3,500 | 0.083 | 0.18, 0.22, 0.24 | 96 % | 275, 138 to 247 |
+
+Only the runs with little waiting show the host's capacity. At 2,500 the lateness was 14 ms, just above the limit.
