@@ -134,13 +134,14 @@ Simulator, paired differences in `quality_efficiency` against the old policy: re
 | 34 | 16 | −0.014 ± 0.004 | −0.005 |
 | 50 | 4 | | −0.008 |
 
-In the four collapse scenarios and those audiences, 34 ms had six violators of promise 3 in 24 runs, and 16 ms none. So the pacer and
-the periodic tick keep their own wake-ups, and the interval stays at 20 ms. Reaching 0.7 % needs about 50 ms (computed), which is
-not worth 0.008 of quality.
+In the four collapse scenarios and those audiences, with the pacer at 16 ms, an interval of 34 ms had six violators of promise 3 in 24 runs,
+and one of 16 ms none. So the pacer and
+the periodic tick keep their own wake-ups, and the interval stays at 20 ms. Even 50 ms would give only about 0.75 % (computed), for
+0.008 of quality.
 
 ### Wrong guesses
 - A pacer that waits 16 ms looked free, in a swarm and on audience 50001. Other audiences lose 0.011 on average.
 - `malloc` had 10 % of a swarm's profile, but another allocator saved 2 %. It was probably only the first to touch cold memory.
 - Smaller code was expected to help cold caches, and was 8 % slower.
 - One simulation on huge pages took 17 s against 26. Two repeats reversed the order: it was the core, not the pages.
-- `perf record -p` on 24 processes doubled their CPU time, and put 12 % in the context switch. Sampling all cores shows 3 %.
+- `perf record -p` on 24 processes added about 60 % to their CPU time, and put 12 % in the context switch. Sampling all cores shows 3 %.

@@ -58,7 +58,7 @@ of the bytes. It took about 130 kB of memory a peer, against 120 kB at 40,000. C
 scaling stops at 10 Mbit/s an origin, so size and seed capacity were not separated.
 
 ## Control bytes by audience size
-The first 50 s of generated audience 50001 in the simulator, at `332d1ff`, with `--no-origin-floor`, one run each. The origins have
+The first 50 s of generated audience 50001 in the simulator, shortly after `332d1ff`, with `--no-origin-floor`, one run each. The origins have
 250 kbit/s per viewer as at 40,000 viewers, or 50 kbit/s as at 200,000. Bytes are per viewer and second.
 
 | Viewers | 1,000 | 4,000 | 16,000 | 1,000 | 4,000 | 16,000 |
