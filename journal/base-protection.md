@@ -72,6 +72,12 @@ The figures are from single runs during development, each after the changes abov
 | The lag after the stall started voluntary moves. | None for 3 s after a stall. | With the row above, 580 moves became 136. |
 | Children left a parent that had reattached and was catching up, or in the middle of a segment. | A stall notice holds until a block arrives; an arriving segment gets 400 ms more. | The longest gap with thin leaves fell from 1.86 s to between 1.40 and 1.63 s. |
 
+## Relays that a shortage left unserved
+In `base-shortage` at 400 viewers, a cable viewer with 5 Mbit/s of uplink waited 30 s for a base parent. Its bid counted a quarter of its
+spare slots, as if four stripes shared them, so it needed 14 slots to outbid a leaf that played. A viewer for which no uplink is left
+relays only the base layer, and now counts every slot. On eight simulated seeds, the viewers without a skip per slot rose from between
+0.78 and 1.01 to between 0.90 and 1.01. In the lowest runs, a large relay's debt also lowered its budget; that is not traced.
+
 ## Misses
 - **Thin downlinks skip.** On four of five seeds, the longest gap is 1.52 to 1.63 s, and on three, one to
   three thin viewers skip. A 400 kbit/s downlink has 50 kbit/s to spare, so a 1.3 s gap becomes a

@@ -123,7 +123,9 @@ impl StripeSelector {
         let is_forwarded = self.forwards.is_forwarded(stripe);
         let expected_subtree_size = match is_forwarded {
             true => value::predict_forwarded_subtree_size(subtree_size, context.spare, rate),
-            false => value::predict_subtree_size(subtree_size, context.spare, rate),
+            false => {
+                value::predict_subtree_size(subtree_size, context.spare, rate, context.is_refused)
+            }
         };
         let is_playing = subtree_size > 1 || (layers.is_playing(layer) && !context.is_refused);
         let commitment = match is_playing {

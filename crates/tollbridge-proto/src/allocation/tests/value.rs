@@ -4,7 +4,7 @@ use super::PLAYOUT_DELAY;
 use crate::allocation::value::*;
 use crate::stream::Layout;
 use crate::wire::Demand;
-use crate::{Duration, LAYER_COUNT};
+use crate::{Bitrate, Duration, LAYER_COUNT};
 
 fn compute_max_value(layer: usize) -> u16 {
     compute_value(layer, 2.0, f32::MAX)
@@ -19,6 +19,17 @@ fn seed_ranks_between_every_enhancement_child_and_every_base_child() {
         );
         assert!(compute_max_value(layer) + SEED_VALUE < compute_value(0, 0.0, 1.0));
     }
+}
+
+#[test]
+fn unserved_relay_outbids_a_playing_leaf_in_a_shortage() {
+    let rate = Bitrate::from_kbps(325);
+    let is_outbidding = |slot_count: u64, is_shortage| {
+        let subtree_size = predict_subtree_size(1, rate * slot_count, rate, is_shortage);
+        compute_value(0, 0.0, subtree_size) > compute_value(0, 1.0, 1.0) + PREEMPTION_MARGIN
+    };
+    assert!(is_outbidding(6, true));
+    assert!(!is_outbidding(6, false) && !is_outbidding(2, true));
 }
 
 #[test]
