@@ -5,10 +5,14 @@ use smallvec::SmallVec;
 use crate::allocation::Supplier;
 use crate::session::SessionId;
 use crate::token_bucket::TokenBucket;
+use crate::wire::Reachability;
 use crate::{Duration, Instant};
 
 /// The share of the queries that go to the primary origin, whose sample of the audience is widest.
 const ORIGIN_QUERY_SHARE: f32 = 0.25;
+/// The weight of an open neighbour's budget for an open viewer that lacks an enhancement. Only such
+/// a neighbour knows the relays behind symmetric NATs, whose uplink no other viewer can use.
+const OPEN_NEIGHBOUR_WEIGHT: f32 = 10.0;
 /// The queries that a viewer may send to origins at once, and the interval at which it regains one.
 /// An origin with 4,000 viewers therefore gets at most 2,700 queries a second over time.
 const ORIGIN_QUERY_BURST: usize = 12;
@@ -58,7 +62,7 @@ impl Discovery {
     pub fn poll_query(
         &mut self,
         now: Instant,
-        urgency: Urgency,
+        (urgency, prefers_open): (Urgency, bool),
         primary_origin: Option<SessionId>,
         suppliers: &[Supplier<'_>],
     ) -> Option<SessionId> {
@@ -76,7 +80,9 @@ impl Discovery {
         // The least of exponential variables picks each supplier in proportion to its weight.
         let viewers = suppliers.iter().filter(|supplier| Some(supplier.id) != primary_origin);
         let drawn = viewers.map(|supplier| {
-            let weight = (supplier.advertisement.budget_kbps as f32).clamp(1.0, 20_000.0);
+            let is_open = supplier.advertisement.reachability == Reachability::Open;
+            let weight = (supplier.advertisement.budget_kbps as f32).clamp(1.0, 20_000.0)
+                * if prefers_open && is_open { OPEN_NEIGHBOUR_WEIGHT } else { 1.0 };
             (-self.random.f32().ln() / weight, supplier.id)
         });
         let sampled = drawn.min_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, id)| id);

@@ -9,7 +9,7 @@ use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::{Contact, SessionId};
 use crate::stream::Layout;
-use crate::wire::{Advertisement, Query};
+use crate::wire::{Advertisement, Query, Reachability};
 use crate::{Duration, Instant};
 
 /// Offers in the answer to one query, at most.
@@ -59,7 +59,8 @@ impl Introducer {
     }
 
     /// Returns the viewers at which a bid of `asker` would cost least. If too few would accept a
-    /// base bid, it adds those whose spare uplink serves base requests soonest.
+    /// base bid, it adds those whose spare uplink serves base requests soonest. If none would
+    /// accept another bid, an open asker gets one open holder, whose own suppliers it can reach.
     pub fn select_offers(
         &mut self,
         context: &OfferContext<'_>,
@@ -80,10 +81,20 @@ impl Introducer {
         let get_request_cost = |supplier: &Supplier<'_>| {
             supplier.get_request_cost(&need, horizon).filter(|_| supplier.get_ask(&need).is_none())
         };
-        let cost_functions: [CostFunction<'_>; 2] = [&get_bid_cost, &get_request_cost];
-        let (count, mut offers) = (MAX_OFFER_COUNT.min(query.offer_count.into()), Offers::new());
-        for get_cost in &cost_functions[..if stripe == 0 { 2 } else { 1 }] {
-            if offers.len() == count {
+        let get_referral_cost = |supplier: &Supplier<'_>| {
+            let advertisement = supplier.advertisement;
+            advertisement.get_lag(stripe)?;
+            (advertisement.reachability == Reachability::Open).then_some(0.0)
+        };
+        let max_count = MAX_OFFER_COUNT.min(query.offer_count.into());
+        let referral_count = usize::from(query.reachability == Reachability::Open).min(max_count);
+        let fallback: (CostFunction<'_>, _) = match stripe {
+            0 => (&get_request_cost, max_count),
+            _ => (&get_referral_cost, referral_count),
+        };
+        let mut offers = Offers::new();
+        for (get_cost, count) in [(&get_bid_cost as CostFunction<'_>, max_count), fallback] {
+            if offers.len() >= count {
                 break;
             }
             let ranked = self.rank_sample(context, neighbours, asker, query, get_cost);

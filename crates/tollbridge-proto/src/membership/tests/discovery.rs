@@ -5,7 +5,7 @@ use crate::Instant;
 use crate::allocation::Supplier;
 use crate::membership::{Discovery, Urgency};
 use crate::session::SessionId;
-use crate::wire::Advertisement;
+use crate::wire::{Advertisement, Reachability};
 
 const ORIGIN: SessionId = SessionId::from_index(100);
 
@@ -15,14 +15,14 @@ fn create_discovery() -> Discovery {
 
 /// Polls every 50 ms for 200 s, and returns the receiver of each query.
 fn list_queries(
-    urgency: Urgency,
+    (urgency, prefers_open): (Urgency, bool),
     origin: Option<SessionId>,
     advertisements: &[Advertisement],
 ) -> Vec<SessionId> {
     let (mut discovery, suppliers) =
         (create_discovery(), Supplier::from_advertisements(advertisements));
     let poll_query = |now| {
-        let id = discovery.poll_query(now, urgency, origin, &suppliers)?;
+        let id = discovery.poll_query(now, (urgency, prefers_open), origin, &suppliers)?;
         discovery.record_query(now, id, urgency);
         Some(id)
     };
@@ -33,13 +33,13 @@ fn list_queries(
 fn urgency_raises_the_query_rate_up_to_a_bound() {
     let advertisements = [Advertisement::for_idle_uplink(0)];
     let [base, enhancement, none] = [Urgency::Base, Urgency::Enhancement, Urgency::None]
-        .map(|urgency| list_queries(urgency, Some(ORIGIN), &advertisements).len());
+        .map(|urgency| list_queries((urgency, false), Some(ORIGIN), &advertisements).len());
     assert!(0 < none && none < enhancement && none < base && base < 2_000);
 }
 
 #[test]
 fn viewer_without_neighbours_sends_its_origin_less_than_one_query_a_second() {
-    let query_count = list_queries(Urgency::Base, Some(ORIGIN), &[]).len();
+    let query_count = list_queries((Urgency::Base, false), Some(ORIGIN), &[]).len();
     assert!((100..150).contains(&query_count), "{query_count} queries in 200 s");
 }
 
@@ -47,10 +47,21 @@ fn viewer_without_neighbours_sends_its_origin_less_than_one_query_a_second() {
 fn queries_go_to_the_origin_and_mostly_to_large_relays() {
     let mut advertisements = vec![Advertisement::for_idle_uplink(0); 10];
     advertisements[1..].iter_mut().for_each(|advertisement| advertisement.budget_kbps = 500);
-    let queries = list_queries(Urgency::Base, Some(ORIGIN), &advertisements);
+    let queries = list_queries((Urgency::Base, false), Some(ORIGIN), &advertisements);
     let count_queries = |id| queries.iter().filter(|&&other| other == id).count();
     assert!((1..queries.len() / 2).contains(&count_queries(ORIGIN)));
     assert!(count_queries(SessionId::from_index(0)) > 5 * count_queries(SessionId::from_index(1)));
+}
+
+#[test]
+fn open_neighbours_get_most_queries_only_if_they_are_preferred() {
+    let mut advertisements = [0; 4].map(Advertisement::for_idle_uplink);
+    advertisements[0].reachability = Reachability::Open;
+    let [preferred_share, plain_share] = [true, false].map(|prefers_open| {
+        let queries = list_queries((Urgency::Enhancement, prefers_open), None, &advertisements);
+        queries.iter().filter(|id| id.get_index() == 0).count() as f32 / queries.len() as f32
+    });
+    assert!(preferred_share > 0.65 && plain_share < 0.35, "{preferred_share} and {plain_share}");
 }
 
 #[test]
@@ -67,7 +78,7 @@ proptest! {
     #[test]
     fn queries_go_to_known_neighbours_whatever_they_advertise(advertisements in vec(any::<Advertisement>(), 0..5), has_origin: bool) {
         let origin = has_origin.then_some(ORIGIN);
-        let queries = list_queries(Urgency::None, origin, &advertisements);
+        let queries = list_queries((Urgency::None, false), origin, &advertisements);
         prop_assert_eq!(queries.is_empty(), advertisements.is_empty() && !has_origin);
         prop_assert!(queries.iter().all(|&id| Some(id) == origin || id.get_index() < advertisements.len()));
     }

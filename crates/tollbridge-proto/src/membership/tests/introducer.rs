@@ -88,6 +88,20 @@ fn holder_without_room_for_a_grant_is_offered_last_and_for_the_base_layer_only()
 }
 
 #[test]
+fn open_asker_without_another_offer_is_referred_to_one_open_holder() {
+    let mut advertisements = [8_000; 5].map(Advertisement::for_idle_uplink);
+    advertisements[1] = Advertisement::default();
+    advertisements[..4].iter_mut().for_each(|other| other.reachability = Reachability::Open);
+    let mut fixture = Fixture::new(&advertisements);
+    for _ in 0..20 {
+        assert!(matches!(fixture.select_offers(1, Reachability::Open, 3)[..], [2 | 3]));
+    }
+    assert!(fixture.select_offers(1, Reachability::Cone, 3).is_empty());
+    advertisements[4].price = 0;
+    assert_eq!(Fixture::new(&advertisements).select_offers(1, Reachability::Open, 3), [4]);
+}
+
+#[test]
 fn recently_heard_viewer_precedes_a_cheaper_one_for_the_base_layer_only() {
     let mut fixture = Fixture::new(&[0, 0, 1_000].map(Advertisement::for_idle_uplink));
     fixture.now += Duration::from_secs(1);
@@ -98,7 +112,7 @@ fn recently_heard_viewer_precedes_a_cheaper_one_for_the_base_layer_only() {
 
 proptest! {
     #[test]
-    fn offers_are_reachable_and_affordable_whatever_is_advertised(
+    fn offers_are_reachable_and_affordable_or_a_referral_whatever_is_advertised(
         advertisements in vec(any::<Advertisement>(), 1..20),
         stripe in 0..2_usize,
         count in 0..8_u8,
@@ -112,8 +126,16 @@ proptest! {
                 && (supplier.get_ask(&need).is_some() || is_holder)
         };
         let offers = Fixture::new(&advertisements).select_offers(stripe, reachability, count);
-        prop_assert!(offers.iter().all(is_eligible));
-        let eligible_count = (0..advertisements.len()).filter(is_eligible).count();
-        prop_assert_eq!(offers.len(), eligible_count.min(count.min(4).into()));
+        let mut expected: Vec<_> = (0..advertisements.len()).filter(is_eligible).collect();
+        let mut max_count = count.min(4);
+        if expected.is_empty() && stripe > 0 && reachability == Reachability::Open {
+            expected.extend((1..advertisements.len()).filter(|&index| {
+                let holder = &advertisements[index];
+                holder.reachability == Reachability::Open && holder.get_lag(stripe).is_some()
+            }));
+            max_count = count.min(1);
+        }
+        prop_assert!(offers.iter().all(|index| expected.contains(index)));
+        prop_assert_eq!(offers.len(), expected.len().min(max_count.into()));
     }
 }

@@ -104,8 +104,11 @@ impl Membership {
             recent.retain(|other| !base.is_neighbour_suspect(other.silence));
             let get_price =
                 |id| relay.neighbours.get_advertisement(id).map_or(0, |other| other.price);
+            let prefers_open = self.get_reachability(now) == Reachability::Open
+                && subscriptions.get_unmet_need().is_some_and(|need| need.stripe > 0);
+            let state = (urgency, prefers_open);
             if let Some(id) =
-                self.discovery.poll_query(now, urgency, self.origins.get_primary(), &recent)
+                self.discovery.poll_query(now, state, self.origins.get_primary(), &recent)
                 && let Some(need) = subscriptions.select_query_need(get_price, random)
             {
                 self.send_query(endpoint, now, id, (need.get_demand(), need.subtree_size), urgency);
