@@ -11,6 +11,8 @@ const LEAF_WAIT_SHARE: f64 = 0.45;
 const BASE_WAIT_SHARE: f64 = 0.15;
 /// The share of the horizon after which a segment is requested, whatever its parent reports.
 const MAX_OVERDUE_SHARE: f64 = 0.7;
+/// The same for a hedged segment, which leaves time for a second holder.
+const MAX_HEDGED_OVERDUE_SHARE: f64 = 0.55;
 /// The share of the horizon by which most neighbours hold a segment. A leaf without a parent waits
 /// that long, so that its requests can use any idle uplink.
 const COMMON_AGE_SHARE: f64 = 0.35;
@@ -32,6 +34,8 @@ pub struct StripePlan {
     pub request_age: Duration,
     /// Whether suppliers other than the parent are asked.
     pub may_pull: bool,
+    /// Whether a late segment is worth duplicate requests, because higher layers depend on it.
+    pub is_hedged: bool,
 }
 
 impl StripePlan {
@@ -43,6 +47,7 @@ impl StripePlan {
         deadlines: &Deadlines,
         promised_lag: Option<Duration>,
         is_parent_stalled: bool,
+        is_hedged: bool,
     ) -> Duration {
         let lag = promised_lag.map_or(need.lag, |lag| need.lag.min(lag + MAX_EXCESS_LAG));
         let (wait_share, stall_share) = match need.stripe {
@@ -51,7 +56,8 @@ impl StripePlan {
         };
         let wait = (deadlines.get_horizon() - lag).scale_by(wait_share.max(BASE_WAIT_SHARE));
         let min_age = deadlines.scale_horizon(if is_parent_stalled { stall_share } else { 0.0 });
-        (lag + wait).max(min_age).min(deadlines.scale_horizon(MAX_OVERDUE_SHARE))
+        let max_share = if is_hedged { MAX_HEDGED_OVERDUE_SHARE } else { MAX_OVERDUE_SHARE };
+        (lag + wait).max(min_age).min(deadlines.scale_horizon(max_share))
     }
 
     /// Returns the age at which a segment of `need` that nobody pushes is requested.

@@ -262,6 +262,7 @@ impl OriginFeed {
                     push: None,
                     request_age,
                     may_pull: false,
+                    is_hedged: false,
                 }
             })
             .collect();

@@ -39,6 +39,7 @@ impl Viewer {
             push: None,
             request_age: Duration::ZERO,
             may_pull: true,
+            is_hedged: false,
         };
         Self {
             scheduler: DownloadScheduler::new(fastrand::Rng::with_seed(1)),
@@ -193,6 +194,34 @@ fn lost_block_is_repaired_by_its_source_unless_the_window_is_closed() {
     assert_eq!(viewer.poll_request(50), None);
     viewer.window_bytes = Some(0);
     assert_eq!(viewer.poll_request(0), Some((PARENT, 1 << 2)));
+}
+
+#[test]
+fn late_repair_of_a_hedged_segment_also_goes_to_another_holder_before_its_timeout() {
+    for (is_hedged, expected) in [(false, None), (true, Some((HOLDER, 1 << 2)))] {
+        let mut viewer = Viewer::with_parent();
+        viewer.plans[0].is_hedged = is_hedged;
+        viewer.now += PLAYOUT_DELAY - Duration::from_millis(450);
+        for index in (0..get_segment(0, 0).get_block_count()).filter(|&index| index != 2) {
+            viewer.receive_block(PARENT, index);
+        }
+        assert_eq!(viewer.poll_request(20), Some((PARENT, 1 << 2)));
+        assert_eq!(viewer.poll_request(120), None);
+        assert_eq!(viewer.poll_request(20), expected);
+    }
+}
+
+#[test]
+fn hedged_segment_of_a_late_parent_is_overdue_earlier() {
+    let deadlines = create_deadlines(Duration::ZERO);
+    let compute_ages = |lag_share| {
+        let need = Need { lag: deadlines.scale_horizon(lag_share), ..Need::for_leaf(1) };
+        [false, true].map(|is_hedged| {
+            StripePlan::compute_overdue_age(&need, &deadlines, None, false, is_hedged)
+        })
+    };
+    let ([punctual, hedged_punctual], [late, hedged_late]) = (compute_ages(0.1), compute_ages(0.5));
+    assert!(hedged_punctual == punctual && hedged_late < late);
 }
 
 #[test]

@@ -296,10 +296,20 @@ impl Reception {
         }
         let subscriptions = &self.subscriptions;
         let promised_lag = parent.and_then(|parent| parent.predict_lag(need));
-        let overdue_age =
-            StripePlan::compute_overdue_age(need, &context.deadlines, promised_lag, is_stalled);
+        let layer = context.layout.get_layer(stripe);
+        // Duplicates would add to a queue in the downlink.
+        let is_hedged = layer + 1 < subscriptions.layers.get_layer_count()
+            && !subscriptions.is_paused(stripe)
+            && !self.window.is_queued();
+        let overdue_age = StripePlan::compute_overdue_age(
+            need,
+            &context.deadlines,
+            promised_lag,
+            is_stalled,
+            is_hedged,
+        );
         let push_start = subscriptions.parents.get_push_start(stripe, parent.is_some());
-        let first_chunk = subscriptions.layers.get_first_chunk(context.layout.get_layer(stripe));
+        let first_chunk = subscriptions.layers.get_first_chunk(layer);
         subscriptions.get_received_stripes().contains(stripe).then(|| StripePlan {
             need: *need,
             // A stripe that is relayed and not played needs no chunk before its credit.
@@ -311,6 +321,7 @@ impl Reception {
                 true => Duration::ZERO,
                 false => StripePlan::compute_request_age(need, &context.deadlines),
             },
+            is_hedged,
             may_pull: self.mechanisms.pull,
         })
     }
