@@ -17,8 +17,6 @@ const IDLE_GAIN: f32 = 0.25;
 /// The idle uplink, in stripes, at which a viewer starts to pull its first stripe. It exceeds one,
 /// because other viewers see the same uplink. Each further stripe needs one more.
 const START_IDLE_STRIPE_COUNT: f32 = 2.0;
-/// The idle uplink, in stripes, below which a pulled stripe needs a parent again.
-const STOP_IDLE_STRIPE_COUNT: f32 = 0.4;
 
 /// The pulled stripes, and the idle uplink that supports them.
 #[derive(Debug, Default)]
@@ -33,8 +31,9 @@ impl PullSelector {
         self.pulled.contains(stripe)
     }
 
-    /// Samples the idle uplink for `need`, and starts or stops pulling it. `max_cost` is the cost
-    /// below which its working parent is worth leaving.
+    /// Samples the idle uplink for `need`, and may start to pull it. `max_cost` is the cost below
+    /// which its working parent is worth leaving. A falling sample ends no pull, since the viewer's
+    /// own requests lower it.
     pub fn update_stripe(
         &mut self,
         need: &Need,
@@ -47,9 +46,7 @@ impl PullSelector {
         let idle_count = &mut self.idle_stripe_counts[need.stripe];
         *idle_count += IDLE_GAIN * (sample - *idle_count);
         let cost = value::compute_delay_cost(horizon.scale_by(PULL_LAG_SHARE), horizon, 1.0);
-        if *idle_count < STOP_IDLE_STRIPE_COUNT {
-            self.pulled.remove(need.stripe);
-        } else if *idle_count >= START_IDLE_STRIPE_COUNT + self.pulled.len() as f32
+        if *idle_count >= START_IDLE_STRIPE_COUNT + self.pulled.len() as f32
             && need.stripe > 0
             && !need.is_relay()
             && max_cost.is_some_and(|max_cost| cost < max_cost)

@@ -17,10 +17,10 @@ fn settle_pull(
 }
 
 #[test]
-fn pull_needs_more_idle_uplink_to_start_than_to_continue() {
+fn pull_starts_on_several_idle_holders_and_outlasts_the_idle_uplink_that_it_takes() {
     let (mut selector, need) = (PullSelector::default(), Need::for_leaf(1));
     let states = [1, 3, 1, 0].map(|count| settle_pull(&mut selector, &need, count, 5_000.0));
-    assert_eq!(states, [false, true, true, false]);
+    assert_eq!(states, [false, true, true, true]);
 }
 
 #[test]
