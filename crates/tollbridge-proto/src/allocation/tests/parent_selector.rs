@@ -16,6 +16,7 @@ const EXPENSIVE: SessionId = SessionId::from_index(1);
 struct Viewer {
     selector: ParentSelector,
     advertisements: Vec<Advertisement>,
+    need: Need,
     now: Instant,
 }
 
@@ -24,6 +25,7 @@ impl Viewer {
         Self {
             selector: ParentSelector::new(fastrand::Rng::with_seed(1)),
             advertisements: [0, 3_000].map(Advertisement::for_idle_uplink).to_vec(),
+            need: Need::for_leaf(STRIPE),
             now: Instant::from_test_millis(0),
         }
     }
@@ -48,12 +50,8 @@ impl Viewer {
         let deadlines =
             Deadlines { stream_time: Duration::from_secs(60), playout_delay: PLAYOUT_DELAY };
         let mut suppliers = Supplier::from_advertisements(&self.advertisements);
-        let has_bid = self.selector.place_bid(
-            self.now,
-            &deadlines,
-            (&Need::for_leaf(STRIPE), 0),
-            &mut suppliers,
-        );
+        let has_bid =
+            self.selector.place_bid(self.now, &deadlines, (&self.need, 0), &mut suppliers);
         self.selector.get_bid_receiver(STRIPE).filter(|_| has_bid)
     }
 
@@ -80,6 +78,18 @@ fn only_the_receiver_of_the_one_pending_bid_can_grant() {
     );
     let renewal = viewer.selector.build_bid(CHEAP, &Need::for_leaf(STRIPE), false).unwrap();
     assert_eq!((renewal.max_price, renewal.first_chunk), (None, None));
+}
+
+#[test]
+fn relay_becomes_a_seed_only_when_it_lacks_a_working_parent() {
+    let mut viewer = Viewer::with_parent();
+    viewer.need.expected_subtree_size = 4.0;
+    viewer.now += Duration::from_secs(60);
+    viewer.advertisements[CHEAP.get_index()].price = 3_000;
+    viewer.advertisements[EXPENSIVE.get_index()].unseeded.insert(STRIPE);
+    assert_eq!(viewer.place_bid(), None);
+    viewer.selector.set_responsive(STRIPE, false);
+    assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
 }
 
 #[test]
