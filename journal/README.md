@@ -11,6 +11,8 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Handover without a gap](gapless-handover.md) | How do children leave a relay that exits, or an origin without its feed? |
 | [Idle uplink](idle-uplink.md) | How does a relay use its uplink before, or without, playing a layer? |
 | [Supplier history](supplier-history.md) | What does a late or failed parent cost, and how much may a subtree weigh? |
+| [Steady dips](steady-dips.md) | Why does a viewer fall two layers in a steady period, and what limits the worst audiences? |
+| [Needless moves](needless-moves.md) | Which parent changes gain nothing? |
 | [Viewer retries](viewer-retries.md) | What may a viewer without a picture cost the origins? |
 | [Partition recovery](partition-recovery.md) | How does a viewer find the base layer within 3 s of a partition? |
 | [Moves after a relay failure](moves-after-a-relay-failure.md) | Why do descendants change their parents when a relay above them fails? |
