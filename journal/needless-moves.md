@@ -39,3 +39,6 @@ The next rows are cumulative, on eight seeds of `scarce`.
 Without any price on indirect demand, the steady moves of audience 20 halved, and its quality fell from 0.891 to 0.858. Those
 moves carry free slots toward the relays that hold a scarce stripe, so audiences with idle uplink behind symmetric NATs still make
 two to five a minute.
+
+Both rules apply to enhancements only. On the base layer they saved few moves, since it is one stripe of 16, and they flipped single seeds of
+tests with little margin after a relay's failure.

@@ -133,7 +133,7 @@ fn base_layer_moves_only_to_a_similar_lag_soon_after_a_forced_move() {
         (0, 2, 420, (false, 5), true),
         (1, 2, 420, (true, 5), true),
     ] {
-        let Viewer { mut selector, mut advertisements, now } = Viewer::new();
+        let Viewer { mut selector, mut advertisements, now, .. } = Viewer::new();
         let need = Need { subtree_size, ..Need::for_leaf(stripe) };
         let place_bid = |selector: &mut ParentSelector, now, advertisements: &[Advertisement]| {
             let mut suppliers = Supplier::from_advertisements(advertisements);
