@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use fastrand::Rng;
-use tollbridge_netem::{Link as EmulatedLink, LinkSettings, falsify_report};
+use tollbridge_netem::scenario::DelayEpisode;
+use tollbridge_netem::{Link as EmulatedLink, LinkId, LinkSettings, falsify_report};
 use tollbridge_proto::link::{Link, LinkLoad, LinkPath, PacketKind, Priority, Report, Stamp};
 use tollbridge_proto::{Bitrate, CHUNK_DURATION, Duration, Instant};
 
@@ -90,6 +91,8 @@ pub struct Network {
     pub now: Instant,
     pub nodes: Vec<Node>,
     pub rng: Rng,
+    /// Extra delay in the core, each with its seed.
+    pub episodes: Vec<(DelayEpisode, u64)>,
     packets: Vec<Option<Packet>>,
     free_indexes: Vec<usize>,
     wakeups: BinaryHeap<Reverse<(Instant, usize)>>,
@@ -101,6 +104,7 @@ impl Network {
             now: Instant::ZERO,
             nodes: Vec::new(),
             rng: Rng::with_seed(seed),
+            episodes: Vec::new(),
             packets: Vec::new(),
             free_indexes: Vec::new(),
             wakeups: BinaryHeap::new(),
@@ -208,6 +212,10 @@ impl Network {
         }
         while let Some((exit_time, packet)) = self.nodes[index].uplink.poll_departed(now) {
             let receiver = self.packets[packet].as_ref().map_or(0, |packet| packet.receiver);
+            let [source, destination] = [index, receiver].map(|index| LinkId(index as u32));
+            let exit_time = self.episodes.iter().fold(exit_time, |time, (episode, seed)| {
+                episode.get_release_time(*seed, time, source, destination)
+            });
             let (inbound, arrival_time) =
                 (&mut self.nodes[receiver].inbound, exit_time + CORE_DELAY);
             inbound.insert(

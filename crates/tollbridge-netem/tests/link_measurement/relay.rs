@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use tollbridge_netem::Scenario;
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
 use crate::classes::{
@@ -29,6 +30,8 @@ pub struct RelayCase {
     pub has_congested_children: bool,
     /// The relay grants this multiple of its budget.
     pub grant_factor: f64,
+    /// The core has the episodes of `scenarios/delay-variation.toml`.
+    pub has_delay_episodes: bool,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +66,7 @@ impl RelayCase {
             child_fault: Fault::None,
             has_congested_children: false,
             grant_factor: 1.0,
+            has_delay_episodes: false,
         }
     }
 
@@ -76,6 +80,11 @@ impl RelayCase {
 
     fn run_seed(&self, seed: u64, result: &mut RelayResult) {
         let mut network = Network::new(seed);
+        if self.has_delay_episodes {
+            let text = include_str!("../../../../scenarios/delay-variation.toml");
+            let scenario = Scenario::parse_text(text).expect("the scenario is valid");
+            network.episodes = scenario.delay_episodes.into_iter().zip(seed << 8..).collect();
+        }
         let nominal = self.add_relay(&mut network);
         let mut changes = self
             .schedule

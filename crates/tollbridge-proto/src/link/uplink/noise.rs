@@ -1,0 +1,108 @@
+//! Separates a queue in the uplink from the delay that the rest of a path adds.
+//!
+//! That delay comes in episodes, on one path or on all, and is never negative. A queue in the uplink
+//! lasts, and delays every packet. The lower envelope of the reported delays is therefore the queue.
+
+use crate::{Duration, Instant};
+
+/// The lower envelope is the least excess of the last one to two such intervals.
+const ENVELOPE_INTERVAL: Duration = Duration::from_millis(100);
+/// The scale of the noise is this quantile of the excess above the envelope.
+const SCALE_QUANTILE: f32 = 0.85;
+/// One sample moves the scale by up to this share. It is small, so that the delay after a real drop
+/// of the rate does not make itself tolerated.
+const SCALE_GAIN: f32 = 0.04;
+/// A scale near zero moves as if it were this much larger.
+const SCALE_OFFSET_MS: f32 = 2.0;
+const MAX_SCALE_MS: f32 = 30.0;
+/// The jitter of access links reaches this scale. Each observation's own noise covers it.
+const JITTER_MS: f32 = 8.0;
+/// An excess of up to this multiple of the scale beyond `JITTER_MS` is a queue only as far as the
+/// envelope confirms it.
+const TOLERANCE_FACTOR: f32 = 4.0;
+
+/// The variation of the *excess*, which is a reported delay less its prediction.
+#[derive(Debug, Clone, Default)]
+pub struct DelayNoise {
+    /// The least excess of the current interval and of the one before.
+    minima_ms: [f32; 2],
+    interval_end: Instant,
+    scale_ms: f32,
+}
+
+impl DelayNoise {
+    /// Records the bounds on the excess of a packet that was sent at `time`.
+    ///
+    /// The scale is measured above the envelope, so that an error of the prediction, which the
+    /// envelope contains, does not make itself tolerated.
+    pub fn record_sample(&mut self, time: Instant, lower_ms: f32, upper_ms: f32) {
+        if time >= self.interval_end {
+            self.minima_ms = [upper_ms, self.minima_ms[0]];
+            self.interval_end = time + ENVELOPE_INTERVAL;
+        }
+        self.minima_ms[0] = self.minima_ms[0].min(upper_ms);
+        let is_above = lower_ms - self.get_envelope_ms() > self.scale_ms;
+        let step = SCALE_GAIN * (SCALE_QUANTILE - f32::from(!is_above));
+        self.scale_ms =
+            (self.scale_ms + step * (self.scale_ms + SCALE_OFFSET_MS)).clamp(0.0, MAX_SCALE_MS);
+    }
+
+    /// Returns the part of a positive `excess_ms` that noise can explain.
+    pub fn get_noise_ms(&self, excess_ms: f32) -> f32 {
+        let unconfirmed_ms = excess_ms - self.get_envelope_ms().max(0.0);
+        unconfirmed_ms.clamp(0.0, TOLERANCE_FACTOR * (self.scale_ms - JITTER_MS).max(0.0))
+    }
+
+    fn get_envelope_ms(&self) -> f32 {
+        self.minima_ms[0].min(self.minima_ms[1])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SAMPLE_INTERVAL_MS: u64 = 20;
+
+    /// Records one sample of `get_excess_ms` per `SAMPLE_INTERVAL_MS` within `range_ms`.
+    fn record_samples(
+        noise: &mut DelayNoise,
+        range_ms: std::ops::Range<u64>,
+        get_excess_ms: impl Fn(u64) -> f32,
+    ) {
+        for time_ms in range_ms.step_by(SAMPLE_INTERVAL_MS as usize) {
+            let excess_ms = get_excess_ms(time_ms);
+            noise.record_sample(Instant::from_micros(time_ms * 1_000), excess_ms, excess_ms);
+        }
+    }
+
+    /// Returns 0 to 40 ms in turn.
+    fn get_varying_excess_ms(time_ms: u64) -> f32 {
+        (time_ms / SAMPLE_INTERVAL_MS % 5 * 10) as f32
+    }
+
+    #[test]
+    fn constant_excess_makes_no_delay_tolerated() {
+        let mut noise = DelayNoise::default();
+        record_samples(&mut noise, 0..5_000, |_| 25.0);
+        assert_eq!(noise.get_noise_ms(25.0), 0.0);
+        assert_eq!(noise.get_noise_ms(80.0), 0.0);
+    }
+
+    #[test]
+    fn excess_on_a_noisy_path_is_noise_until_it_lasts() {
+        let mut noise = DelayNoise::default();
+        record_samples(&mut noise, 0..5_000, get_varying_excess_ms);
+        record_samples(&mut noise, 5_000..5_100, |_| 70.0);
+        assert_eq!(noise.get_noise_ms(70.0), 70.0);
+        record_samples(&mut noise, 5_100..5_220, |_| 70.0);
+        assert_eq!(noise.get_noise_ms(70.0), 0.0);
+    }
+
+    #[test]
+    fn excess_far_above_the_noise_counts_at_once() {
+        let mut noise = DelayNoise::default();
+        record_samples(&mut noise, 0..5_000, |time_ms| 10.0 * get_varying_excess_ms(time_ms));
+        assert_eq!(noise.get_noise_ms(500.0), TOLERANCE_FACTOR * (MAX_SCALE_MS - JITTER_MS));
+    }
+}
