@@ -5,7 +5,9 @@ use smallvec::SmallVec;
 use super::Reception;
 use crate::allocation::{Need, RelayState, SchedulingContext, Supplier};
 use crate::connection::{Endpoint, PeerKind};
-use crate::delivery::{BaseLayer, CreditInput, LinkState, StreamState, StripePlan};
+use crate::delivery::{
+    BaseLayer, CreditInput, LinkState, StreamState, StripePlan, count_resumable_layers,
+};
 use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
 use crate::session::SessionId;
@@ -201,6 +203,7 @@ impl Reception {
         let input = CreditInput {
             received_count,
             deliverable_count: deliverable_count.into_iter().chain(lower_count).min(),
+            resumable_count: count_resumable_layers(&layout, context.downlink_capacity),
             blocked_layer: blocked_stripe.map(|stripe| layout.get_layer(stripe)),
             is_queued: self.window.is_queued(),
             is_window_closed: self.window.is_closed(),
