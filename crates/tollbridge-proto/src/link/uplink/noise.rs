@@ -48,9 +48,13 @@ impl DelayNoise {
     }
 
     /// Returns the part of a positive `excess_ms` that noise can explain.
-    pub fn get_noise_ms(&self, excess_ms: f32) -> f32 {
+    ///
+    /// An error in the depth of the bucket also varies the excess, by up to `bucket_ms`, and only
+    /// that excess corrects it.
+    pub fn get_noise_ms(&self, excess_ms: f32, bucket_ms: f32) -> f32 {
         let unconfirmed_ms = excess_ms - self.get_envelope_ms().max(0.0);
-        unconfirmed_ms.clamp(0.0, TOLERANCE_FACTOR * (self.scale_ms - JITTER_MS).max(0.0))
+        unconfirmed_ms
+            .clamp(0.0, TOLERANCE_FACTOR * (self.scale_ms - JITTER_MS - bucket_ms).max(0.0))
     }
 
     fn get_envelope_ms(&self) -> f32 {
@@ -85,8 +89,8 @@ mod tests {
     fn constant_excess_makes_no_delay_tolerated() {
         let mut noise = DelayNoise::default();
         record_samples(&mut noise, 0..5_000, |_| 25.0);
-        assert_eq!(noise.get_noise_ms(25.0), 0.0);
-        assert_eq!(noise.get_noise_ms(80.0), 0.0);
+        assert_eq!(noise.get_noise_ms(25.0, 0.0), 0.0);
+        assert_eq!(noise.get_noise_ms(80.0, 0.0), 0.0);
     }
 
     #[test]
@@ -94,15 +98,22 @@ mod tests {
         let mut noise = DelayNoise::default();
         record_samples(&mut noise, 0..5_000, get_varying_excess_ms);
         record_samples(&mut noise, 5_000..5_100, |_| 70.0);
-        assert_eq!(noise.get_noise_ms(70.0), 70.0);
+        assert_eq!(noise.get_noise_ms(70.0, 0.0), 70.0);
         record_samples(&mut noise, 5_100..5_220, |_| 70.0);
-        assert_eq!(noise.get_noise_ms(70.0), 0.0);
+        assert_eq!(noise.get_noise_ms(70.0, 0.0), 0.0);
+    }
+
+    #[test]
+    fn variation_that_the_bucket_can_explain_is_no_noise() {
+        let mut noise = DelayNoise::default();
+        record_samples(&mut noise, 0..5_000, get_varying_excess_ms);
+        assert_eq!(noise.get_noise_ms(40.0, 40.0), 0.0);
     }
 
     #[test]
     fn excess_far_above_the_noise_counts_at_once() {
         let mut noise = DelayNoise::default();
         record_samples(&mut noise, 0..5_000, |time_ms| 10.0 * get_varying_excess_ms(time_ms));
-        assert_eq!(noise.get_noise_ms(500.0), TOLERANCE_FACTOR * (MAX_SCALE_MS - JITTER_MS));
+        assert_eq!(noise.get_noise_ms(500.0, 0.0), TOLERANCE_FACTOR * (MAX_SCALE_MS - JITTER_MS));
     }
 }
