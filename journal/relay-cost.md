@@ -95,7 +95,8 @@ sources, standbys and the primary origin; every neighbour advertises each 1.2 s,
 **This gains no measurable time.** With `relay_cost --viewer 1000`, the timers took 2.4, 3.1 and 3.8 µs per session and second before,
 and 3.1, 3.3 and 3.4 after, on a busy machine. The children's heartbeats dominate, and the benchmark's viewer runs few rounds. What it buys is
 a bound on each round. The efficiency changed by +0.0001 ± 0.0005 on 12 generated audiences of 400, and by +0.0006 ± 0.0006 in eight runs of
-1,000 and 2,000 viewers.
+1,000 and 2,000 viewers. At `8c08fee`, the fault test with 400 kbit/s downlinks failed on two of eight seeds with the bound, and on none
+without it. It fails through a leaf's slow join, on about one seed in six and in builds without the bound too, so that is probably chance.
 
 Three scans remain, none of them in a relay's ordinary tick: the count of neighbours in a status, the start of a reachability test, and
 the closing of sessions at a viewer that keeps only the base layer.
