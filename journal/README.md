@@ -8,6 +8,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Push and pull](push-pull.md) | How do prices, subscriptions and requests hold on audiences with NATs? Supersedes "Allocation", "Base protection" and "Failover". |
 | [Six prototypes](prototypes.md) | What does each fix for long paths, link collapse, cellular links and scarce uplink gain alone? Revises "Push and pull". |
 | [Full downlinks](full-downlinks.md) | How do the lower layers survive on a downlink that is just full? |
+| [Joining on a slow downlink](slow-join.md) | How does a viewer with 400 kbit/s start within 4 s and skip nothing? |
 | [Handover without a gap](gapless-handover.md) | How do children leave a relay that exits, or an origin without its feed? |
 | [Idle uplink](idle-uplink.md) | How does a relay use its uplink before, or without, playing a layer? |
 | [Supplier history](supplier-history.md) | What does a late or failed parent cost, and how much may a subtree weigh? |

@@ -26,7 +26,7 @@ Enabled again, without their looser twins, since [the fixes](moves-after-a-relay
 the layout change, both double faults, the partition, the shortage at 0.8, and the 1.5 s gap below a large relay.
 
 The three handovers within 0.5 s and the origin with many children that loses its feed [followed](gapless-handover.md).
-Still ignored in `faults`: the slow viewer's first picture within 4 s.
+So did the slow viewer's [first picture](slow-join.md) within 4 s.
 
 ## What eight seeds found
 

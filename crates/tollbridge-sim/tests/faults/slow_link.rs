@@ -47,9 +47,8 @@ fn join_audience(seed: u64) -> (AllLayersRun, Vec<LinkId>, Vec<LinkId>) {
     (run, slow, others)
 }
 
-/// Requires that each slow viewer's player gets its first picture within `max_delay_s` of that
-/// viewer's start, and at most `max_skip_count` skips after it.
-fn check_start(max_delay_s: f64, max_skip_count: usize) {
+#[test]
+fn slow_viewer_skips_nothing_after_its_first_picture() {
     check_seeds(&SEEDS, |seed, checks| {
         let (run, slow, _) = join_audience(seed);
         let logs: Vec<_> = slow.into_iter().map(|link| (link, run.get_log(link))).collect();
@@ -57,28 +56,13 @@ fn check_start(max_delay_s: f64, max_skip_count: usize) {
             let delay_s = log.first_picture_delay.map_or(f64::INFINITY, Duration::as_secs_f64);
             (format!("link {}", link.0), delay_s)
         });
-        let on_time_count =
-            delays_s.clone().filter(|(_, delay_s)| *delay_s < TARGET_DELAY_S).count();
-        let on_time_share = on_time_count as f64 / logs.len() as f64;
-        checks.check_value("share that meets the target delay", on_time_share, 0.5..);
-        checks.check_each("time to the first picture in s", delays_s, ..max_delay_s);
+        checks.check_each("time to the first picture in s", delays_s, ..TARGET_DELAY_S);
         let skip_counts = logs.iter().map(|(link, log)| {
             let skip_count = log.lines.iter().filter(|line| line.outcome.is_err()).count();
             (describe_skips(*link, log, &(0.0..END_S)), skip_count)
         });
-        checks.check_each("skips", skip_counts, ..=max_skip_count);
+        checks.check_each("skips", skip_counts, ..=0);
     });
-}
-
-#[test]
-#[ignore = "unmet gate: the first picture takes up to 8.2 s, and a few viewers then skip a chunk"]
-fn slow_viewer_skips_nothing_after_its_first_picture() {
-    check_start(TARGET_DELAY_S, 0);
-}
-
-#[test]
-fn most_slow_viewers_start_within_4_s_and_all_within_12_s() {
-    check_start(12.0, 5);
 }
 
 #[test]

@@ -100,6 +100,22 @@ impl Viewer {
     }
 }
 
+#[test]
+fn repair_waits_for_the_window_only_in_a_catch_up() {
+    for is_catching_up in [false, true] {
+        let mut viewer = Viewer::new(&[0]);
+        viewer.scheduler.set_link_state(LinkState { is_catching_up, ..LinkState::default() });
+        let (id, _) = viewer.poll_request(0).unwrap();
+        viewer.now += CHUNK_DURATION;
+        viewer.receive_block(id, 0);
+        assert_eq!(list_segments(&viewer.schedule_after(0)), [(1, 0)]);
+        viewer.window_bytes = Some(1);
+        assert_eq!(viewer.poll_request(140).is_some(), !is_catching_up);
+        viewer.receive_segment(1, 0);
+        assert_eq!(viewer.poll_request(0).is_some(), is_catching_up);
+    }
+}
+
 /// Returns the chunk and the stripe of each request.
 fn list_segments(schedule: &Schedule) -> Vec<(u32, u8)> {
     let get_key = |(_, message): &(SessionId, Message<'_>)| match message {

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 use crate::allocation::Subscriptions;
 use crate::connection::Endpoint;
 use crate::delivery::{
-    Availability, CreditController, DownlinkState, DownloadScheduler, ReceiveWindow, Recovery,
-    StreamState,
+    Availability, CatchUp, CreditController, DownlinkState, DownloadScheduler, ReceiveWindow,
+    Recovery, StreamState,
 };
 use crate::feed::EpochFilter;
 use crate::session::{PublicKey, SessionId};
@@ -24,6 +24,7 @@ pub struct Reception {
     pub subscriptions: Subscriptions,
     pub recovery: Recovery,
     pub window: ReceiveWindow,
+    catch_up: CatchUp,
     credit: CreditController,
     downloads: DownloadScheduler,
     epochs: EpochFilter,
@@ -48,6 +49,7 @@ impl Reception {
             subscriptions: Subscriptions::new(tag, random),
             recovery: Recovery::default(),
             window: ReceiveWindow::default(),
+            catch_up: CatchUp::default(),
             credit: CreditController::default(),
             downloads: DownloadScheduler::new(random.fork()),
             epochs: EpochFilter::default(),
@@ -69,6 +71,12 @@ impl Reception {
 
     pub fn poll_timeout(&self) -> Instant {
         self.schedule_at.min(self.downloads.poll_timeout())
+    }
+
+    /// Withdraws the base credit until the backlog has been requested.
+    pub fn start_catch_up(&mut self, now: Instant) {
+        self.credit = CreditController::default();
+        self.catch_up.start(now);
     }
 
     pub fn request_schedule(&mut self, now: Instant) {

@@ -191,14 +191,23 @@ impl Reception {
             .then(|| received_count - 1);
         let (answer_lag, base_rate) =
             (endpoint.get_answer_lag(now), get_stripe_wire_rate(&layout, 0));
+        // Once the base layer has stopped, its recovery needs several requests at a time.
+        let is_catching_up = self.catch_up.is_active() && !base.is_silent();
+        // A window of one byte admits one request at a time.
+        let compute_min_window_bytes = || match is_catching_up {
+            true => 1,
+            false => base.compute_window_bytes(base_rate, answer_lag, self.window.is_closed()),
+        };
         self.downloads.set_link_state(LinkState {
+            is_catching_up,
             answer_lag,
             min_base_window_bytes: (!self.subscriptions.is_pushed(0))
-                .then(|| base.compute_window_bytes(base_rate, answer_lag, self.window.is_closed())),
+                .then(compute_min_window_bytes),
             base_holder: select_base_holder(endpoint, now, base, &context.suppliers),
             end_stripe: lower_count.map(|count| layout.get_cumulative_stripe_count(count)),
         });
         let blocked_stripe = self.send_requests(endpoint, stream, context, &plans);
+        let blocked_stripe = self.catch_up.take_start().then_some(0).or(blocked_stripe);
         let deliverable_count = self.count_deliverable_layers(endpoint, stream, now);
         let input = CreditInput {
             received_count,
@@ -211,6 +220,7 @@ impl Reception {
             recovery: base.state,
         };
         let credit = self.credit.update_credit(now, input);
+        self.catch_up.record_credit(now, credit.has_base);
         tracing::debug!(
             base_age_ms = base.age.as_millis(),
             layer_count = received_count,

@@ -1,0 +1,45 @@
+# Joining on a slow downlink
+
+All figures are from the simulator. A run has about 15 viewers at 400 kbit/s, and fails if one of them waits 4 s for its
+first picture or skips after it.
+
+## Problem
+Every run failed. The first picture took up to 8.2 s.
+
+The limit is feasible. A keyframe is published within 1 s of any join and is due 3 s later, and the base layer takes about 340 of
+the 400 kbit/s. But a viewer learns its rate only 0.7 s after its first request, so it may be 1.3 s behind by then, and gains
+0.15 s per second. Its queue holds 12.5 kB, against segments of 8 kB and keyframes of 12 kB. The traces showed four causes:
+
+1. Partly lost segments of an abandoned backlog held the window for 1 s, while the link was idle.
+2. The window of a base layer without credit was never below 10 kB, and repairs did not count toward it. Every second segment lost
+   blocks, and their repairs were lost behind the next segments, up to five times.
+3. Credit was given while no holder could be asked. The parent then pushed the backlog in one burst.
+4. With one request at a time, a cheap holder with a slow uplink halved the rate.
+
+## Options
+Rows are cumulative unless they say otherwise. Seeds differ between rows, and differences below 5 points are noise.
+
+| Change | Failing runs |
+|---|---|
+| None | 12 of 12 |
+| Free the window of abandoned segments | 6 of 12 |
+| Start with the chunks after the join if no keyframe is recent, and keep a keyframe whose chunks are held | 19 of 48 |
+| Count repairs, with 6.5 kB of window and four chunks to start, **at every viewer and at any time** | 3 of 96 |
+| The same only on a slow downlink before its first credit, with the receive window in place of 6.5 kB | 6 of 96 |
+| That without counting repairs | 9 of 96 |
+| That with six chunks to start, as before | 16 of 96 |
+| The row of 6 with a holder's response time weighted eight times | 1 of 96 |
+| **Withdraw credit when the downlink turns out slow, and apply all this until the next credit** | 2 of 56 |
+
+The general rule was simpler, and failed 8 of 180 fault schedules with minimum links, against 2 of 200. It also delayed every first
+picture by 0.12 s. A window of 3 kB left the link idle, and 27 of 32 runs failed. Holding back new requests for a segment's third request gained nothing.
+
+I also tried to request segments in parts of four blocks. That trial is void: its condition was a window below 10 kB, which the minimum of
+cause 2 prevented. It remains the way to keep a keyframe from overflowing the queue by itself.
+
+The catch-up first had no time limit. Below a parent with a lag of 0.8 s it never ended, and `crash_keeps_promise_3_on_400_kbps_downlinks`
+failed on 7 of 15 seeds. It now ends after 6 s, and does not apply while the base layer is silent.
+
+## What remains
+A viewer that joins in the first 10 ms of a broadcast must play chunk 0, since the next keyframe is due 4 s after the start. It hears
+of the feed only at its next ping, 0.8 s in.
