@@ -9,8 +9,8 @@ use tollbridge_proto::session::{
     Sessions,
 };
 use tollbridge_proto::stream::{
-    ChunkHeader, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time,
-    join_layer,
+    ChunkHeader, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_at,
+    get_chunk_time, join_layer,
 };
 use tollbridge_proto::{
     Duration, Event, Instant, MAX_DATAGRAM_BYTES, Mechanisms, Peer, PeerConfig, Role,
@@ -107,8 +107,14 @@ impl Swarm {
     pub fn run_step(&mut self) -> Vec<(usize, Vec<u8>)> {
         self.now += STEP;
         self.foreign_destinations.clear();
-        if self.now - Instant::ZERO >= get_chunk_time(self.next_chunk)
-            && let Some(state) = self.nodes[PUBLISHER].peer.get_signing_state(self.now)
+        let publisher = &self.nodes[PUBLISHER].peer;
+        let stream_time = publisher.get_stream_time(self.now).unwrap_or_default();
+        // Most of an origin's sessions can move a timeline that has not settled.
+        if get_chunk_at(stream_time).abs_diff(self.next_chunk) > 3 {
+            self.next_chunk = get_chunk_at(stream_time);
+        }
+        if stream_time >= get_chunk_time(self.next_chunk)
+            && let Some(state) = publisher.get_signing_state(self.now)
             && let SigningPermission::Start(epoch) | SigningPermission::Continue(epoch) =
                 state.permission
         {
@@ -183,7 +189,11 @@ impl Swarm {
         let chunk = match event {
             Event::Played(played) => {
                 for layer in 0..played.layer_count {
-                    let expected = self.source.generate_payload(played.chunk, &self.layout, layer);
+                    let expected = self.source.generate_payload(
+                        played.get_signed_chunk(),
+                        &self.layout,
+                        layer,
+                    );
                     assert!(join_layer(&played.segments, layer) == expected, "wrong payload");
                 }
                 played.chunk
