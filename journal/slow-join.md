@@ -38,7 +38,7 @@ I also tried to request segments in parts of four blocks. That trial is void: it
 cause 2 prevented. It remains the way to keep a keyframe from overflowing the queue by itself.
 
 The catch-up first had no time limit. Below a parent with a lag of 0.8 s it never ended, and `crash_keeps_promise_3_on_400_kbps_downlinks`
-failed on 7 of 15 seeds. It now ends after 6 s, and does not apply while the base layer is silent.
+failed on 7 of 15 seeds. It now ends after 6 s, and does not apply while the base layer is silent. Taking its own queue for cross traffic, which restores credit, failed a third of the runs, so a catch-up ignores that.
 
 ## What remains
 A viewer that joins in the first 10 ms of a broadcast must play chunk 0, since the next keyframe is due 4 s after the start. It hears

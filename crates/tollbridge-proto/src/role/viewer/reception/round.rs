@@ -216,7 +216,7 @@ impl Reception {
             blocked_layer: blocked_stripe.map(|stripe| layout.get_layer(stripe)),
             is_queued: self.window.is_queued(),
             is_window_closed: self.window.is_closed(),
-            has_cross_traffic: self.window.has_cross_traffic(),
+            has_cross_traffic: self.window.has_cross_traffic() && !is_catching_up,
             recovery: base.state,
         };
         let credit = self.credit.update_credit(now, input);
