@@ -46,6 +46,8 @@ trace why; probably base children stay on the small origin, which the orphans ne
 | For 10 s after any grant | 3 of 48 | not run |
 | **For 10 s after a forced move, and in a handover** | 1 of 48, 0.52 s | 0 of 12 |
 
+On 66 new seeds with the final core, no exit or stop fails, and three lower upload limits do, with gaps of up to 0.56 s.
+
 The 10 s were not varied. Other voluntary moves can still form a loop or add to a lag, but no common event aligns them.
 Sending paths at once would shorten such loops, but lets a hostile parent make a subtree send packets.
 

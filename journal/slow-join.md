@@ -41,5 +41,8 @@ The catch-up first had no time limit. Below a parent with a lag of 0.8 s it neve
 failed on 7 of 15 seeds. It now ends after 6 s, and does not apply while the base layer is silent. Taking its own queue for cross traffic, which restores credit, failed a third of the runs, so a catch-up ignores that.
 
 ## What remains
+With the later changes to recovery, hedging and cross traffic, 12 of 66 new seeds fail: ten by one to three skips, and three by a first picture just
+after 4 s. I did not trace which change raised the share.
+
 A viewer that joins in the first 10 ms of a broadcast must play chunk 0, since the next keyframe is due 4 s after the start. It hears
 of the feed only at its next ping, 0.8 s in.
