@@ -61,13 +61,19 @@ fn only_the_base_layer_interrupts_a_burst() {
 
 #[test]
 fn of_all_cancellations_only_the_removal_of_its_receiver_ends_a_started_transfer() {
-    for (is_removed, expected) in [(false, &[1, 0][..]), (true, &[1])] {
+    let cases = [(false, &[1, 0][..]), (true, &[1])];
+    for (is_interrupted, (is_removed, expected)) in [false, true]
+        .into_iter()
+        .flat_map(|is_interrupted| cases.map(|case| (is_interrupted, case)))
+    {
         let mut scheduler = UploadScheduler::default();
         queue_push(&mut scheduler, 0, 0, 15);
         scheduler.pop_block();
         queue_push(&mut scheduler, 0, 1, 15);
         queue_push(&mut scheduler, 1, 0, 0);
-        scheduler.pop_block();
+        if is_interrupted {
+            scheduler.pop_block();
+        }
         match is_removed {
             true => scheduler.remove_receiver(SessionId::from_index(0)),
             false => scheduler.cancel_enhancements(SessionId::from_index(0)),

@@ -75,3 +75,20 @@ fn large_pictures_lose_no_frame_to_the_change_of_decoder() {
     decode_datagrams(&encode_feed(1, "-s 1920x1080 -bf 2 -f mpegts"), 1, None)
         .assert_complete(1, "1080p");
 }
+
+#[test]
+fn feed_that_alternates_between_interlaced_and_progressive_loses_no_picture() {
+    let parts = ["-vf setfield=tff -flags +ildct+ilme", ""].map(|options| {
+        encode_file(&format!(
+            "-f lavfi -i testsrc2=320x180:25 -frames 1 {options} -c:v libx264 -bf 0 -f h264"
+        ))
+    });
+    let file = NamedTempFile::new().unwrap();
+    fs::write(&file, parts.concat().repeat(25)).unwrap();
+    let feed = encode_file(&format!(
+        "-r 25 -f h264 -i {} -f lavfi -i sine=r=48000 -t 2 -c:v copy -bsf:v setts=ts=N*3600 \
+         -c:a aac -f mpegts",
+        file.path().display()
+    ));
+    decode_datagrams(&feed, 2, None).assert_complete(2, "alternating scan");
+}
