@@ -7,6 +7,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 |---|---|
 | [Push and pull](push-pull.md) | How do prices, subscriptions and requests hold on audiences with NATs? Supersedes "Allocation", "Base protection" and "Failover". |
 | [Six prototypes](prototypes.md) | What does each fix for long paths, link collapse, cellular links and scarce uplink gain alone? Revises "Push and pull". |
+| [Cross traffic](cross-traffic.md) | How does a viewer distinguish another flow's queue from its own? |
 | [Full downlinks](full-downlinks.md) | How do the lower layers survive on a downlink that is just full? |
 | [Joining on a slow downlink](slow-join.md) | How does a viewer with 400 kbit/s start within 4 s and skip nothing? |
 | [Handover without a gap](gapless-handover.md) | How do children leave a relay that exits, or an origin without its feed? |

@@ -41,3 +41,21 @@ The choice pays 0.008 of quality in this scenario for promise 4.
 - Yielding all layers above the late one was worse than yielding the top one.
 - Upgrading only to 0.90 of the estimate looked sufficient on one audience, where it took P4 from 7 to 0. In the prototype's
   scenario it left 11 of 13.
+
+## Later attempts on rare dips
+
+None was kept. The amplifiers have 150 viewers, four fifths of them on marginal downlinks with 1.2 % of loss in bursts, at a playout delay of 2 s or at 100 to 160 ms
+of delay. Each cell counts the viewers that dip two layers below their best, in those two. In the two traced dips, a lower layer's whole segment was
+lost, and its one late request met the queue of a paused top layer's requests.
+
+| Change | 8 seeds | 12 new seeds |
+|---|---|---|
+| None | 24 / 36 | 40 / 30 |
+| No second drop within 1.5 s | 30 / 43 | |
+| No backlog for a layer above 0.8 of the downlink | 18 / 14 | 32 / 57, against 36 / 53 on those seeds |
+| A lower layer is requested after half the wait | 15 / 22 | 23 / 21 |
+| The same, with trials every 60 s | | 23 / 18 |
+| The same, with the window bounded by the rate that pushes leave | | 11 / 15 |
+
+Hedged requests then took over the earlier request. On top of them, the bounded window gave 14 / 20 against at least 7 / 26, and three
+minimum-link failures in 60 schedules against none in 50.

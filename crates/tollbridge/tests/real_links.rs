@@ -33,7 +33,7 @@ fn real_links_keep_promises_1_and_2_and_most_of_the_quality() {
 }
 
 #[test]
-#[ignore = "the gate is not met: viewers with cross traffic or on cellular traces break promise 3"]
+#[ignore = "the gate is not met: cross traffic fills some buffers beyond the playout delay"]
 fn real_links_keep_the_gates() {
     assert_eq!(evaluate_audiences()["failed_run_count"], 0);
 }
