@@ -60,7 +60,15 @@ The next rows also hedge the base layer, and include the changes against [needle
 More duplicates caused dips of their own on narrow downlinks. A viewer hedges about two segments a minute in these runs, and
 0.2 in generated audiences.
 
-Counting only the top layer's own segments toward its drop had no clear effect: 9 dips against 5 in 11 runs.
+Three changes to the drop of the top layer had no clear effect, and were left out:
+
+| Change | Dips, against the control's | Note |
+|---|---|---|
+| Only the top layer's own segments count | 9 against 5, in 11 runs | |
+| A segment counts as lost at `0.9 H`, not `0.7 H` | 5 against 8, on marginal downlinks at 2 s | 0.004 more quality, and 0.4 more switches a minute |
+| A stripe with a working parent does not count | 8 against 8, likewise | |
+
+On new seeds at 400 viewers, hedging and the other changes took 11 runs at 2 s from 32 dips and 13 violators to 5 and 1. Another 19 had 2 and 1.
 
 ## Open viewers that find no supplier
 

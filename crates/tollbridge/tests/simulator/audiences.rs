@@ -93,9 +93,9 @@ fn assert_gates(arguments: &str, tolerance: Tolerance) {
     assert_no_failure(&evaluate_small_audience(arguments, tolerance).1);
 }
 
-/// Requires the gates of generated audiences, and the efficiencies in every run.
-fn check_generated_audiences(tolerance: Tolerance) {
-    let (report, mut failures) = evaluate_small_audience("", tolerance);
+#[test]
+fn generated_audiences_keep_the_gates_and_their_quality() {
+    let (report, mut failures) = evaluate_small_audience("", Tolerance::NONE);
     for (key, minimum) in [
         ("quality_efficiency", MIN_QUALITY_EFFICIENCY),
         ("steady_efficiency", MIN_STEADY_EFFICIENCY),
@@ -151,17 +151,6 @@ fn check_regressions(is_unmet: bool, tolerance: Tolerance) {
     let evaluate_files = || paths.par_iter().with_max_len(1).flat_map_iter(evaluate_file).collect();
     let failures: Vec<_> = pool.expect("threads can start").install(evaluate_files);
     assert_no_failure(&failures);
-}
-
-#[test]
-#[ignore = "unmet gate: promise 4, for a few viewers"]
-fn generated_audiences_keep_the_gates_and_their_quality() {
-    check_generated_audiences(Tolerance::NONE);
-}
-
-#[test]
-fn generated_audiences_keep_their_quality_with_few_violators() {
-    check_generated_audiences(Tolerance::PROMISE_4);
 }
 
 #[test]

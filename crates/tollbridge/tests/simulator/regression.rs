@@ -69,12 +69,10 @@ macro_rules! define_scenario_tests {
 define_scenario_tests! {
     matchday_keeps_its_metrics: "matchday", 0.98, 0.99;
     tight_keeps_its_metrics: "tight", 0.96, 0.98;
-    #[ignore = "unmet gate: 1.5 parent changes a minute in the steady period"]
+    #[ignore = "unmet gate: 0.8 to 1.6 parent changes a minute in the steady period"]
     scarce_keeps_its_metrics: "scarce", 0.88, 0.91;
     scarce_keeps_its_other_metrics: "scarce", 0.88, 0.91, except "steady_parent_changes_per_minute";
-    #[ignore = "unmet gate: 23 parent changes a minute"]
     herd_keeps_its_metrics: "herd", 0.88, 0.98;
-    herd_keeps_its_other_metrics: "herd", 0.88, 0.98, except "parent_changes_per_minute";
     flash_crowd_keeps_its_metrics: "flash-crowd", 0.98, 0.99;
     relay_loss_keeps_its_metrics: "relay-loss", 0.90, 0.92;
     partition_keeps_its_metrics: "partition", 0.96, 0.99;
