@@ -5,3 +5,4 @@ mod evaluate;
 mod regression;
 mod simulate;
 mod support;
+mod timing;
