@@ -47,6 +47,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Simulator](simulator.md) | How does a parallel simulation stay deterministic? |
 | [Simulated CPU](simulated-cpu.md) | How does a simulation, even a small one, predict an origin's overload? |
 | [Real links](real-links.md) | How are cellular links, deep buffers and cross traffic modelled, and what breaks on them? |
+| [Delay variation](delay-variation.md) | How are episodes of delay told from a queue, and what limits a cellular relay? |
 | [Evaluation](evaluation.md) | On which audiences is the protocol measured, and against which optimum? |
 | [Tests with margin](tests-with-margin.md) | How does a fault test get a verdict that an unrelated change does not flip? |
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |

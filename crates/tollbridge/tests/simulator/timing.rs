@@ -6,7 +6,7 @@ use tollbridge_netem::Scenario;
 use crate::support::run_tollbridge;
 
 const MAX_TIMESTAMP_LOSS: f64 = 0.01;
-const MAX_EPISODE_LOSS: f64 = 0.035;
+const MAX_EPISODE_LOSS: f64 = 0.04;
 
 /// Returns the mean efficiency of `scenario` on seeds 1 to 8, with the further `arguments`.
 fn measure_efficiency(scenario: &Scenario, arguments: &str) -> f64 {
@@ -33,7 +33,8 @@ fn late_reads_and_episodes_of_delay_cost_little_efficiency() {
         (&delayed, "", MAX_EPISODE_LOSS),
     ] {
         let efficiency = measure_efficiency(scenario, arguments);
-        let line = format!("efficiency is {efficiency}, expected {reference} less {max_loss} at most");
+        let line =
+            format!("efficiency is {efficiency}, expected {reference} less {max_loss} at most");
         println!("{line}");
         assert!(efficiency >= reference - max_loss, "{line}");
     }

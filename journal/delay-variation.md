@@ -1,0 +1,76 @@
+# Delay variation and fluctuating uplinks
+
+## Problem
+
+In [the full-size run](full-size-run.md), packets were late in episodes, at the sending and at the receiving host, without loss.
+Efficiency was 0.910 against the simulator's 0.966. `[[delay_episode]]` models that delay, and `scenarios/delay-variation.toml`
+has parameters near the measured quantiles. A cellular uplink also varies the delay, but there the capacity really changes.
+
+All figures are from the simulator at 200 viewers, unless stated. Eight seeds resolve about 0.005.
+
+## Episodes at the relay
+
+Audience 50001 with those episodes, first 70 s, eight seeds. Each row is one change.
+
+| Change | Efficiency | Uplink above the estimate |
+|---|---|---|
+| No episodes | 0.954 | 2.1 % |
+| No episodes, and 16 ms more on every path | 0.949 | 2.3 % |
+| Episodes, with the estimator as it was | 0.908 | 8.5 % |
+| A wider likelihood for late packets | 0.912 | 8.3 % |
+| Twice the gain for a change | 0.907 | 8.5 % |
+| Admission by the least estimate of 400 ms | 0.906 | 8.5 % |
+| A longer queue in the pacer | 0.913 | 7.7 % |
+| **Lower envelope of 100 to 200 ms** | 0.921 | 6.9 % |
+| The same of 600 ms | 0.910 | 5.9 % |
+| An envelope of 200 ms, and a sharper likelihood for early packets | 0.918 | 5.1 % |
+
+- **Wrong guess: the estimate only has to be higher.** Every variant that closed more of the gap overestimated at times, and lost as
+  much in real queues. Without the ceiling after a long queue, efficiency fell by a further 0.03.
+- **Wrong guess: delay in the core differs between children.** Half of it was at the sender's host, and delayed all alike.
+- **The first envelope cost 0.007 without episodes.** Its scale grew during a real drop, which then counted as noise. A lower gain, a
+  threshold of 8 ms and an allowance for the bucket leave about 0.003. Only fast links without a bucket gain from it.
+
+## Episodes at the receiver
+
+A delayed burst looks like a queue, so a viewer on 100 Mbit/s estimates 4 to 9 Mbit/s. One episode of 280 ms then paused its layers,
+their requests waited for the holders, and that wait kept them paused until they were dropped. With a fifth of the receivers in long episodes:
+
+| Change | Efficiency | Violators of promise 4 per run | Cost |
+|---|---|---|---|
+| None | 0.901 | 9.1 | |
+| Waiting requests never keep a pause | 0.922 | 1.0 | Twice the skips behind cellular downlinks, and twice the switches on marginal ones |
+| A larger window while no queue shows | 0.910 | 3.6 | 7.7 switches a minute on marginal downlinks, against 6.0 |
+| **They keep it only if the estimate is below 1.3 times the rate with the next layer** | 0.919 | 2.9 | None measured |
+
+On eight new seeds of the whole audience, today's core scores 0.953 with episodes and 0.977 without, with 2 violators and 5.7 steady parent
+changes a minute against 1.0. Before, it was 0.947 with 12 violators and 10.5 changes. That comparison includes other changes to the core.
+
+## Cellular uplinks: no gain
+
+Audience 7001 with `--real-links` and without cross traffic, first 70 s, up to four seeds. Its `4g` class has 42 % of the uplink.
+
+| Traces | Efficiency | Share of that class's uplink in use |
+|---|---|---|
+| None: each link at its mean | 0.93 | 0.55 |
+| Downlinks only | 0.86 | 0.36 |
+| Uplinks only | 0.80 | 0.25 |
+| Both | 0.78 | 0.20 |
+
+The estimate is about half of the capacity, since a relay sees every fade and only those peaks in which it has a backlog. Half of the budget is
+idle, mostly behind symmetric NATs. With uplink traces only and no symmetric NAT, where the estimate is the limit:
+
+| Change | Efficiency against none |
+|---|---|
+| A random walk in proportion to recent changes, and a shorter ceiling | −0.004 to +0.004 |
+| With it, admission at 0.6 to 1.0 of the mean estimate of 3 or 8 s | −0.012 to −0.020 |
+| With it, admission by the least estimate of 1.5 s | −0.011 |
+| With both traces, a pacer's queue as long as the noise | −0.07, and 16 times the skips |
+
+Each raises the used share by at most 0.05, and loses it again in late segments. None was kept. Not tried: serving only requests from such an uplink.
+Children already lose little: cable and fiber viewers skipped 1 of 135,000 chunks on eight audiences of 100.
+
+## A TCP upload beside a relay
+
+Real processes behind `tc tbf`. With queues of 200 to 250 ms, the upload keeps 95 to 98 % of its rate, and the relay sheds every child. With 40 ms it
+keeps 68 to 78 %: its queue is as long as the pacer's own, so the model explains it at any rate. A periodic pause would tell the two apart, and was not built.
