@@ -121,8 +121,12 @@ impl StripeSelector {
         let (layer, rate) = (layout.get_layer(stripe), get_stripe_wire_rate(layout, stripe));
         let subtree_size = context.relay.get_subtree_size(stripe);
         let is_forwarded = self.forwards.is_forwarded(stripe);
-        let expected_subtree_size =
-            value::predict_subtree_size(subtree_size, context.spare, rate, context.is_refused);
+        let expected_subtree_size = match is_forwarded {
+            true => value::predict_forwarded_subtree_size(subtree_size, context.spare, rate),
+            false => {
+                value::predict_subtree_size(subtree_size, context.spare, rate, context.is_refused)
+            }
+        };
         let is_playing = subtree_size > 1 || (layers.is_playing(layer) && !context.is_refused);
         let commitment = match is_playing {
             _ if is_forwarded => value::FORWARDING_COMMITMENT,
@@ -133,7 +137,7 @@ impl StripeSelector {
             false => {
                 let stripes = layout.get_stripes(layer);
                 let held = stripes.clone().filter(|&other| parents.get_parent(other).is_some());
-                held.count() as f32 / stripes.len() as f32
+                value::RESERVED_COMMITMENT * held.count() as f32 / stripes.len() as f32
             }
         };
         let value = value::compute_value(layer, commitment, expected_subtree_size);

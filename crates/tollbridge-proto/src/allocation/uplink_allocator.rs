@@ -93,10 +93,14 @@ impl UplinkAllocator {
         self.sum_rates(self.children.iter_credit_counts(chunk))
     }
 
-    /// Returns the rate that `id` holds without credit.
-    pub fn get_paused_rate(&self, id: SessionId) -> Bitrate {
-        let paused = self.iter_subscriptions(id).filter(|child| child.first_chunk.is_none());
-        paused.map(|child| self.get_rate(child.stripe.into())).sum()
+    /// Returns the rates that `id` holds with credit and without it.
+    pub fn get_held_rates(&self, id: SessionId) -> (Bitrate, Bitrate) {
+        let (mut pushed, mut paused) = (Bitrate::ZERO, Bitrate::ZERO);
+        for child in self.iter_subscriptions(id) {
+            let rate = if child.first_chunk.is_some() { &mut pushed } else { &mut paused };
+            *rate += self.get_rate(child.stripe.into());
+        }
+        (pushed, paused)
     }
 
     /// Returns the stripes that need a relay.

@@ -13,6 +13,8 @@ pub const ACKNOWLEDGEMENT_INTERVAL: Duration = CHUNK_DURATION;
 const MAX_FEEDBACK_AGE: Duration = Duration::from_micros(
     2 * ACKNOWLEDGEMENT_INTERVAL.as_micros() + Link::UPDATE_INTERVAL.as_micros(),
 );
+/// The relay's own downlink extends `MAX_FEEDBACK_AGE` by at most this.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
 /// A base subscription loses its credit after this much silence, which outlasts a lost renewal. A
 /// child whose address has changed cannot release it, and the pushes would fill a slow downlink.
 const MAX_BASE_SILENCE: Duration = Duration::from_millis(1_200);
@@ -21,16 +23,22 @@ const MAX_BASE_SILENCE: Duration = Duration::from_millis(1_200);
 #[derive(Debug, Default)]
 pub struct FeedbackMonitor {
     checks: SessionTimers,
+    queue_delay: Duration,
 }
 
 impl FeedbackMonitor {
+    /// Sets the delay that the relay's own downlink adds to acknowledgements.
+    pub fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
+    }
+
     /// Returns the stripes for which `receiver` is silent. Its downlink may have collapsed since
     /// its last packet, and then has room for the base layer only.
     pub fn get_silent_stripes(&self, now: Instant, receiver: &Connection) -> StripeSet {
         let all = StripeSet::from_count(StripeSet::CAPACITY);
         if receiver.get_silence(now) > MAX_BASE_SILENCE {
             all
-        } else if receiver.get_feedback_age(now) > MAX_FEEDBACK_AGE {
+        } else if receiver.get_feedback_age(now) > MAX_FEEDBACK_AGE + self.queue_delay {
             all - StripeSet::from_count(1)
         } else {
             StripeSet::EMPTY

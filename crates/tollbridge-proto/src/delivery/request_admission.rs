@@ -8,6 +8,8 @@ use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
 
 /// A neighbour's own debt is repaid with at least one part in this many of the budget.
 const BUDGET_SHARE_DIVISOR: u64 = 16;
+/// A subscription with credit repays repairs with one part in this many of its rate.
+const REPAIR_SHARE_DIVISOR: u64 = 4;
 /// Any neighbour may take the base layer at this multiple of its rate, so that it can catch up.
 const BASE_RATE_FACTOR: u64 = 2;
 
@@ -38,7 +40,8 @@ pub struct UplinkState {
 pub struct Requester {
     /// Whether it holds the stripe of the transfer.
     pub is_child: bool,
-
+    /// The rate of its subscriptions with credit.
+    pub pushed_rate: Bitrate,
     /// The rate of its subscriptions without credit, whose segments it requests.
     pub paused_rate: Bitrate,
 }
@@ -105,7 +108,7 @@ impl RequestAdmission {
             return true;
         }
         let share = uplink.base_rate.max(uplink.budget / BUDGET_SHARE_DIVISOR);
-        let rate = share + requester.paused_rate;
+        let rate = share + requester.paused_rate + requester.pushed_rate / REPAIR_SHARE_DIVISOR;
         let (debt, is_base) = (self.debts.get_mut(transfer.id), transfer.segment.get_stripe() == 0);
         let is_within_limit = |repaid_at: Instant| repaid_at - now < uplink.horizon;
         let is_overloaded = uplink.debt > value::get_repair_debt_limit(uplink.horizon);

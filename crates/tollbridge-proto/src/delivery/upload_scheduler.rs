@@ -13,6 +13,8 @@ use crate::{Bitrate, Duration, Instant};
 const STANDING_DURATION: Duration = Duration::from_millis(2_200);
 /// Each unit of value advances a transfer's deadline by this many milliseconds.
 const ADVANCE_MS_PER_VALUE: f64 = 0.2;
+/// The debt exceeds the backlog by at most this, since the capacity may be underestimated.
+const MAX_UNQUEUED_DEBT: Duration = Duration::from_millis(500);
 
 /// Blocks of one segment for one neighbour.
 #[derive(Debug, Clone)]
@@ -211,7 +213,11 @@ impl UploadScheduler {
         // A standing backlog shows that the pushes exceed their rates, or the capacity its estimate.
         let standing_bytes = minima.front().map_or(0, |(_, bytes)| *bytes);
         let paid_bytes = (capacity - pushed).get_transfer_bytes(elapsed);
-        self.debt_bytes = self.debt_bytes.saturating_sub(paid_bytes).max(standing_bytes);
+        self.debt_bytes = self
+            .debt_bytes
+            .saturating_sub(paid_bytes)
+            .min(self.waiting_bytes + capacity.get_transfer_bytes(MAX_UNQUEUED_DEBT))
+            .max(standing_bytes);
         self.capacity = capacity;
     }
 

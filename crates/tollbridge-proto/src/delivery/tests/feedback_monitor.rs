@@ -1,10 +1,10 @@
 use proptest::collection::btree_set;
 use proptest::prelude::*;
 
-use crate::Instant;
 use crate::connection::{ConnectionTable, PeerKind};
 use crate::delivery::FeedbackMonitor;
 use crate::session::SessionId;
+use crate::{Duration, Instant};
 
 const ID: SessionId = SessionId::from_index(2);
 const START: Instant = Instant::from_test_millis(0);
@@ -16,16 +16,18 @@ fn create_connections() -> ConnectionTable {
 }
 
 #[test]
-fn enhancements_are_silent_before_the_base_layer() {
-    let (monitor, connections) = (FeedbackMonitor::default(), create_connections());
-
-    let find_silence_ms = |stripe| {
-        (0..2_000).find(|&millis| {
-            let now = Instant::from_test_millis(millis);
-            monitor.get_silent_stripes(now, &connections[ID]).contains(stripe)
-        })
-    };
-    assert_eq!([0, 1].map(find_silence_ms), [Some(1_201), Some(501)]);
+fn enhancements_are_silent_before_the_base_layer_and_later_behind_a_queue() {
+    let (mut monitor, connections) = (FeedbackMonitor::default(), create_connections());
+    for (queue_delay, expected_ms) in [(Duration::ZERO, 501), (Duration::MAX, 801)] {
+        monitor.set_queue_delay(queue_delay);
+        let find_silence_ms = |stripe| {
+            (0..2_000).find(|&millis| {
+                let now = Instant::from_test_millis(millis);
+                monitor.get_silent_stripes(now, &connections[ID]).contains(stripe)
+            })
+        };
+        assert_eq!([0, 1].map(find_silence_ms), [Some(1_201), Some(expected_ms)]);
+    }
 }
 
 proptest! {

@@ -73,6 +73,7 @@ fn flood_gets_only_the_share_of_its_neighbour() {
     for (uplink, requester, expected_kbps) in [
         (FULL_UPLINK, Requester::default(), 325),
         (UplinkState { budget: rate * 32, ..FULL_UPLINK }, Requester::default(), 2_000),
+        (FULL_UPLINK, Requester { pushed_rate: rate, ..Requester::default() }, 575),
         (FULL_UPLINK, Requester { paused_rate: rate, ..Requester::default() }, 1_325),
     ] {
         let [mut requests, mut backfills] = [(); 2].map(|()| RequestAdmission::default());

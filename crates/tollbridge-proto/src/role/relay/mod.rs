@@ -48,6 +48,8 @@ pub struct Supply {
     pub subscribable: StripeSet,
     /// Whether the peer may send media at all.
     pub is_enabled: bool,
+    /// The delay that the peer's own downlink adds to its children's acknowledgements.
+    pub queue_delay: Duration,
 }
 
 /// The fields of the advertisement that the role sets.
@@ -193,7 +195,7 @@ impl Relay {
         random: &mut fastrand::Rng,
     ) {
         let Some(deadlines) = stream.get_deadlines(now) else { return };
-
+        self.feedback.set_queue_delay(supply.queue_delay);
         for id in self.feedback.take_due_receivers(now) {
             self.check_receiver(endpoint, now, id);
         }

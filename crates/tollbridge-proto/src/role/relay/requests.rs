@@ -85,8 +85,8 @@ impl Relay {
     }
 
     fn describe_requester(&self, id: SessionId, stripe: u8) -> Requester {
-        let paused_rate = self.allocator.get_paused_rate(id);
+        let (pushed_rate, paused_rate) = self.allocator.get_held_rates(id);
         let is_child = self.allocator.get_stripes(id).contains(stripe.into());
-        Requester { is_child, paused_rate }
+        Requester { is_child, pushed_rate, paused_rate }
     }
 }
