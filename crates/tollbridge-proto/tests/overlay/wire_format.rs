@@ -3,6 +3,9 @@
 use arbitrary::Unstructured;
 use proptest::collection::vec;
 use proptest::prelude::*;
+use tollbridge_proto::MAX_DATAGRAM_BYTES;
+use tollbridge_proto::link::Stamp;
+use tollbridge_proto::session::{OVERHEAD_BYTES, PublicKey};
 use tollbridge_proto::stream::{MAX_BLOCK_BYTES, TREE_PATH_BYTES};
 use tollbridge_proto::wire::{Bid, Block, Demand, Message, PeerTag, StripeSet, TreePath};
 
@@ -119,5 +122,20 @@ fn values_beyond_their_range_are_malformed() {
         [&[18], &huge_list[..]].concat(),
     ] {
         assert_eq!(Message::decode(&mut &bytes[..]), None, "{bytes:?}");
+    }
+}
+
+#[test]
+fn largest_blocks_fit_a_datagram() {
+    let tag = PeerTag::from(&PublicKey([0xff; 32]));
+    let full_path =
+        (0..TreePath::MAX_LENGTH).fold(TreePath::default(), |path, _| path.append_tag(tag));
+    for (path, body_bytes) in
+        [(full_path, MAX_BLOCK_BYTES - TREE_PATH_BYTES), (TreePath::default(), MAX_BLOCK_BYTES)]
+    {
+        let body = &[0; MAX_BLOCK_BYTES][..body_bytes];
+        let block = Block { stripe: 31, chunk: u32::MAX, index: 63, block_count: 64, path, body };
+        let size = OVERHEAD_BYTES + Stamp::BYTES + encode_message(&Message::Block(block)).len();
+        assert!(size <= MAX_DATAGRAM_BYTES, "{size}");
     }
 }

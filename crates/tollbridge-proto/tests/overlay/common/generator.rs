@@ -6,7 +6,7 @@ use arbitrary::{Result, Unstructured};
 use tollbridge_proto::Duration;
 use tollbridge_proto::audience::AudienceSummary;
 use tollbridge_proto::session::{Contact, PublicKey};
-use tollbridge_proto::stream::{Epoch, Timeline};
+use tollbridge_proto::stream::{Epoch, MAX_BLOCK_BYTES, TREE_PATH_BYTES, Timeline};
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
@@ -141,10 +141,10 @@ impl<'a> Generator<'a, '_> {
 
     /// A receiver checks the size of every block but the last, so full sizes are frequent.
     fn generate_body(&mut self) -> Result<&'a [u8]> {
-        static ZEROS: [u8; 1184] = [0; 1184];
+        static ZEROS: [u8; MAX_BLOCK_BYTES] = [0; _];
         Ok(match self.input.arbitrary::<u8>()? {
             0..64 => &ZEROS,
-            64..128 => &ZEROS[..1172],
+            64..128 => &ZEROS[..MAX_BLOCK_BYTES - TREE_PATH_BYTES],
             size => self.input.bytes(usize::from(size - 128).min(self.input.len()))?,
         })
     }
