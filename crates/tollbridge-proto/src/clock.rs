@@ -232,12 +232,6 @@ impl StreamClock {
         }
         self.bounds = Some(bounds);
     }
-
-    /// Returns the width of the interval that holds the true offset.
-    pub fn get_uncertainty(&self) -> Duration {
-        self.bounds
-            .map_or(Duration::MAX, |b| Duration::from_micros(b.max_micros.abs_diff(b.min_micros)))
-    }
 }
 
 /// Returns the difference between two readings, in either direction.

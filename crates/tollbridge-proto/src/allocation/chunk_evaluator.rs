@@ -2,14 +2,13 @@
 
 use std::ops::Range;
 
-use crate::parameters::Deadlines;
+use crate::parameters::{COMMON_AGE_SHARE, Deadlines};
 use crate::{Duration, Instant};
 
 /// The share of the horizon that is left of a chunk when its missing segments count as lost.
 const EVALUATION_SLACK_SHARE: f64 = 0.3;
-/// A new layer starts at a keyframe of at most this share of the horizon in age.
-const UPGRADE_AGE_SHARE: f64 = 0.35;
-/// Both shares after a pause: the backlog of a downlink that recovers may use more of the horizon.
+/// That share, and the age at which a new layer may start, after a pause:
+/// the backlog of a downlink that recovers may use more of the horizon.
 const PAUSED_EVALUATION_SLACK_SHARE: f64 = 0.1;
 const PAUSED_UPGRADE_AGE_SHARE: f64 = 0.5;
 /// The time after a pause for which `PAUSED_UPGRADE_AGE_SHARE` applies.
@@ -56,7 +55,7 @@ impl ChunkEvaluator {
     pub fn get_min_upgrade_chunk(&self, now: Instant, deadlines: &Deadlines) -> u32 {
         let share = match self.last_pause {
             Some((paused_at, _)) if now - paused_at < RECOVERY_DURATION => PAUSED_UPGRADE_AGE_SHARE,
-            _ => UPGRADE_AGE_SHARE,
+            _ => COMMON_AGE_SHARE,
         };
         deadlines.get_first_chunk_within(deadlines.scale_horizon(share))
     }

@@ -5,11 +5,10 @@
 
 use super::{Need, Supplier, value};
 use crate::Duration;
+use crate::parameters::COMMON_AGE_SHARE;
 use crate::stream::MAX_STRIPE_COUNT;
 use crate::wire::StripeSet;
 
-/// The share of the horizon by which a holder must have a segment to count toward the idle uplink.
-const HOLDER_AGE_SHARE: f64 = 0.35;
 /// The share of the horizon by which a pulled segment arrives.
 const PULL_LAG_SHARE: f64 = 0.45;
 /// The weight of one sample in the idle uplink.
@@ -41,7 +40,7 @@ impl PullSelector {
         horizon: Duration,
         max_cost: Option<f32>,
     ) {
-        let age = horizon.scale_by(HOLDER_AGE_SHARE);
+        let age = horizon.scale_by(COMMON_AGE_SHARE);
         let sample: f32 = suppliers.iter().map(|supplier| supplier.get_idle_share(need, age)).sum();
         let idle_count = &mut self.idle_stripe_counts[need.stripe];
         *idle_count += IDLE_GAIN * (sample - *idle_count);

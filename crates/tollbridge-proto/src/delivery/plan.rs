@@ -1,7 +1,7 @@
 //! When the segments of a stripe are expected, and when they are requested instead.
 
 use crate::allocation::Need;
-use crate::parameters::Deadlines;
+use crate::parameters::{COMMON_AGE_SHARE, Deadlines};
 use crate::session::SessionId;
 use crate::{CHUNK_DURATION, Duration};
 
@@ -13,9 +13,6 @@ const BASE_WAIT_SHARE: f64 = 0.15;
 const MAX_OVERDUE_SHARE: f64 = 0.7;
 /// The same for a hedged segment, which leaves time for a second holder.
 const MAX_HEDGED_OVERDUE_SHARE: f64 = 0.55;
-/// The share of the horizon by which most neighbours hold a segment. A leaf without a parent waits
-/// that long, so that its requests can use any idle uplink.
-const COMMON_AGE_SHARE: f64 = 0.35;
 
 /// A parent's segments may be this much later than its advertisement predicts, for the queue that
 /// a keyframe leaves in its uplink.

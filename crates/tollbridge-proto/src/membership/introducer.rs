@@ -6,7 +6,7 @@ use super::Neighbours;
 use crate::allocation::{Need, Supplier, value};
 use crate::connection::{ConnectionTable, PeerKind};
 use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
-use crate::parameters::get_stripe_wire_rate;
+use crate::parameters::{NEIGHBOUR_SAMPLE_COUNT, get_stripe_wire_rate};
 use crate::session::{Contact, SessionId};
 use crate::stream::Layout;
 use crate::wire::{Advertisement, Query, Reachability};
@@ -14,8 +14,6 @@ use crate::{Duration, Instant};
 
 /// Offers in the answer to one query, at most.
 const MAX_OFFER_COUNT: usize = 4;
-/// The neighbours that are considered for an offer, which bounds an origin's work per query.
-const SAMPLE_COUNT: usize = 96;
 /// The weight of an advertisement's uncertainty. An offer reaches many askers, and is used a round
 /// trip later.
 const UNCERTAINTY_WEIGHT: f32 = 2.5;
@@ -128,10 +126,10 @@ impl Introducer {
         asker: SessionId,
         query: &Query,
         get_cost: CostFunction<'_>,
-    ) -> SmallVec<[(f32, SessionId); SAMPLE_COUNT]> {
+    ) -> SmallVec<[(f32, SessionId); NEIGHBOUR_SAMPLE_COUNT]> {
         let silence_weight = if query.demand.stripe == 0 { BASE_SILENCE_COST_PER_MS } else { 0.0 };
-        let sample = context.connections.sample(&mut self.random, SAMPLE_COUNT);
-        let mut ranked: SmallVec<[_; SAMPLE_COUNT]> = sample
+        let sample = context.connections.sample(&mut self.random, NEIGHBOUR_SAMPLE_COUNT);
+        let mut ranked: SmallVec<[_; NEIGHBOUR_SAMPLE_COUNT]> = sample
             .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != asker)
             .filter_map(|connection| neighbours.get_supplier(context.now, connection))
             .filter(|supplier| supplier.advertisement.reachability.can_reach(query.reachability))

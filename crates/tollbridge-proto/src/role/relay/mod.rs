@@ -21,7 +21,7 @@ use crate::delivery::{
 use crate::link::LinkLoad;
 pub use crate::membership::HEARTBEAT_INTERVAL;
 use crate::membership::{Advertiser, Introducer, Neighbours};
-use crate::parameters::{Deadlines, get_stripe_wire_rate};
+use crate::parameters::{Deadlines, NEIGHBOUR_SAMPLE_COUNT, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::Segment;
 use crate::wire::{Demand, Message, Reachability, StripeSet, TreePath};
@@ -36,8 +36,6 @@ pub const PIGGYBACK_DELAY: Duration = Duration::from_millis(300);
 pub const ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(1_200);
 /// An origin advertises to each child this often.
 const ORIGIN_ADVERTISEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// The neighbours whose unmet demand one price update counts, at most.
-const DEMAND_SAMPLE_COUNT: usize = 96;
 
 /// What a role lets its relay supply.
 #[derive(Debug, Clone, Copy)]
@@ -345,7 +343,7 @@ impl Relay {
     ) {
         let (layout, subscribable) =
             (stream.get_layout(), self.advertiser.get_subscribable_stripes());
-        let unmet = (endpoint.get_connections().sample(random, DEMAND_SAMPLE_COUNT))
+        let unmet = (endpoint.get_connections().sample(random, NEIGHBOUR_SAMPLE_COUNT))
             .filter_map(|connection| self.neighbours.get_unmet_demand(now, connection))
             .map(|demand| {
                 let value = value::compute_offered_value(demand, &layout, subscribable);
