@@ -90,6 +90,18 @@ The first of those seeds then passed and the second did not; without this rule, 
 Sharing from a debt of `0.08 H` delayed the first picture by about 0.1 s. A lower debt limit for the base layer gave more gaps, and
 up to twenty times the skips.
 
+## Confirmation on new seeds
+
+At `db934f6`:
+
+| Workload | Result |
+|---|---|
+| `search --minimum-links`, 560 schedules from 2000 | 17 fail, or 3 %. The first measurements above had 4 to 7 %, on other seeds. Of the 18 gaps above 3 s, 14 are of fibre viewers. |
+| `search`, 2,680 schedules from 2000 | 2 fail. In 3910, enhancements kept arriving for 1.4 s after a downlink collapsed. In 2463, no origin runs on the viewer's side of a partition, yet it counts as eligible. |
+| `partition-stale-offers`, 15 runs | Gaps: 10, 3, 0 |
+| `correlated-uplink-drop`, 7 runs | Gaps: 9, 2, 0, against 92, 17, 0 in 12 runs before |
+| The four collapse and double-fault scenarios, 7 runs of 400 | Gaps: 120, 9, 0 |
+
 ## What remains
 
 **Minimum links.** None of this lowered the failures of 320 schedules measurably: 12 before, and 10 to 11 after. Most
@@ -108,4 +120,4 @@ signs of life. That adds 0.4 s. A backoff on all packets to an unanswering neigh
 them, are the untried next steps.
 
 **40,000 viewers.** Before these changes, a partition of 38 % with two origins had one gap above 2.2 s, and a partition of 6 % had
-two, one of 3.35 s, which I did not trace.
+two, one of 3.35 s. With the changes up to the suspended base credit, the latter had six, the longest 2.97 s. I traced none of them.
