@@ -74,3 +74,17 @@ Children already lose little: cable and fiber viewers skipped 1 of 135,000 chunk
 
 Real processes behind `tc tbf`. With queues of 200 to 250 ms, the upload keeps 95 to 98 % of its rate, and the relay sheds every child. With 40 ms it
 keeps 68 to 78 %: its queue is as long as the pacer's own, so the model explains it at any rate. A periodic pause would tell the two apart, and was not built.
+
+## Recorded LTE traces
+
+One real viewer, as a share of the rate that fits, from seconds 0, 30 and 100 of each trace.
+
+| Trace | 8 relays | At `e71ec7e` | Origin only | At `e71ec7e` |
+|---|---|---|---|---|
+| att-lte-driving-2016 | 0.81, 0.79, 0.83 | 0.51, 0.53, 0.49 | 0.79, 0.87, 0.73 | 0.41, 0.48, 0.44 |
+| verizon-lte-short | 1.01, 1.00, 0.98 | 0.73, 0.60, 0.73 | 1.00, 0.96, 1.01 | 0.69, 0.67, 0.73 |
+| verizon-lte-driving-600s | 1.01, 0.95, 1.00 | 0.78, 0.72, 0.88 | 1.04, 0.99, 1.02 | 0.45, 0.63, 0.83 |
+| tmobile-lte-driving | 1.01, 1.01, 1.01 | 0.97, 0.99, 0.99 | 1.01, 1.01, 1.01 | 0.48, 0.60, 0.84 |
+
+The first trace has 10 to 13 avoidable skips in two minutes, and the others at most 3. Without `ff6c3a0`, which suspends the base layer of a
+child that is silent for 1.2 s, it has 0 to 3 and plays 0.84 to 0.86.
