@@ -19,6 +19,8 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Partition recovery](partition-recovery.md) | How does a viewer find the base layer within 3 s of a partition? |
 | [Moves after a relay failure](moves-after-a-relay-failure.md) | Why do descendants change their parents when a relay above them fails? |
 | [The viewer's components](viewer-components.md) | How is the viewer's policy separated from its role? |
+| [The transport boundary](transport-boundary.md) | What does the core ask of a transport, and what do smaller blocks cost? |
+| [Rule ablation](rule-ablation.md) | What does each of fifty rules gain, and how large is the core? |
 | [Allocation](allocation.md) | How do bids, prices and damping divide scarce uplink? |
 | [Layer rates](layer-rates.md) | How does the publisher choose the three middle rates? |
 | [Real video in scenarios](recorded-chunk-sizes.md) | What do real chunk sizes and rate adaptation cost or gain? Revises "Layer rates". |
