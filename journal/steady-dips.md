@@ -70,6 +70,21 @@ Three changes to the drop of the top layer had no clear effect, and were left ou
 
 On new seeds at 400 viewers, hedging and the other changes took 11 runs at 2 s from 32 dips and 13 violators to 5 and 1. Another 19 had 2 and 1.
 
+## Overestimated uplinks
+
+A missing queue raised only the rate, and did so again for each report that was already on its way. A bucket of 60 kB was therefore
+learned as 8 to 20 kB, and the estimate oscillated for ever.
+
+| One relay, 140 ms from the core, 12 seeds | Estimates within 15 % | Sheddings a minute |
+|---|---|---|
+| None | 0.61 | 12.7 |
+| Only probes after the last rise count | 0.57 | 13.8 |
+| **That, and the depth is reopened by 40 ms of the rate, at most 14 kB** | 0.87 | 3.3 |
+| Without the limit of 14 kB | 0.83 | 3.4, and a fibre relay's first estimate takes 4 s, not 1.5 |
+
+Static audiences 126 and 139 with distant viewers went from 45 violators to none, and from 0.906 to 0.946. Nine ordinary audiences of
+400 changed by less than 0.001, and eight of 200 by −0.005.
+
 ## Open viewers that find no supplier
 
 Only open viewers can use the uplink behind symmetric NATs, and only open peers and origins know those relays. A traced

@@ -110,11 +110,12 @@ impl SendLog {
         (is_overestimate && observed.count() < MAX_LONE_COUNT).then_some(index)
     }
 
-    /// Returns whether the unconsumed observations show no queue, although several should. A large
-    /// shortfall counts twice.
-    pub fn lacks_predicted_queue(&self) -> bool {
+    /// Returns whether the unconsumed observations from `start_time` on show no queue, although
+    /// several should. A large shortfall counts twice.
+    pub fn lacks_predicted_queue(&self, start_time: Instant) -> bool {
         let (mut present_count, mut missing_count) = (0, 0);
-        for probe in self.entries.iter().filter_map(|entry| entry.probe) {
+        let recent = self.entries.iter().filter(|entry| entry.time >= start_time);
+        for probe in recent.filter_map(|entry| entry.probe) {
             let Some(observation) =
                 probe.observation.filter(|observation| !observation.is_consumed)
             else {
