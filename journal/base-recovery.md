@@ -90,6 +90,13 @@ The first of those seeds then passed and the second did not; without this rule, 
 Sharing from a debt of `0.08 H` delayed the first picture by about 0.1 s. A lower debt limit for the base layer gave more gaps, and
 up to twenty times the skips.
 
+## The chunk before a new subscription
+
+Behind a small origin, 3 of 25 seeds skipped one chunk, for up to 1,286 viewers: the last one that the orphans had to request
+before their new pushes began. Its answer waited behind the leaves' answers for older chunks. Without the shared debt or the
+whole budget, 2 of 16 and 3 of 20 seeds failed likewise, and a higher debt limit for large relays changed nothing. Answers for a
+subtree of 16 or more now get `RELAYED_BASE_VALUE` as the pushes do. None of the 25 seeds fails then, nor with a threshold of 4.
+
 ## Confirmation on new seeds
 
 At `db934f6`:

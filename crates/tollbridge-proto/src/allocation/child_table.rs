@@ -11,10 +11,6 @@ use crate::session::SessionId;
 use crate::stream::MAX_STRIPE_COUNT;
 use crate::wire::StripeSet;
 
-/// The value that a base push to a child with descendants adds in the upload queue. It precedes the
-/// answers for chunks up to 2.5 s older, since a late push makes those descendants request too.
-const RELAYED_BASE_VALUE: u16 = 12_500;
-
 /// One granted subscription.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Child {
@@ -41,7 +37,11 @@ impl Child {
     /// Returns the value of the child's pushes in the upload queue.
     pub fn get_push_value(&self) -> u16 {
         let is_relayed_base = self.stripe == 0 && self.subtree_size > 1;
-        self.value.saturating_add(if is_relayed_base { RELAYED_BASE_VALUE } else { 0 })
+        self.value.saturating_add(if is_relayed_base {
+            super::value::RELAYED_BASE_VALUE
+        } else {
+            0
+        })
     }
 
     fn get_credit(&self) -> Option<u32> {

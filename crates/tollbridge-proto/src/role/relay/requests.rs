@@ -35,7 +35,7 @@ impl Relay {
             let (uplink, requester) =
                 (self.describe_uplink(stream), self.describe_requester(id, stripe));
             if self.admission.admit_request(now, &uplink, &requester, &transfer, value) {
-                self.uploads.push_extra_transfer(transfer, value);
+                self.uploads.push_extra_transfer(transfer, value::compute_answer_value(value));
                 return self.feedback.watch_receiver(now, connection);
             }
         }
@@ -69,7 +69,7 @@ impl Relay {
             let (transfer, uplink) =
                 (Transfer::for_push(id, segment), self.describe_uplink(stream));
             if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {
-                self.uploads.push_extra_transfer(transfer, value);
+                self.uploads.push_extra_transfer(transfer, value::compute_answer_value(value));
             }
         }
     }
