@@ -34,7 +34,7 @@ pub struct Channels {
     pub max_rate: Option<Bitrate>,
     /// Bytes that every buffer reports beyond its datagrams.
     pub stuck_bytes: usize,
-    /// The most datagrams of one size that have waited for a connection to a viewer to open.
+    /// The most datagrams that have waited for a connection to a viewer to open.
     pub max_early_count: usize,
 }
 
@@ -51,9 +51,7 @@ impl Channels {
         let connection = self.connections.entry(destination).or_default();
         connection.buffer.push_back(datagram);
         if !is_origin && !connection.is_open {
-            let buffer = &connection.buffer;
-            let repeated = buffer.iter().filter(|other| other.len() == buffer[0].len());
-            self.max_early_count = self.max_early_count.max(repeated.count());
+            self.max_early_count = self.max_early_count.max(connection.buffer.len());
         }
         if is_new && is_origin {
             connection.send_at = Some(now + OPENING_DURATION);
