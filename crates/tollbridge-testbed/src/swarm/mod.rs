@@ -58,8 +58,8 @@ pub fn run_swarm(
 ) -> Result<SwarmOutcome, SwarmError> {
     let mut recording = Recording::new(&config)?;
     let end_time = config.scenario.get_end_time() + DELIVERY_GRACE;
+    let mut supervisor = Supervisor::start(config.clone())?;
     let watchdog = Watchdog::start(&config);
-    let mut supervisor = Supervisor::start(config)?;
     while supervisor.get_time() < end_time && !supervisor.is_interrupted() {
         for observation in supervisor.run_step()? {
             recording.record_observation(observation);

@@ -7,6 +7,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use rustix::mm::{MlockAllFlags, mlockall};
@@ -77,30 +78,37 @@ impl Watchdog {
     /// Starts the process and waits until it measures. The error says why it cannot.
     pub fn start(config: &SwarmConfig) -> Result<Self, String> {
         let (output, output_writer) = io::pipe().map_err(|error| error.to_string())?;
-        let child = Command::new(&config.peer_program)
+        let mut command = Command::new(&config.peer_program);
+        command
             .args(&config.watchdog_arguments)
             .arg(std::process::id().to_string())
             .stdin(Stdio::null())
             .stdout(output_writer)
-            .process_group(0)
-            .spawn()
-            .map_err(|error| error.to_string())?;
-        let mut watchdog = Self { child, reader: None };
-        let lines = BufReader::new(output).lines();
-        let mut messages = lines.map_while(|line| serde_json::from_str(&line.ok()?).ok());
-        match messages.next() {
-            Some(Message::Ready) => {}
-            Some(Message::Refused(cause)) => return Err(cause),
-            Some(Message::Stall(_)) | None => return Err("it ended before it was ready".into()),
-        }
-        let stalls = messages.filter_map(|message| match message {
-            Message::Stall(micros) => {
-                Some(Instant::from_micros(micros.start)..Instant::from_micros(micros.end))
-            }
-            Message::Ready | Message::Refused(_) => None,
+            .process_group(0);
+        let (start_sender, start_receiver) = mpsc::channel();
+        // The kernel kills the process when the thread that started it ends, so it never lacks a reader.
+        let reader = thread::spawn(move || {
+            let child = command.spawn();
+            drop(command);
+            let lines = BufReader::new(output).lines();
+            let mut messages = lines.map_while(|line| serde_json::from_str(&line.ok()?).ok());
+            _ = start_sender.send((child, messages.next()));
+            let stalls = messages.filter_map(|message| match message {
+                Message::Stall(micros) => {
+                    Some(Instant::from_micros(micros.start)..Instant::from_micros(micros.end))
+                }
+                Message::Ready | Message::Refused(_) => None,
+            });
+            stalls.collect()
         });
-        watchdog.reader = Some(thread::spawn(|| stalls.collect()));
-        Ok(watchdog)
+        let (child, message) = start_receiver.recv().map_err(|error| error.to_string())?;
+        let watchdog =
+            Self { child: child.map_err(|error| error.to_string())?, reader: Some(reader) };
+        match message {
+            Some(Message::Ready) => Ok(watchdog),
+            Some(Message::Refused(cause)) => Err(cause),
+            Some(Message::Stall(_)) | None => Err("it ended before it was ready".into()),
+        }
     }
 
     /// Ends the process, and returns the freezes on the host's clock.
