@@ -76,7 +76,11 @@ The figures are from single runs during development, each after the changes abov
 In `base-shortage` at 400 viewers, a cable viewer with 5 Mbit/s of uplink waited 30 s for a base parent. Its bid counted a quarter of its
 spare slots, as if four stripes shared them, so it needed 14 slots to outbid a leaf that played. A viewer for which no uplink is left
 relays only the base layer, and now counts every slot. On eight simulated seeds, the viewers without a skip per slot rose from between
-0.78 and 1.01 to between 0.90 and 1.01. In the lowest runs, a large relay's debt also lowered its budget; that is not traced.
+0.78 and 1.01 to between 0.90 and 1.01.
+
+A later build scored 0.42 on one seed. A fiber viewer with 46 Mbit/s had a budget of 1.3, because its first padding trains left a large
+error and no neighbour's demand reached it to cause more. An unserved viewer now counts as in demand. Twenty seeds score 0.91 to 1.02.
+In the lowest runs a large relay's debt lowers its budget; that is not traced.
 
 ## Misses
 - **Thin downlinks skip.** On four of five seeds, the longest gap is 1.52 to 1.63 s, and on three, one to
