@@ -11,6 +11,7 @@ One origin, with its share of that audience.
 | Scenario | Commit | Result on real processes |
 |---|---|---|
 | `origin-load`, 24 hosts | `6895bc7` | 0.889, against 0.914 in the simulator. No promise broken. The event loop used 40 % of a core, and 64 % at most. |
+| `origin-load`, 24 hosts | `966af9a` | 0.928, against 0.933. No promise broken. The event loop used 32 % of a core, and 52 % at most. |
 | `origin-outages`, 47 hosts: a pause of 6 s, and a restart | `9d7210d` | 99 % had a picture 2 to 3 s after each outage's end. |
 | The same run: 4,000 more viewers within 2 s | `9d7210d` | No promise broken, and at most 0.1 % of the chunks skipped. The event loop was saturated for 1 s, and the first picture took 5.3 s at p95. |
 
@@ -20,9 +21,10 @@ everyone plays the base layer alone for 4 to 6 s.
 ## Attempts
 
 1. The first attempt started no process: the launch script had a wrong path.
-2. The second, at `2cc465f`, ran through. [Benchmarks](../docs/benchmarks.md#40000-viewers) has its table.
+2. The second, at `2cc465f`, scored 0.910 against the simulator's 0.966. One viewer broke promise 3, and 199 promise 4.
+3. [The third](#the-third-run), at `d20312e`, scored 0.929.
 
-No origin thread was saturated in any second, no origin dropped a datagram, and every viewer had a picture. The busiest event
+In the second, no origin thread was saturated in any second, no origin dropped a datagram, and every viewer had a picture. The busiest event
 loop used 80 % of a core, and the median 39 %. Nobody broke promise 3 at kick-off. The efficiency missed its target of 0.946:
 
 | From second | 10 | 20 | 30 | 50 | 70 | 90 | 110 | 130 |
@@ -73,3 +75,34 @@ threads of the tunnel each took 65 % of a core, and the hypervisor withheld 10 t
 The origins' hosts had the shortest, so the guess that they were the late senders was wrong. The emulator hides only the first 10 to 15 ms.
 
 Repairs are not the gap either: they are 5.9 % of the bytes in the full-size run, and 5.1 % in the simulator.
+
+## The third run
+
+Three approaches went into it, at `d20312e`. [Benchmarks](../docs/benchmarks.md#40000-viewers) has its table.
+
+| Approach | Effect in the run, against the second |
+|---|---|
+| The uplink estimator [filters delay by its lower envelope](delay-variation.md) | Underestimated and unmeasured uplink fell from 4.8 to 2.2 %. |
+| A viewer [costs less CPU](cost-per-peer.md), which leaves more to the tunnel | The median host's CPU share fell from 0.70 to 0.58. |
+| The emulator sends each bundle at once, so that the whole emulated delay covers the transit | None: the lateness rose. |
+
+The efficiency rose from 0.910 to 0.929, and still misses its target. Promise 4 broke for 507 viewers, and promise 3 for 8, all during or after
+the collapse of the downlinks from 34 s on. The network was worse than in the second run, although the hosts had more idle time.
+Hosts by their median `lateness_p99_ms`:
+
+| Hosts | Lateness, ms | Mean layers in the last 20 s | Viewers per host that dip two layers in over 5 % of those chunks |
+|---|---|---|---|
+| 57 | 44 to 96 | 4.26 | 0.9 |
+| 115 | 96 to 152 | 4.23 | 1.6 |
+| 35 | 153 to 206 | 4.17 | 2.2 |
+| 15 | 207 to 257 | 4.05 | 9.3 |
+| 8 | 272 to 787 | 3.86 | 18.4 |
+
+On 24 hosts, the same emulator's lateness was 13 ms. The tunnel has one thread for all peers, so its cost probably grows with the number of
+datagrams and of hosts; a bundle that leaves at once holds fewer packets. That was not measured.
+
+## Open
+
+- Count the real datagrams, and compare both ways of bundling on 60 hosts or more. A rehearsal on 24 cannot show this.
+- Test each host's network under load before a run, and leave out the slowest: a tenth of the hosts had half of the dips.
+- Episodes at a receiver still cost layers, and steady parent changes are ten times the simulator's.
