@@ -53,10 +53,28 @@ Earlier requests for an overdue push (`BASE_WAIT_SHARE` of 0.08, and no longer w
 
 ## Pushes that nobody can stop
 
-After a change of port, a viewer cannot reach its old parent, which pushed the base layer for 4.8 s into the same downlink. A
-child that is silent for 1.2 s now loses its base credit too, which removes an exception. Of 320 minimum-link schedules, 11 failed
+After a change of port, a viewer cannot reach its old parent, which pushed the base layer for 4.8 s into the same downlink. I
+suspended the base credit of a child that was silent for 1.2 s. Of 320 minimum-link schedules, 11 failed
 before and 10 after; those with too many skips fell from about three to one. The uplink-collapse scenarios did not change, and
 `--real-links` had 45 violators against 42 (5 runs of 200).
+
+That rule is reverted, though the later sections were measured with it. A parent cannot tell such a child from one whose uplink
+alone has an outage. The recorded trace `att-lte-driving-2016` has one of 4.1 s. The skips below are those of a real viewer behind
+its first 36 s, with eight relays; the other columns are simulated.
+
+| The base layer of a silent child | Skips in each run | `partition-stale-offers`, 8 seeds: skips per million, longest gap | `--minimum-links`, 160 schedules from 2000 |
+|---|---|---|---|
+| Is suspended | 6, 7, 9, 11, 14, 16 | 1,194, 2.66 s | 3 fail |
+| Is suspended at any debt of the parent | 0, 0, 0, 0, 0, 15 | | |
+| Is suspended above a debt of 200 ms | 0, 0, 0, 0, 14, 15 | 1,073, 2.57 s | |
+| **Keeps flowing** | 0, 0, 0, 14, 14, 15 | 1,157, 2.79 s | 3 fail |
+
+Ten more runs of the last row had 14 skips once, 2 once, and otherwise none. So the debt rules gain nothing measurable, and the test of an
+origin that is cut off from its children passes on 16 of 16 seeds without them.
+
+The runs with 14 or 15 skips have another cause, which I traced in one. The viewer withdraws its own base credit when its receive window
+closes. That bid left just before the outage, and the bid that restored the credit arrived 4 s later. A withdrawal that expires at the
+parent is untried.
 
 ## An origin that advertised a budget of 0
 

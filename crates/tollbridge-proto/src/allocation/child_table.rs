@@ -44,8 +44,9 @@ impl Child {
         })
     }
 
+    /// A silent child keeps the base layer, since only its uplink may have an outage.
     fn get_credit(&self) -> Option<u32> {
-        self.first_chunk.filter(|_| !self.is_silent)
+        self.first_chunk.filter(|_| !self.is_silent || self.stripe == 0)
     }
 
     fn get_key(&self) -> ChildKey {

@@ -15,8 +15,7 @@ const MAX_FEEDBACK_AGE: Duration = Duration::from_micros(
 );
 /// The relay's own downlink extends `MAX_FEEDBACK_AGE` by at most this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
-/// A base subscription loses its credit after this much silence, which outlasts a lost renewal. A
-/// child whose address has changed cannot release it, and the pushes would fill a slow downlink.
+/// A base subscription loses value after this much silence, which outlasts a lost renewal.
 const MAX_BASE_SILENCE: Duration = Duration::from_millis(1_200);
 
 /// Decides for which stripes a neighbour's last packet is too old to count as credit.
