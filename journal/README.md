@@ -27,6 +27,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Link measurement](link-measurement.md) | How does a peer estimate its links from media timing? |
 | [Base protection](base-protection.md) | Standby parents, neighbour repair, or two base stripes? |
 | [Base recovery](base-recovery.md) | How does the base layer return behind a collapsed link, and at a full origin? |
+| [Base holes](base-holes.md) | Why did viewers skip one base segment while later ones arrived? |
 | [Failover](failover.md) | Which rare failures broke the promises, and what removed them? |
 | [Sessions](sessions.md) | Which handshake and transport? |
 | [Segment verification](segment-verification.md) | Verify each block, or each segment? |

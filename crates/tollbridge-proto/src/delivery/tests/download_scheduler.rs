@@ -193,6 +193,60 @@ fn overdue_push_is_requested_from_another_holder_and_counts_once_against_the_par
 }
 
 #[test]
+fn credit_keeps_covering_an_older_base_segment_until_another_holder_sends_it() {
+    let mut viewer = create_viewer_with_two_requests(0);
+    assert_eq!(viewer.scheduler.get_first_owed_chunk(1, 0), 0, "chunk 0 is unanswered");
+    assert_eq!(viewer.scheduler.get_first_owed_chunk(1, 1), 2, "stripe 1 is an enhancement");
+    viewer.scheduler.record_decline(viewer.now, HOLDER, (0, 0), false);
+    assert_eq!(viewer.scheduler.get_first_owed_chunk(1, 0), 0, "chunk 0 is declined");
+    viewer.receive_block(SessionId::from_index(2), 0);
+    assert_eq!(viewer.scheduler.get_first_owed_chunk(1, 0), 2, "chunk 0 is arriving");
+}
+
+#[test]
+fn missing_segment_before_the_credit_does_not_limit_its_advance() {
+    let viewer = create_viewer_with_two_requests(1);
+    assert_eq!(viewer.scheduler.get_first_owed_chunk(1, 0), 2);
+}
+
+/// Creates a viewer with base credit from `first_chunk`. It has requested chunks 0 and 1, and
+/// [`HOLDER`] has started to send chunk 1.
+fn create_viewer_with_two_requests(first_chunk: u32) -> Viewer {
+    let mut viewer = Viewer::with_parent();
+    viewer.plans[0].push = Some((first_chunk, OVERDUE_AGE));
+    let schedule = viewer.schedule_after((OVERDUE_AGE + CHUNK_DURATION).as_millis());
+    assert_eq!(list_segments(&schedule), [(0, 0), (1, 0)]);
+    let answer = viewer.scheduler.record_block(viewer.now, HOLDER, (1, 0), (false, 1_000));
+    assert!(answer.is_parent_late);
+    viewer
+}
+
+#[test]
+fn declined_base_segment_is_retried_until_its_playout_only_if_a_later_one_is_held() {
+    let count_last_second_requests = |has_later_segment: bool| {
+        let mut viewer = Viewer::new(&[0]);
+        if has_later_segment {
+            viewer.receive_segment(1, 0);
+        }
+        let mut request_count = 0;
+        while viewer.now - START < PLAYOUT_DELAY {
+            if let Some((id, _)) = viewer.poll_request(50) {
+                viewer.scheduler.record_decline(viewer.now, id, (0, 0), false);
+                let slack = PLAYOUT_DELAY - (viewer.now - START);
+                request_count += usize::from(slack < Duration::from_secs(1));
+            }
+            // Requests for later chunks must not time out, which would back off both suppliers.
+            for chunk in 1..20 {
+                viewer.scheduler.record_segment(viewer.now, chunk, 0);
+            }
+        }
+        request_count
+    };
+    let request_counts = [false, true].map(count_last_second_requests);
+    assert!(request_counts[0] <= 2 && request_counts[1] >= 6, "{request_counts:?}");
+}
+
+#[test]
 fn only_the_parent_is_asked_without_pull() {
     let mut viewer = Viewer::with_parent();
     viewer.plans[0].may_pull = false;

@@ -54,7 +54,8 @@ impl Reception {
             }
             if answer.is_parent_late {
                 self.subscriptions.parents.record_delivery(stripe, false);
-                self.subscriptions.parents.advance_credit(stripe, chunk.saturating_add(1));
+                let first_chunk = self.downloads.get_first_owed_chunk(chunk, stripe);
+                self.subscriptions.parents.advance_credit(stripe, first_chunk);
                 self.request_schedule(now);
             }
         }
