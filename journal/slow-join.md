@@ -50,6 +50,8 @@ In `crash_keeps_promise_3_on_400_kbps_downlinks`, a viewer was still 2 s behind 
 | **The preference lasts until credit** | 14, 5, 0 |
 | That, and a holder's measured idle time counts against it | 16, 4, 1 |
 
+With that preference, fixed seed 8 fails both tests: the mean inflow is 382 kbit/s against a limit of 380, and one slow viewer skips a chunk.
+
 Hedging an unanswered request gained nothing on four seeds. Freeing its window after one segment's transfer time failed
 `slow_viewer_skips_nothing_after_its_first_picture` on 12 to 17 of 40 seeds, against 8 with a catch-up without a deadline.
 
