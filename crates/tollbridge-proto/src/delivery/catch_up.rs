@@ -10,22 +10,15 @@ const MAX_DURATION: Duration = Duration::from_secs(6);
 pub struct CatchUp {
     deadline: Option<Instant>,
     is_starting: bool,
-    has_backlog: bool,
 }
 
 impl CatchUp {
     pub fn start(&mut self, now: Instant) {
         (self.deadline, self.is_starting) = (Some(now + MAX_DURATION), true);
-        self.has_backlog = true;
     }
 
     pub fn is_active(&self) -> bool {
         self.deadline.is_some()
-    }
-
-    /// Returns whether the base layer has had no credit since the start. This has no deadline.
-    pub fn has_backlog(&self) -> bool {
-        self.has_backlog
     }
 
     /// Returns whether this is its first round, whose requests still rely on the previous credit.
@@ -34,7 +27,6 @@ impl CatchUp {
     }
 
     pub fn record_credit(&mut self, now: Instant, has_base: bool) {
-        self.has_backlog &= !has_base;
         self.deadline.take_if(|deadline| has_base || now >= *deadline);
     }
 }
@@ -53,17 +45,6 @@ mod tests {
             assert_eq!([catch_up.take_start(), catch_up.take_start()], [true, false]);
             catch_up.record_credit(Instant::from_test_millis(now_ms), has_base);
             assert_eq!(catch_up.is_active(), expected, "{now_ms} ms");
-        }
-    }
-
-    #[test]
-    fn backlog_remains_after_the_deadline_until_base_credit() {
-        let mut catch_up = CatchUp::default();
-        assert!(!catch_up.has_backlog());
-        catch_up.start(Instant::from_test_millis(0));
-        for (has_base, expected) in [(false, true), (true, false), (false, false)] {
-            catch_up.record_credit(Instant::from_test_millis(7_000), has_base);
-            assert_eq!(catch_up.has_backlog(), expected, "has_base {has_base}");
         }
     }
 }

@@ -116,17 +116,6 @@ fn repair_waits_for_the_window_only_in_a_catch_up() {
     }
 }
 
-#[test]
-fn viewer_with_a_backlog_prefers_a_fast_holder_to_one_without_debt() {
-    for (has_backlog, expected) in [(false, HOLDER), (true, PARENT)] {
-        let mut viewer = Viewer::new(&[0]);
-        viewer.scheduler.set_link_state(LinkState { has_backlog, ..LinkState::default() });
-        viewer.advertisements[0].debt_ms = 150;
-        viewer.advertisements[1].budget_kbps = 600;
-        assert_eq!(viewer.poll_request(0), Some((expected, 0)), "has_backlog {has_backlog}");
-    }
-}
-
 /// Returns the chunk and the stripe of each request.
 fn list_segments(schedule: &Schedule) -> Vec<(u32, u8)> {
     let get_key = |(_, message): &(SessionId, Message<'_>)| match message {

@@ -7,7 +7,7 @@ use super::super::path::Arrival;
 use crate::{Bitrate, Duration, Instant};
 
 /// A packet with less delay than this ends the queue, and all evidence about it.
-pub const MIN_WAIT: Duration = Duration::from_millis(20);
+const MIN_WAIT: Duration = Duration::from_millis(20);
 /// The time constant of the sums.
 const DECAY_DURATION: Duration = Duration::from_secs(1);
 /// A younger queue counts as this old, so that one gap is no evidence.

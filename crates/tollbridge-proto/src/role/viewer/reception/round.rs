@@ -200,7 +200,6 @@ impl Reception {
         };
         self.downloads.set_link_state(LinkState {
             is_catching_up,
-            has_backlog: self.catch_up.has_backlog() && !base.is_silent(),
             answer_lag,
             min_base_window_bytes: (!self.subscriptions.is_pushed(0))
                 .then(compute_min_window_bytes),
