@@ -88,3 +88,12 @@ One real viewer, as a share of the rate that fits, from seconds 0, 30 and 100 of
 
 The first trace has 10 to 13 avoidable skips in two minutes, and the others at most 3. Without `ff6c3a0`, which suspends the base layer of a
 child that is silent for 1.2 s, it has 0 to 3 and plays 0.84 to 0.86.
+
+## An error that grows without bound
+
+With one origin, one viewer and a real encoder on a busy host, the viewer stayed at the base layer in 2 of 125 starts. The origin's estimate
+rose to 59 Mbit/s while its budget fell to 2 kbit/s, which takes an error of over 4 in the logarithmic rate. The initial belief has 1.1.
+Contradictory reports probably give the posterior two distant modes, and a budget of zero leaves no traffic that resolves them.
+
+`77a28c2` bounds the error at 1.1. One start of 288 was then still slow, with a budget of 500 kbit/s. But in the link test `fiber delayed`, the
+share of estimates within 15 % fell from 0.96 to 0.86, with a low tail at an eighth of the capacity. The bound was taken out, and the fault remains.

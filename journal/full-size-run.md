@@ -86,7 +86,7 @@ Three approaches went into it, at `d20312e`. [Benchmarks](../docs/benchmarks.md#
 | A viewer [costs less CPU](cost-per-peer.md), which leaves more to the tunnel | The median host's CPU share fell from 0.70 to 0.58. |
 | The emulator sends each bundle at once, so that the whole emulated delay covers the transit | None: the lateness rose. |
 
-The efficiency rose from 0.910 to 0.929, and still misses its target. Promise 4 broke for 507 viewers, and promise 3 for 8, all during or after
+The efficiency rose from 0.910 to 0.929. The simulator's is 0.962, so it still misses its target by 0.013. Promise 4 broke for 507 viewers, and promise 3 for 8, all during or after
 the collapse of the downlinks from 34 s on. The network was worse than in the second run, although the hosts had more idle time.
 Hosts by their median `lateness_p99_ms`:
 

@@ -40,6 +40,28 @@ cause 2 prevented. It remains the way to keep a keyframe from overflowing the qu
 The catch-up first had no time limit. Below a parent with a lag of 0.8 s it never ended, and `crash_keeps_promise_3_on_400_kbps_downlinks`
 failed on 7 of 15 seeds. It now ends after 6 s, and does not apply while the base layer is silent. Taking its own queue for cross traffic, which restores credit, failed a third of the runs, so a catch-up ignores that.
 
+## A backlog that outlasts the catch-up
+In `crash_keeps_promise_3_on_400_kbps_downlinks`, a viewer was still 2 s behind at the catch-up's deadline. It then preferred a holder that took
+0.3 to 0.45 s per segment, fell 2.8 s behind, and skipped. In `1a873dc`, the preference for fast holders lasts until the next base credit.
+
+| 14 seeds, 280 slow viewers each | Gaps above 2, 2.5 and 3 s |
+|---|---|
+| Before | 28, 9, 1 |
+| The preference lasts until credit | 14, 5, 0 |
+| That, and a holder's measured idle time counts against it | 16, 4, 1 |
+
+With that preference, fixed seed 8 fails both tests: the mean inflow is 382 kbit/s against a limit of 380, and one slow viewer skips a chunk.
+
+Hedging an unanswered request gained nothing on four seeds. Freeing its window after one segment's transfer time failed
+`slow_viewer_skips_nothing_after_its_first_picture` on 12 to 17 of 40 seeds, against 8 with a catch-up without a deadline.
+
+That test also has another cause. At 400 kbit/s, a packet's own 25 ms count as a queue, so the estimate "before the queue" stays at
+the initial 8 Mbit/s. A false detection of cross traffic then sets the estimate to 4 Mbit/s, and the viewer adds a layer. Ignoring that transfer
+time left 5 of 40 new seeds failing, but one of that test's fixed seeds and two of the first test's then failed (`abf3ab2`).
+
+**Neither change is in the core.** Together with the [bound on the estimate's error](delay-variation.md#an-error-that-grows-without-bound) they passed every
+fault test, but that bound was taken out. About one new seed in six still fails the crash test.
+
 ## What remains
 With the later changes to recovery, hedging and cross traffic, 12 of 66 new seeds fail: ten by one to three skips, and three by a first picture just
 after 4 s. I did not trace which change raised the share.
