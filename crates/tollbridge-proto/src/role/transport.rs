@@ -1,7 +1,10 @@
 //! What a driver needs for transports other than UDP. [`crate::transport`] states the contract.
 
+use std::net::SocketAddr;
+
 use super::{Peer, RoleState};
-use crate::transport::{Locator, Signal, SignalError, TransportProperties};
+use crate::session::Contact;
+use crate::transport::{AddressPolicy, Locator, Signal, SignalError, TransportProperties};
 use crate::{Instant, Suite};
 
 impl<S: Suite> Peer<S> {
@@ -29,6 +32,18 @@ impl<S: Suite> Peer<S> {
             return Err(SignalError::NoIntroducer(destination));
         };
         viewer.membership.send_signal(&mut self.endpoint, now, destination, payload)
+    }
+
+    /// Returns whether a transport may send to `address`, which a signal has named. A private or
+    /// loopback address is allowed only if the origins have such addresses.
+    pub fn is_address_allowed(&self, address: SocketAddr) -> bool {
+        let origins = self.get_origins().iter().map(|origin| origin.locator);
+        AddressPolicy::new(origins).is_allowed(address.into())
+    }
+
+    /// Returns the origins' current addresses.
+    pub fn get_origins(&self) -> &[Contact] {
+        self.endpoint.get_directory().get_origins()
     }
 
     /// Returns the next signal for a transport. Drain it after each datagram.

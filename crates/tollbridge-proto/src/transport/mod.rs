@@ -13,18 +13,22 @@
 
 mod address_policy;
 mod locator;
+mod manifest;
 mod properties;
 mod reachability;
 mod signal;
 mod table;
+mod ticket;
 
 pub(crate) use address_policy::AddressPolicy;
 pub use locator::Locator;
+pub use manifest::{ManifestOrigin, StreamManifest};
 pub use properties::{TransportId, TransportProperties, TransportSet};
 pub use reachability::Reachability;
 pub(crate) use reachability::ReachabilityTester;
 pub use signal::{MAX_SIGNAL_BYTES, Signal, SignalError};
 pub(crate) use table::TransportTable;
+pub use ticket::Ticket;
 
 #[cfg(test)]
 mod tests;

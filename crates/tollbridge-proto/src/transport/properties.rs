@@ -11,6 +11,10 @@ pub struct TransportId(u8);
 impl TransportId {
     /// Plain UDP from one socket, which needs no set-up. The peer itself tests and opens its NAT.
     pub const UDP: Self = Self(0);
+    /// An unreliable, unordered WebRTC data channel. Its signals are [`Ticket`](super::Ticket)s.
+    pub const WEBRTC: Self = Self(1);
+    /// A WebSocket to an origin's public listener.
+    pub const WEBSOCKET: Self = Self(2);
 
     /// Returns the transport `number`, or `None` if it is 8 or more.
     pub const fn new(number: u8) -> Option<Self> {
@@ -77,5 +81,22 @@ impl TransportProperties {
         setup_time: Duration::ZERO,
         timestamp_precision: Duration::ZERO,
         connects_viewers: true,
+    };
+    /// A data channel. A DTLS 1.3 record adds 22 bytes, and SCTP 28. The tickets, ICE, DTLS and SCTP
+    /// take about seven round trips.
+    pub const WEBRTC: Self = Self {
+        id: TransportId::WEBRTC,
+        overhead_bytes: 50,
+        setup_time: Duration::from_millis(700),
+        ..Self::UDP
+    };
+    /// A WebSocket. TCP with timestamps adds 24 bytes to UDP's, a TLS 1.3 record 22, and the frame 4.
+    /// TCP, TLS and the upgrade take three round trips.
+    pub const WEBSOCKET: Self = Self {
+        id: TransportId::WEBSOCKET,
+        overhead_bytes: 50,
+        setup_time: Duration::from_millis(300),
+        connects_viewers: false,
+        ..Self::UDP
     };
 }

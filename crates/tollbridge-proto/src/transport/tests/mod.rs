@@ -2,6 +2,7 @@ mod locator;
 mod reachability;
 
 mod table;
+mod ticket;
 
 use std::net::SocketAddr;
 

@@ -1,0 +1,62 @@
+//! What a web page needs to join a stream.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Locator, TransportId};
+use crate::session::{Contact, PublicKey};
+use crate::stream::VerifyingKey;
+use crate::{Duration, StreamDescriptor};
+
+/// The body of `GET /stream.json`: the descriptor with resolved addresses, since a page has no DNS.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamManifest {
+    /// The format version, [`Self::VERSION`].
+    pub version: u32,
+    /// Verifies chunk signatures, and identifies the stream.
+    pub verifying_key: [u8; 32],
+    /// The publisher's public session key.
+    pub feed_key: [u8; 32],
+    /// Verifies viewer tokens, for a stream that requires them.
+    pub token_key: Option<[u8; 32]>,
+    /// Time from the publication of a chunk to its playout.
+    pub playout_delay_ms: u32,
+    /// One entry for each address of each origin.
+    pub origins: Vec<ManifestOrigin>,
+    /// The SHA-256 digest of the DTLS certificate, which all origins of a stream share.
+    pub fingerprint: [u8; 32],
+    /// The key of the origin behind the WebSocket of the listener that served this manifest.
+    pub websocket_key: [u8; 32],
+    /// The base URLs of the origins' public listeners, as far as the operator has listed them.
+    pub listener_urls: Vec<String>,
+}
+
+/// One address of one origin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestOrigin {
+    /// The origin's public session key.
+    pub key: [u8; 32],
+    /// Where it answers WebRTC and STUN. It is unspecified while the host name has no address.
+    pub address: SocketAddr,
+}
+
+impl StreamManifest {
+    /// The format version that this library reads and writes.
+    pub const VERSION: u32 = 1;
+
+    /// Returns the descriptor of a peer that reaches every origin over `transport`.
+    pub fn build_descriptor(&self, transport: TransportId) -> StreamDescriptor {
+        let build_contact = |origin: &ManifestOrigin| Contact {
+            key: PublicKey(origin.key),
+            locator: Locator::new(transport, origin.address),
+        };
+        StreamDescriptor {
+            verifying_key: VerifyingKey(self.verifying_key),
+            feed_key: PublicKey(self.feed_key),
+            origins: self.origins.iter().map(build_contact).collect(),
+            playout_delay: Duration::from_millis(self.playout_delay_ms.into()),
+            token_key: self.token_key.map(VerifyingKey),
+        }
+    }
+}
