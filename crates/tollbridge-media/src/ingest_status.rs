@@ -1,9 +1,9 @@
-//! What a publisher knows about its input.
+//! What a publisher knows about its input and its encoder.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-/// A snapshot of a publisher's input. The counts are totals since the publisher started.
-#[derive(Debug, Clone, Default, PartialEq, Serialize)]
+/// A snapshot of a publisher's input and encoder. The counts are totals since the publisher started.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct IngestStatus {
     /// The container of the current or last feed, such as `mpegts`.
     pub container: Option<String>,
@@ -29,10 +29,26 @@ pub struct IngestStatus {
     pub audio_level_dbfs: Option<f64>,
     /// Why the feed is unfit to broadcast, although it has new pictures.
     pub fault: Option<FeedFault>,
+    /// The picture height of the top layer, or 0 before the first chunk. Pictures are 16:9.
+    pub output_height: u32,
+    /// The pictures per second of the top layer, or 0 before the first chunk.
+    pub output_frame_rate: u32,
+    /// Whether a lack of CPU time has lowered `output_height` or `output_frame_rate`.
+    pub is_output_reduced: bool,
+    /// Smoothed encoding time over media time. Above 1, the encoder cannot keep up.
+    pub encoder_load: f64,
+    /// The pictures that were repeated because the feed had no new one in time.
+    pub missing_picture_count: u64,
+    /// The pictures that a layer repeated because the encoder was behind the clock.
+    pub late_picture_count: u64,
+    /// The pictures that a layer repeated or omitted to hold its rate.
+    pub rate_limited_picture_count: u64,
+    /// The time from the arrival of a chunk's last picture to the chunk's publication time.
+    pub delay_ms: u16,
 }
 
 /// A lasting defect of a feed, which fails the publisher's health check.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum FeedFault {
     /// The feed has or had an audio track, which yields no samples.

@@ -43,6 +43,10 @@ impl LoadGovernor {
         self.height
     }
 
+    pub(super) fn is_reduced(&self) -> bool {
+        self.height < self.max_height
+    }
+
     pub(super) fn get_load(&self) -> f64 {
         self.load
     }

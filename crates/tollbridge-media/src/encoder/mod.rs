@@ -57,17 +57,7 @@ pub struct EncoderStatus {
     pub has_feed: bool,
     /// Whether the feed continues but has had no new picture for 2 s.
     pub is_picture_frozen: bool,
-    /// Picture height of the top layer, or 0 before the first chunk.
-    pub height: u32,
-    /// Pictures per second in the last chunk.
-    pub frame_rate: u32,
-    /// Smoothed encoding time over media time. Above 1, the encoder cannot keep up.
-    pub load: f64,
-    /// Pictures repeated because the encoder was behind the clock.
-    pub late_picture_count: u64,
-    /// Pictures repeated, or left out of an enhancement layer, to hold a layer's rate.
-    pub rate_limited_picture_count: u64,
-    /// The state of the input.
+    /// The state of the input and of the codecs.
     pub ingest: IngestStatus,
 }
 

@@ -127,12 +127,18 @@ impl Worker {
         self.governor.record_chunk(report.height, encoding_time.unwrap_or(Duration::MAX));
         self.ingest.set_height_limit(self.governor.get_height());
 
-        let status = &mut lock_mutex(&self.controls).status;
-        status.height = report.height;
-        status.frame_rate = picture_count * 1000 / CHUNK_DURATION.as_millis() as u32;
-        status.load = self.governor.get_load();
-        status.late_picture_count += u64::from(report.late_picture_count);
-        status.rate_limited_picture_count += u64::from(report.rate_limited_picture_count);
+        let delay_ms = self.ingest.get_delay_ms(due_time);
+        let repeats = raw.pictures.windows(2).filter(|pair| Arc::ptr_eq(&pair[0], &pair[1]));
+        self.ingest.update_status(|status| {
+            status.output_height = report.height;
+            status.output_frame_rate = picture_count * 1000 / CHUNK_DURATION.as_millis() as u32;
+            status.is_output_reduced = self.governor.is_reduced();
+            status.encoder_load = self.governor.get_load();
+            status.missing_picture_count += repeats.count() as u64;
+            status.late_picture_count += u64::from(report.late_picture_count);
+            status.rate_limited_picture_count += u64::from(report.rate_limited_picture_count);
+            status.delay_ms = delay_ms;
+        });
         Ok(encoded)
     }
 }

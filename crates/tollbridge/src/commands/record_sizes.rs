@@ -64,11 +64,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let recording = SizeRecording { layer_kbps, keyframe_interval_chunks: interval, payload_bytes };
     let factors = recording.compute_factors().map_err(|cause| anyhow!(cause))?;
     write_output(|output| write!(output, "{recording}"))?;
-    let status = encoder.get_status();
+    let status = encoder.get_status().ingest;
     eprintln!(
         "Recorded {} chunks at {}p. The largest payload is {:.1} times its nominal size.",
         factors.len(),
-        status.height,
+        status.output_height,
         factors.iter().flatten().copied().fold(0.0, f64::max),
     );
     if let count @ 1.. = status.late_picture_count {

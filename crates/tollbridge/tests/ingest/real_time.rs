@@ -188,7 +188,11 @@ fn ordinary_files_play_to_their_end_in_sync() {
                 assert!(command.arg(&path).status().unwrap().success());
                 let mut encoder = start_encoder(path.to_str().unwrap(), None).unwrap();
                 let mut chunks = read_chunks(&mut encoder, 2);
-                assert_eq!(encoder.get_status().frame_rate, expected_frame_rate, "{size}");
+                assert_eq!(
+                    encoder.get_status().ingest.output_frame_rate,
+                    expected_frame_rate,
+                    "{size}"
+                );
                 chunks.extend(read_chunks(&mut encoder, 100));
                 assert!((15..=16).contains(&chunks.len()), "{size}: {} chunks", chunks.len());
                 if options != "-an" {

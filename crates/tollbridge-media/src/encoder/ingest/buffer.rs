@@ -113,6 +113,11 @@ impl FeedBuffer {
         self.position_ms + FILE_MAX_LEVEL_MS
     }
 
+    /// Returns how long before `now_ms` the end of the last chunk arrived, or 0 for a file.
+    pub(super) fn get_delay(&self, now_ms: i64) -> i64 {
+        self.arrivals.get_feed_time(now_ms).map_or(0, |time_ms| time_ms - self.position_ms)
+    }
+
     pub(super) fn get_last_sound(&self) -> Option<ChunkSound> {
         self.last_sound
     }

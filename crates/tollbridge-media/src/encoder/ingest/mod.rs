@@ -160,6 +160,17 @@ impl Ingest {
         lock_mutex(&self.feed.monitor).get_status()
     }
 
+    /// Lets `update` set the fields of the status that describe the encoder.
+    pub(super) fn update_status(&self, update: impl FnOnce(&mut IngestStatus)) {
+        update(lock_mutex(&self.feed.monitor).get_status_mut());
+    }
+
+    /// Returns how long before `due_time` the end of the last chunk arrived, or 0 for a file.
+    pub(super) fn get_delay_ms(&self, due_time: Instant) -> u16 {
+        let due_ms = self.feed.get_arrival_time(due_time);
+        lock_mutex(&self.feed.buffer).get_delay(due_ms).clamp(0, u16::MAX.into()) as u16
+    }
+
     /// Ends the feed after the input that has been sent so far.
     pub(super) fn close_source(&self) {
         self.feed.close_time.get_or_init(|| Instant::now() + CLOSE_DELAY);

@@ -149,6 +149,10 @@ impl FeedMonitor {
         self.status.clone()
     }
 
+    pub(super) fn get_status_mut(&mut self) -> &mut IngestStatus {
+        &mut self.status
+    }
+
     fn record_sound(&mut self, ChunkSound { time_ms, peak }: ChunkSound) {
         self.peaks.push_back(peak.unwrap_or(0));
         if self.peaks.len() > CHUNKS_PER_SECOND as usize {
