@@ -31,6 +31,15 @@ pub(crate) enum Command {
 #[error("the node has stopped")]
 pub struct NodeStopped;
 
+/// The HLS clients of one origin.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct HlsStatus {
+    /// The clients that have made a request recently.
+    pub viewer_count: u32,
+    /// The bytes of all responses since the start.
+    pub sent_byte_count: u64,
+}
+
 /// A cheaply cloned handle to a [`Node`](crate::Node). Its futures run on any executor.
 #[derive(Debug, Clone)]
 pub struct NodeHandle(Arc<Shared>);
@@ -46,6 +55,7 @@ struct Shared {
     is_end_requested: AtomicBool,
     priority: AtomicU8,
     ingest_status: watch::Sender<Option<IngestStatus>>,
+    hls_status: watch::Sender<HlsStatus>,
 }
 
 impl NodeHandle {
@@ -65,6 +75,7 @@ impl NodeHandle {
             is_end_requested: AtomicBool::new(false),
             priority: AtomicU8::new(DEFAULT_PRIORITY),
             ingest_status: watch::Sender::new(None),
+            hls_status: watch::Sender::default(),
         }))
     }
 
@@ -182,6 +193,16 @@ impl NodeHandle {
     /// Returns the state of a publisher's input, if its source has one.
     pub(crate) fn get_ingest_status(&self) -> Option<IngestStatus> {
         self.0.ingest_status.borrow().clone()
+    }
+
+    /// At an origin, sets the HLS figures of the dashboard and the metrics.
+    pub fn set_hls_status(&self, status: HlsStatus) {
+        self.0.hls_status.send_replace(status);
+    }
+
+    /// Returns the last value of [`set_hls_status`](Self::set_hls_status).
+    pub fn get_hls_status(&self) -> HlsStatus {
+        *self.0.hls_status.borrow()
     }
 
     /// Locks the log against the event loop: release it at once.

@@ -31,7 +31,7 @@ mod socket;
 mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};
-pub use handle::{NodeHandle, NodeStopped};
+pub use handle::{HlsStatus, NodeHandle, NodeStopped};
 pub use node::{Node, READ_INTERVAL};
 pub use playout::{ChunkReader, ChunkReport};
 pub use resolver::OriginResolver;

@@ -36,7 +36,7 @@ pub use feed::{
     DEFAULT_PRIORITY, EndReport, EndState, RequestError, SigningPermission, SigningState,
     SourceState,
 };
-pub use role::Peer;
+pub use role::{MAX_SERVER_REPORTS_BYTES, Peer};
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};
 pub use transport::Locator;

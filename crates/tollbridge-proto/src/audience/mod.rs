@@ -57,6 +57,19 @@ pub struct AudienceSummary {
     pub missing_origin_count: u32,
 }
 
+/// The viewers whose primary origin is one origin.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewerCounts {
+    /// Those on UDP.
+    pub native: u32,
+    /// Those on WebRTC.
+    pub webrtc: u32,
+    /// Those on a WebSocket.
+    pub websocket: u32,
+    /// Of all three, those that find no parent for the base layer.
+    pub unserved: u32,
+}
+
 impl AudienceSummary {
     /// Returns the number of viewers.
     pub fn get_viewer_count(&self) -> u64 {

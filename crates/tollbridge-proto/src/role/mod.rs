@@ -1,6 +1,7 @@
 //! The peer state machine: three roles, which own their components and wire them together.
 
 mod load;
+mod monitoring;
 mod origin;
 mod origin_feed;
 mod publisher;
@@ -10,6 +11,8 @@ mod viewer;
 
 use std::sync::Arc;
 
+pub use self::monitoring::MAX_SERVER_REPORTS_BYTES;
+use self::monitoring::ServerReportQueue;
 use self::origin::Origin;
 use self::publisher::Publisher;
 use self::viewer::Viewer;
@@ -20,7 +23,7 @@ use crate::feed::{EndReport, SigningElection};
 use crate::link::Link;
 use crate::session::Contact;
 use crate::stream::{HashDomain, Segment};
-use crate::wire::PeerTag;
+use crate::wire::{Message, PeerTag};
 use crate::{
     Bitrate, Duration, Event, Instant, Locator, PacketBuffer, PeerConfig, Phase, RequestError,
     Role, SigningState, SourceState, Status, Suite, Transmit, ViewerLimits,
@@ -39,6 +42,7 @@ pub struct Peer<S: Suite> {
     /// When a drain ends at the latest.
     drain_deadline: Option<Instant>,
     ticked_at: Instant,
+    server_reports: ServerReportQueue,
 }
 
 enum RoleState {
@@ -92,6 +96,7 @@ impl<S: Suite> Peer<S> {
             limits: config.limits,
             drain_deadline: None,
             ticked_at: now - Link::UPDATE_INTERVAL,
+            server_reports: ServerReportQueue::default(),
         }
     }
 
@@ -112,6 +117,11 @@ impl<S: Suite> Peer<S> {
         }
         let Some(mut packet) = packet else { return };
         while let Some(message) = self.endpoint.read_message(now, &mut packet) {
+            if let Message::ServerReports(payload) = message {
+                let sender = self.endpoint.get_connections()[packet.id].get_kind();
+                self.server_reports.push_payload(now, sender, payload);
+                continue;
+            }
             dispatch!(&mut self.role, role => role.handle_message(&mut self.endpoint, &mut self.stream,  now, packet.id, message));
         }
         self.process_connection_events(now);

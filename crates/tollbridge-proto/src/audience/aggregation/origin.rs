@@ -33,6 +33,11 @@ impl OriginAggregator {
         }
     }
 
+    /// Returns whether this origin counts the viewer `id`.
+    pub fn has_report(&self, id: SessionId) -> bool {
+        self.viewers.has_report(id)
+    }
+
     /// Removes the report or the total of the session `id`, which has ended.
     pub fn remove_session(&mut self, id: SessionId) {
         self.viewers.remove_report(id);

@@ -40,6 +40,12 @@ impl ViewerTable {
         self.reports[id.get_index()] = Some((self.first_batch_number + batch_index as u64, report));
     }
 
+    /// Returns whether `id` has a report that has not expired.
+    pub fn has_report(&self, id: SessionId) -> bool {
+        let entry = self.reports.get(id.get_index()).and_then(Option::as_ref);
+        entry.is_some_and(|(number, _)| *number >= self.first_batch_number)
+    }
+
     /// Removes the report of `id`, if it has one.
     pub fn remove_report(&mut self, id: SessionId) {
         if let Some((number, report)) = self.reports.get_mut(id.get_index()).and_then(Option::take)
@@ -103,6 +109,7 @@ mod tests {
                 let mut expected = AudienceSummary::default();
                 model.values().for_each(|(_, report)| report.add_to(&mut expected));
                 prop_assert_eq!(table.sum_reports(), expected);
+                prop_assert_eq!(table.has_report(id), model.contains_key(&id));
                 prop_assert!(table.batches.len() <= 4);
             }
         }
