@@ -14,6 +14,8 @@ use tollbridge_proto::{
 };
 
 use crate::playout::{ChunkReader, PlayoutLog};
+use crate::revocations::RevocationStore;
+use crate::token_verifier::TokenVerifier;
 
 type PeerAccess = Box<dyn FnOnce(&mut Peer<StandardSuite>, Instant) + Send>;
 
@@ -48,6 +50,8 @@ pub struct NodeHandle(Arc<Shared>);
 struct Shared {
     role: Role,
     playout_delay: Duration,
+    token_verifier: Option<TokenVerifier>,
+    revocation_store: OnceLock<RevocationStore>,
     commands: mpsc::Sender<Command>,
     wake_sender: UnixDatagram,
     playout: watch::Receiver<PlayoutLog>,
@@ -68,6 +72,8 @@ impl NodeHandle {
         Self(Arc::new(Shared {
             role: config.role,
             playout_delay: config.descriptor.playout_delay,
+            token_verifier: TokenVerifier::new(&config.descriptor),
+            revocation_store: OnceLock::new(),
             commands,
             wake_sender,
             playout,
@@ -171,6 +177,15 @@ impl NodeHandle {
     /// Completes when the node has stopped.
     pub async fn wait_until_stopped(&self) {
         self.0.commands.closed().await;
+    }
+
+    /// Returns `None` if the stream requires no token.
+    pub(crate) fn get_token_verifier(&self) -> Option<TokenVerifier> {
+        self.0.token_verifier
+    }
+
+    pub(crate) fn get_revocation_store(&self) -> &OnceLock<RevocationStore> {
+        &self.0.revocation_store
     }
 
     pub(crate) fn is_end_requested(&self) -> bool {

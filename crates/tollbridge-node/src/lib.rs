@@ -26,8 +26,10 @@ mod playout;
 pub mod publisher;
 pub mod quantity;
 mod resolver;
+mod revocations;
 mod service;
 mod socket;
+mod token_verifier;
 mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixDatagram;
+use std::path::PathBuf;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::sync::{mpsc, watch};
@@ -17,9 +18,10 @@ use tollbridge_proto::{
 
 use crate::batcher::Batcher;
 use crate::clock::{read_clock, read_unix_time};
-use crate::files::EndStore;
+use crate::files::{EndStore, FileError};
 use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
+use crate::revocations::RevocationStore;
 use crate::socket::{DatagramBatch, DatagramSocket, SocketBuffer, UdpSocket};
 use crate::workers::Workers;
 
@@ -120,6 +122,17 @@ impl<S: DatagramSocket> Node<S> {
             self.peer.restore_end(self.now, end);
         }
         self.end_store = Some(store);
+    }
+
+    /// At an origin or a publisher of a stream with tokens, restores the revoked tokens from the
+    /// file `path`. A [`Service`](crate::Service) that starts afterwards saves later ones there.
+    pub fn open_revocation_store(&mut self, path: PathBuf) -> Result<(), FileError> {
+        if let Some(ledger) = self.peer.get_token_ledger_mut() {
+            let (store, tokens) = RevocationStore::open(path)?;
+            tokens.into_iter().for_each(|token| ledger.revoke_token(token));
+            self.handle.get_revocation_store().get_or_init(|| store);
+        }
+        Ok(())
     }
 
     /// Runs until a drain is complete or, at a viewer, until the broadcast ends.

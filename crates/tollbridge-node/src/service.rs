@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tollbridge_proto::Phase;
+use tollbridge_proto::tokens::Refusal;
 
 use crate::limits::{LimitsController, LimitsStore};
 use crate::{NodeHandle, http};
@@ -53,6 +54,9 @@ impl Service {
         }
         let thread = std::thread::Builder::new().name("service".into()).spawn(move || {
             runtime.spawn(log_phase_changes(node.clone()));
+            if let Some(store) = node.get_revocation_store().get() {
+                runtime.spawn(store.clone().save_until_stopped(node.clone()));
+            }
             let limits = LimitsController::new(node.clone(), config.limits_store);
             let count_task = runtime.spawn(limits.clone().save_count_until_stopped());
             match listener {
@@ -101,6 +105,8 @@ async fn log_phase_changes(node: NodeHandle) {
             Phase::Ended => tracing::info!("the broadcast has ended"),
             Phase::Stalled => tracing::warn!("no media is arriving"),
             Phase::NoCapacity => tracing::warn!("the origins and relays have no uplink to spare"),
+            Phase::Displaced => tracing::warn!("{}; restart to watch here", Refusal::Displaced),
+            Phase::Revoked => tracing::warn!("{}", Refusal::Revoked),
             Phase::Unauthorized => tracing::warn!("an origin refused the viewer token"),
         }
     }

@@ -23,6 +23,7 @@ mod status;
 pub mod stream;
 mod suite;
 mod token_bucket;
+pub mod tokens;
 pub mod transport;
 mod units;
 // Public only for the tests and the fuzz target that act as a neighbour.

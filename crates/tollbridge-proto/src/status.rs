@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::LAYER_COUNT;
 use crate::audience::AudienceSummary;
 use crate::session::HandshakeCounters;
+use crate::tokens::TokenStatus;
 
 /// The state of one peer. Rates count whole IP packets unless they are named as payload.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub struct Status {
     pub quota_used_bytes: u64,
     /// At a publisher, its own feed. At an origin, that of the publisher which it followed last.
     pub feed: Option<FeedSummary>,
+    /// At an origin or a publisher of a stream with tokens, the tokens that it knows.
+    pub tokens: Option<TokenStatus>,
     /// Totals since the start.
     pub counters: Counters,
     /// The processor's load. The driver fills it in, because the peer reads no clock.
@@ -90,6 +93,10 @@ pub enum Phase {
     Standby,
     /// An origin refused the viewer's token.
     Unauthorized,
+    /// Another device has taken the viewer's token over. This is final.
+    Displaced,
+    /// The operator has revoked the viewer's token. This is final.
+    Revoked,
     /// The origins and relays have no uplink left for this viewer's base layer.
     NoCapacity,
     /// Media flows.

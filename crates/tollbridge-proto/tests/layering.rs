@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 /// Each module may import only those before it. Items at the crate's root are not checked.
-const MODULES: [&str; 18] = [
+const MODULES: [&str; 19] = [
     "round_trip",
     "token_bucket",
     "transport",
@@ -13,6 +13,7 @@ const MODULES: [&str; 18] = [
     "parameters",
     "clock",
     "session",
+    "tokens",
     "inbox",
     "link",
     "audience",

@@ -10,6 +10,8 @@ use tollbridge_node::{Node, OriginResolver, Service, ServiceConfig, UdpSocket};
 use tollbridge_proto::{PeerConfig, Role};
 
 use crate::output::print_line;
+use crate::state_directory::{format_key_prefix, get_state_directory};
+use crate::stream_files::derive_session_key;
 
 /// The flags of every node.
 #[derive(Debug, clap::Args)]
@@ -72,7 +74,10 @@ impl NodeOptions {
         }
         let udp_address = socket.get_local_address();
         let http = self.find_http_address(config.role)?;
-        let node = Node::new(config, socket).context("cannot create the node")?;
+        let keys = [config.descriptor.verifying_key.0, derive_session_key(config.secret_key.0).0];
+        let file_name = format!("revoked-{}.txt", keys.map(format_key_prefix).join("-"));
+        let mut node = Node::new(config, socket).context("cannot create the node")?;
+        node.open_revocation_store(get_state_directory().join(file_name))?;
 
         let own_name = self.http.as_ref().and_then(HostPort::get_host_name).map(String::from);
         let service_config = ServiceConfig {

@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Serialize;
 use tollbridge_media::{FeedFault, IngestStatus};
+use tollbridge_proto::tokens::Refusal;
 use tollbridge_proto::{FeedSummary, LAYER_COUNT, Phase, Role, SkipReason, Status};
 
 use crate::NodeHandle;
@@ -58,6 +59,8 @@ pub(super) fn check_health(status: &Status, fault: Option<FeedFault>) -> Result<
         (Phase::Unreachable, _) => Err("no origin answers".into()),
         (Phase::Waiting, _) => Err("the broadcast has not started yet".into()),
         (Phase::Draining, _) => Err("draining".into()),
+        (Phase::Displaced, _) => Err(Refusal::Displaced.to_string()),
+        (Phase::Revoked, _) => Err(Refusal::Revoked.to_string()),
         (Phase::Unauthorized, _) => Err("an origin refused the viewer token".into()),
         (Phase::NoCapacity, _) => Err("the origins and relays have no uplink to spare".into()),
         (Phase::Stalled, None) => Err("the broadcast is interrupted: no chunk is arriving".into()),

@@ -9,6 +9,7 @@ mod limits;
 mod metrics;
 mod readers;
 mod streams;
+mod tokens;
 
 use std::io;
 use std::net::SocketAddr;
@@ -178,6 +179,12 @@ fn build_router(
             .route("/end", post(handover::post_end))
             .route("/takeover", post(handover::post_takeover)),
         Role::Origin => router,
+    };
+    let post_revoke =
+        post(tokens::post_revoke).layer(DefaultBodyLimit::max(tokens::MAX_BODY_BYTES));
+    let router = match node.get_role() {
+        Role::Viewer => router,
+        Role::Origin | Role::Publisher { .. } => router.route("/tokens/revoke", post_revoke),
     };
     router
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

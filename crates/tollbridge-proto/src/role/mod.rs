@@ -6,6 +6,7 @@ mod origin;
 mod origin_feed;
 mod publisher;
 mod relay;
+mod tokens;
 mod transport;
 mod viewer;
 
@@ -15,6 +16,7 @@ pub use self::monitoring::MAX_SERVER_REPORTS_BYTES;
 use self::monitoring::ServerReportQueue;
 use self::origin::Origin;
 use self::publisher::Publisher;
+use self::tokens::Tokens;
 use self::viewer::Viewer;
 use crate::allocation::HANDOVER_DURATION;
 use crate::connection::{ConnectionEvent, Endpoint};
@@ -38,6 +40,7 @@ pub struct Peer<S: Suite> {
     endpoint: Endpoint<S>,
     stream: StreamState<S>,
     role: RoleState,
+    tokens: Tokens,
     limits: ViewerLimits,
     /// When a drain ends at the latest.
     drain_deadline: Option<Instant>,
@@ -93,6 +96,7 @@ impl<S: Suite> Peer<S> {
             endpoint,
             stream,
             role,
+            tokens: Tokens::new(&config),
             limits: config.limits,
             drain_deadline: None,
             ticked_at: now - Link::UPDATE_INTERVAL,
@@ -122,8 +126,12 @@ impl<S: Suite> Peer<S> {
                 self.server_reports.push_payload(now, sender, payload);
                 continue;
             }
+            if !self.tokens.filter_message(&mut self.endpoint, now, packet.id, &message) {
+                continue;
+            }
             dispatch!(&mut self.role, role => role.handle_message(&mut self.endpoint, &mut self.stream,  now, packet.id, message));
         }
+        self.tokens.finish_packet(&mut self.endpoint, now);
         self.process_connection_events(now);
     }
 
@@ -285,6 +293,7 @@ impl<S: Suite> Peer<S> {
         if self.drain_deadline.is_some() && status.phase != Phase::Ended {
             status.phase = Phase::Draining;
         }
+        self.tokens.complete_status(&mut status);
         status
     }
 
@@ -297,6 +306,7 @@ impl<S: Suite> Peer<S> {
 
     fn run_tick(&mut self, now: Instant, elapsed: Duration) {
         dispatch!(&mut self.role, role => role.advance_window(&mut self.stream,  now));
+        self.run_token_tick(now);
         let is_idle = !dispatch!(&self.role, role => role.has_receivers());
         if self.drain_deadline.is_some_and(|deadline| now >= deadline || is_idle) {
             self.endpoint.close_connections(now, |_| true);
@@ -312,6 +322,7 @@ impl<S: Suite> Peer<S> {
             if let ConnectionEvent::Removed { id, .. } = event {
                 self.stream.remove_source(id);
             }
+            self.tokens.handle_connection_event(&mut self.endpoint, now, event);
             dispatch!(&mut self.role, role => role.handle_connection_event(&mut self.endpoint, &self.stream,  now, event));
         }
     }

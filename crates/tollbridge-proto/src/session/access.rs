@@ -1,7 +1,7 @@
 //! Decides which remote keys may have a session, and until when.
 
 use super::token::verify_credential;
-use super::{PublicKey, SessionConfig};
+use super::{PublicKey, SessionConfig, TokenId};
 use crate::stream::{StreamCrypto, VerifyingKey};
 use crate::{Duration, Instant};
 
@@ -11,6 +11,19 @@ pub(super) const CREDENTIAL_BYTES: usize = 32 + 8 + 64 + 64;
 /// A smaller correction of the Unix time is ignored, because a correction reschedules every timer.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 
+/// The token by which a remote key has a session.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Authorization {
+    pub token: Option<TokenId>,
+    /// The Unix time at which the session ends.
+    pub expiry: Duration,
+}
+
+impl Authorization {
+    /// That of a key which needs no token.
+    pub const EXEMPT: Self = Self { token: None, expiry: Duration::MAX };
+}
+
 /// Checks the signatures of credentials. It is `Copy`, so that a worker thread can do so.
 #[derive(Clone, Copy)]
 pub(super) struct CredentialVerifier {
@@ -19,12 +32,12 @@ pub(super) struct CredentialVerifier {
 }
 
 impl CredentialVerifier {
-    /// Returns the Unix time at which `credential` expires, if it is valid for `remote_key`.
+    /// Returns the token of `credential`, if it is valid for `remote_key`.
     pub fn verify_credential<S: StreamCrypto>(
         &self,
         remote_key: &PublicKey,
         credential: &[u8],
-    ) -> Option<Duration> {
+    ) -> Option<Authorization> {
         verify_credential::<S>(credential, self.token_key.as_ref()?, &self.stream_key, remote_key)
     }
 }
@@ -74,10 +87,13 @@ impl AccessControl {
         &self.local_credential
     }
 
+    pub fn get_unix_time(&self, now: Instant) -> Option<Duration> {
+        self.clock.map(|(instant, unix_time)| unix_time + (now - instant))
+    }
+
     /// Sets the clock, and returns whether deadlines changed.
     pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) -> bool {
-        let is_accurate = self.clock.is_some_and(|(instant, reference)| {
-            let predicted = reference + (now - instant);
+        let is_accurate = self.get_unix_time(now).is_some_and(|predicted| {
             predicted.max(unix_time) - predicted.min(unix_time) < CLOCK_TOLERANCE
         });
         if !is_accurate {
@@ -91,18 +107,18 @@ impl AccessControl {
         self.clock.is_some() || !self.is_token_required(remote_key)
     }
 
-    /// Returns the Unix time until which `remote_key` is authorized, if that is after `now`.
-    /// `credential_expiry` is the result of [`CredentialVerifier::verify_credential`].
+    /// Returns the authorization of `remote_key`, if it expires after `now`.
+    /// `credential` is the result of [`CredentialVerifier::verify_credential`].
     pub fn authorize_key(
         &self,
         now: Instant,
         remote_key: &PublicKey,
-        credential_expiry: Option<Duration>,
-    ) -> Option<Duration> {
+        credential: Option<Authorization>,
+    ) -> Option<Authorization> {
         if !self.is_token_required(remote_key) {
-            return Some(Duration::MAX);
+            return Some(Authorization::EXEMPT);
         }
-        credential_expiry.filter(|&expiry| now < self.get_deadline(expiry))
+        credential.filter(|credential| now < self.get_deadline(credential.expiry))
     }
 
     /// Converts `expiry` from Unix time. A finite expiry has passed while the time is unknown.

@@ -133,9 +133,10 @@ impl<S: Suite> Sessions<S> {
         };
         let state = &self.table[id].state;
         let is_rekey = state.phase == Phase::Established;
-        let expiry =
+        let credential =
             self.access.get_verifier().verify_credential::<S>(&state.remote_key, credential);
-        let Some(token_expiry) = self.access.authorize_key(now, &state.remote_key, expiry) else {
+        let Some(authorization) = self.access.authorize_key(now, &state.remote_key, credential)
+        else {
             self.terminate_session(if is_rekey {
                 SessionEvent::Closed { id, reason: CloseReason::TokenExpired }
             } else {
@@ -147,7 +148,7 @@ impl<S: Suite> Sessions<S> {
             incoming.completed.remote.incarnation != remote.incarnation
         });
         let epoch = Epoch::new(keys, reference.sender_index, remote.index);
-        self.install_epoch(now, id, CompletedHandshake { epoch, remote, token_expiry }, true);
+        self.install_epoch(now, id, CompletedHandshake { epoch, remote, authorization }, true);
         self.table[id].state.round_trip = round_trip;
         if is_rekey {
             // The caller sees no rekey, so it may send nothing that confirms the keys.
@@ -201,7 +202,7 @@ impl<S: Suite> Sessions<S> {
         completed: CompletedHandshake<S>,
         is_local_epoch: bool,
     ) {
-        let CompletedHandshake { epoch, remote, token_expiry } = completed;
+        let CompletedHandshake { epoch, remote, authorization } = completed;
         let jitter = Duration::from_micros(self.random.next_u64() % REKEY_JITTER.as_micros());
         let rekey_age = if is_local_epoch { INITIATOR_REKEY_AGE } else { RESPONDER_REKEY_AGE };
         let session = &mut self.table[id];
@@ -223,7 +224,7 @@ impl<S: Suite> Sessions<S> {
         state.phase = Phase::Established;
         state.outgoing = None;
         state.round_trip = None;
-        state.token_expiry = token_expiry;
+        state.authorization = authorization;
         state.installed_at = now;
         state.is_local_epoch = is_local_epoch;
         state.rekey_at = now + rekey_age + jitter;

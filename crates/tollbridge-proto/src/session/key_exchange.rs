@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::access::CredentialVerifier;
+use super::access::{Authorization, CredentialVerifier};
 use super::packet::{InitiationReference, Parameters};
 use super::{DropReason, INITIATION_OVERHEAD_BYTES, PublicKey, RESPONSE_OVERHEAD_BYTES, SessionId};
 use crate::{Duration, Instant, Locator, Suite};
@@ -57,8 +57,8 @@ pub(super) struct AuthenticInitiation<S: Suite> {
     pub responder: Box<S::Responder>,
     pub remote_key: PublicKey,
     pub remote: Parameters,
-    /// The Unix time at which the initiator's token expires, if it has a valid one.
-    pub credential_expiry: Option<Duration>,
+    /// The initiator's token, if it has an authentic one.
+    pub credential: Option<Authorization>,
 }
 
 /// The session that a response is for.
@@ -69,7 +69,7 @@ pub(super) struct Grant {
     pub local_incarnation: u64,
     pub local_index: u32,
     pub remote: Parameters,
-    pub token_expiry: Duration,
+    pub authorization: Authorization,
 }
 
 impl<S: Suite> KeyExchange<S> {
@@ -103,7 +103,7 @@ impl<S: Suite> Step<S> {
                     responder: Box::new(responder),
                     remote_key,
                     remote,
-                    credential_expiry: verifier.verify_credential::<S>(&remote_key, credential),
+                    credential: verifier.verify_credential::<S>(&remote_key, credential),
                 }))
             }
             Self::WriteResponse { responder, payload, grant } => {

@@ -33,7 +33,7 @@ pub use keys::{Contact, PublicKey, SecretKey};
 pub use probe::ProbeAnswer;
 pub use sessions::{Sender, Sessions};
 pub use table::SessionId;
-pub use token::{ParseTokenError, ViewerToken};
+pub use token::{ParseTokenError, TokenId, ViewerToken};
 
 /// Bytes before the plaintext of a transport packet.
 pub const HEADER_BYTES: usize = 8;

@@ -168,7 +168,7 @@ impl<S: Suite> Sessions<S> {
         request: Request,
         initiation: AuthenticInitiation<S>,
     ) -> Result<Step<S>, DropReason> {
-        let AuthenticInitiation { responder, remote_key, remote, credential_expiry } = initiation;
+        let AuthenticInitiation { responder, remote_key, remote, credential } = initiation;
         if remote.index != request.reference.sender_index || remote_key == self.local_key {
             return Err(DropReason::AuthenticationFailed);
         }
@@ -179,8 +179,8 @@ impl<S: Suite> Sessions<S> {
         // A refusal is the only error that an earlier wire version can display.
         let is_accepted = request.transmission.is_some()
             && (self.inbound_policy == InboundPolicy::Accept || self.find(&remote_key).is_some());
-        let token_expiry = self.access.authorize_key(now, &remote_key, credential_expiry);
-        let Some(token_expiry) = token_expiry.filter(|_| is_accepted) else {
+        let authorization = self.access.authorize_key(now, &remote_key, credential);
+        let Some(authorization) = authorization.filter(|_| is_accepted) else {
             let payload = vec![0; self.payload_bytes];
             return Ok(Step::WriteResponse { responder, payload, grant: None });
         };
@@ -200,7 +200,7 @@ impl<S: Suite> Sessions<S> {
         }
         let local_incarnation = state.local_incarnation;
         let (local_index, payload) = self.create_payload(id, request.source);
-        let grant = Grant { id, local_incarnation, local_index, remote, token_expiry };
+        let grant = Grant { id, local_incarnation, local_index, remote, authorization };
         Ok(Step::WriteResponse { responder, payload, grant: Some(grant) })
     }
 
@@ -213,7 +213,8 @@ impl<S: Suite> Sessions<S> {
     ) -> Result<(), DropReason> {
         let Request { source, reference, transmission, received_at, .. } = request;
         let response = reference.encode_response(&message, transmission);
-        let Some(Grant { id, local_incarnation, local_index, remote, token_expiry }) = grant else {
+        let Some(Grant { id, local_incarnation, local_index, remote, authorization }) = grant
+        else {
             self.queue_reply(now, source, response);
             return Err(
                 transmission.map_or(DropReason::VersionMismatch, |_| DropReason::Unauthorized)
@@ -232,7 +233,7 @@ impl<S: Suite> Sessions<S> {
         let excess_count = (state.incoming.len() + 1).saturating_sub(MAX_INCOMING_COUNT);
         let epoch = Epoch::new(keys, local_index, remote.index);
         let handshake = IncomingHandshake {
-            completed: CompletedHandshake { epoch, remote, token_expiry },
+            completed: CompletedHandshake { epoch, remote, authorization },
             reference,
             source,
             response: message,

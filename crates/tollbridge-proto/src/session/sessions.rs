@@ -16,7 +16,7 @@ use super::timers::{ORIGIN_RETRANSMIT_INTERVAL, TimerQueue};
 use super::version::{VersionDetector, WIRE_VERSION, create_identity};
 use super::{
     Contact, DropReason, HandshakeCounters, InboundPolicy, KeyExchange, PublicKey, SessionConfig,
-    SessionEvent, SessionId, SessionLimits,
+    SessionEvent, SessionId, SessionLimits, TokenId,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Duration, Instant, Locator, Suite};
@@ -189,6 +189,16 @@ impl<S: Suite> Sessions<S> {
     pub fn get_contact(&self, id: SessionId) -> Option<Contact> {
         let session = self.table.get(id)?;
         Some(Contact { key: session.state.remote_key, locator: session.locator })
+    }
+
+    /// Returns the token that the remote peer of `id` has proved, if it needs one.
+    pub fn get_token_id(&self, id: SessionId) -> Option<TokenId> {
+        self.table.get(id)?.state.authorization.token
+    }
+
+    /// Returns the Unix time against which tokens expire, once it is known.
+    pub fn get_unix_time(&self, now: Instant) -> Option<Duration> {
+        self.access.get_unix_time(now)
     }
 
     /// Returns the current remote locator, until `id` is closed.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::{Index, IndexMut};
 
+use super::access::Authorization;
 use super::packet::{InitiationReference, Parameters};
 use super::replay::ReplayWindow;
 use super::{Contact, Mac, PublicKey, SessionCrypto};
@@ -62,8 +63,7 @@ pub(super) struct SessionState<S: SessionCrypto> {
     /// The sequence of the last confirmed initiation from `remote_incarnation`.
     pub remote_sequence: u32,
     pub remote_reset_token: u64,
-    /// The Unix time at which the remote token expires.
-    pub token_expiry: Duration,
+    pub authorization: Authorization,
     /// When the current epoch was installed.
     pub installed_at: Instant,
     /// Whether the local peer initiated the current epoch.
@@ -95,7 +95,7 @@ pub(super) struct Epoch<S: SessionCrypto> {
 pub(super) struct CompletedHandshake<S: SessionCrypto> {
     pub epoch: Epoch<S>,
     pub remote: Parameters,
-    pub token_expiry: Duration,
+    pub authorization: Authorization,
 }
 
 /// An initiation that waits for its response.
@@ -170,7 +170,7 @@ impl<S: SessionCrypto> Session<S> {
             remote_incarnation: 0,
             remote_sequence: 0,
             remote_reset_token: 0,
-            token_expiry: Duration::MAX,
+            authorization: Authorization::EXEMPT,
             installed_at: Instant::ZERO,
             is_local_epoch: false,
             round_trip: None,

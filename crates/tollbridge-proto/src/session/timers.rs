@@ -96,7 +96,7 @@ impl<S: Suite> Sessions<S> {
             state.previous.as_ref().map(|previous| previous.next_check_at),
             (is_established && state.outgoing.is_none()).then_some(state.rekey_at),
             is_established.then_some(state.installed_at + MAX_KEY_AGE),
-            is_established.then(|| self.access.get_deadline(state.token_expiry)),
+            is_established.then(|| self.access.get_deadline(state.authorization.expiry)),
         ];
         let deadline = deadlines.into_iter().flatten().min().unwrap_or(Instant::NEVER);
         let old_deadline = std::mem::replace(&mut state.scheduled_at, deadline);
@@ -130,7 +130,7 @@ impl<S: Suite> Sessions<S> {
             Phase::Connecting if now >= state.outgoing.as_ref()?.started_at + HANDSHAKE_TIMEOUT => {
                 Some(SessionEvent::ConnectFailed { id })
             }
-            Phase::Established if now >= self.access.get_deadline(state.token_expiry) => {
+            Phase::Established if now >= self.access.get_deadline(state.authorization.expiry) => {
                 Some(SessionEvent::Closed { id, reason: CloseReason::TokenExpired })
             }
             Phase::Established if now >= state.installed_at + MAX_KEY_AGE => {

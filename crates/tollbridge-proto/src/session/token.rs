@@ -8,9 +8,11 @@ use std::str::FromStr;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
 use super::PublicKey;
+use super::access::Authorization;
 use super::packet::take_array;
 use crate::Duration;
 use crate::stream::{Signature, SigningKey, StreamCrypto, VerifyingKey};
@@ -27,6 +29,16 @@ pub struct ViewerToken {
     holder_key: SigningKey,
     expiry_seconds: u64,
     issuer_signature: Signature,
+}
+
+/// The public identifier of a token: the start of its holder's public key, which the issuer draws.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenId(pub [u8; 8]);
+
+impl From<VerifyingKey> for TokenId {
+    fn from(holder_key: VerifyingKey) -> Self {
+        Self(std::array::from_fn(|index| holder_key.0[index]))
+    }
 }
 
 /// Why a text is not a [`ViewerToken`].
@@ -67,6 +79,22 @@ impl ViewerToken {
         Duration::from_secs(self.expiry_seconds)
     }
 
+    /// Returns the identifier by which the token is claimed and revoked.
+    pub fn get_id<S: StreamCrypto>(&self) -> TokenId {
+        S::derive_verifying_key(&self.holder_key).into()
+    }
+
+    /// Returns whether `token_key` has issued the token for the stream `stream_key`.
+    pub fn is_authentic<S: StreamCrypto>(
+        &self,
+        token_key: &VerifyingKey,
+        stream_key: &VerifyingKey,
+    ) -> bool {
+        let holder_key = S::derive_verifying_key(&self.holder_key);
+        let certificate = encode_certificate(stream_key, &holder_key, self.expiry_seconds);
+        S::verify_signature(token_key, &certificate, &self.issuer_signature)
+    }
+
     /// Returns the public proof that the owner of `session_key` holds this token.
     pub(super) fn create_credential<S: StreamCrypto>(&self, session_key: &PublicKey) -> Vec<u8> {
         [
@@ -79,13 +107,13 @@ impl ViewerToken {
     }
 }
 
-/// Returns the expiry of `credential` if it is authentic for the three keys.
+/// Returns the token of `credential` if it is authentic for the three keys.
 pub(super) fn verify_credential<S: StreamCrypto>(
     mut credential: &[u8],
     token_key: &VerifyingKey,
     stream_key: &VerifyingKey,
     session_key: &PublicKey,
-) -> Option<Duration> {
+) -> Option<Authorization> {
     let holder_key = VerifyingKey(take_array(&mut credential)?);
     let expiry_seconds = u64::from_be_bytes(take_array(&mut credential)?);
     let issuer_signature = take_array(&mut credential)?;
@@ -93,7 +121,8 @@ pub(super) fn verify_credential<S: StreamCrypto>(
     let certificate = encode_certificate(stream_key, &holder_key, expiry_seconds);
     let is_authentic = S::verify_signature(token_key, &certificate, &issuer_signature)
         && S::verify_signature(&holder_key, &encode_binding(session_key), &holder_signature);
-    is_authentic.then_some(Duration::from_secs(expiry_seconds))
+    let expiry = Duration::from_secs(expiry_seconds);
+    is_authentic.then_some(Authorization { token: Some(holder_key.into()), expiry })
 }
 
 fn encode_certificate(
@@ -175,7 +204,8 @@ mod tests {
         };
 
         assert_eq!(credential.len(), CREDENTIAL_BYTES);
-        assert_eq!(verify_for_key(&credential, session_key), Some(expiry));
+        let expected = Authorization { token: Some(token.get_id::<StandardSuite>()), expiry };
+        assert_eq!(verify_for_key(&credential, session_key), Some(expected));
         assert_eq!(verify_for_key(&credential, PublicKey([5; 32])), None);
         for offset in 0..CREDENTIAL_BYTES {
             let mut altered = credential.clone();

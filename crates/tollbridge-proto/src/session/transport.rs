@@ -107,7 +107,7 @@ impl<S: Suite> Sessions<S> {
         let (position, handshake) = (session.state.incoming.iter_mut().enumerate())
             .find(|(_, handshake)| handshake.completed.epoch.local_index == receiver_index)
             .ok_or(DropReason::UnknownSession)?;
-        if now >= self.access.get_deadline(handshake.completed.token_expiry) {
+        if now >= self.access.get_deadline(handshake.completed.authorization.expiry) {
             return Err(DropReason::Unauthorized);
         }
         let is_newest = handshake.completed.epoch.open_packet(packet)?;

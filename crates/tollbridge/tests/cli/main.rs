@@ -15,3 +15,4 @@ mod player;
 mod publishers;
 mod records;
 mod swarm;
+mod tokens;

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use arbitrary::{Result, Unstructured};
 use tollbridge_proto::Duration;
 use tollbridge_proto::audience::AudienceSummary;
-use tollbridge_proto::session::{Contact, PublicKey};
+use tollbridge_proto::session::{Contact, PublicKey, TokenId};
 use tollbridge_proto::stream::{Epoch, MAX_BLOCK_BYTES, TREE_PATH_BYTES, Timeline};
+use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, TokenMessage};
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
@@ -14,7 +15,7 @@ use tollbridge_proto::wire::{
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 23;
+pub const MESSAGE_CODE_COUNT: u8 = 25;
 pub const CLOSE_CODE: u8 = 19;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
@@ -105,7 +106,27 @@ impl<'a> Generator<'a, '_> {
                 has_ended: flag,
                 complete_layer_count: Some(stripe),
             })),
+            23 => Message::ServerReports(&[0; StripeSet::CAPACITY][..stripe.into()]),
+            24 => Message::Token(Box::new(self.generate_token_message()?)),
             _ => Message::StreamTime(self.generate_duration()?),
+        })
+    }
+
+    fn generate_token_message(&mut self) -> Result<TokenMessage> {
+        let (token, device) = (TokenId(self.input.arbitrary()?), DeviceId(self.input.arbitrary()?));
+        let time_ms = self.generate_number()?;
+        Ok(match self.input.int_in_range(0..=6)? {
+            0 => TokenMessage::ClaimRequest,
+            1 => TokenMessage::Claim { time_ms },
+            2 => TokenMessage::Refusal(Refusal::Displaced),
+            3 => TokenMessage::Check(vec![(token, device)]),
+            4 => TokenMessage::CheckAnswer(vec![(token, device)]),
+            5 => TokenMessage::Update(LedgerUpdate {
+                sequence: time_ms as u32,
+                revocations: vec![token],
+                records: vec![(token, [Claim { time_ms, device }].into())],
+            }),
+            _ => TokenMessage::Acknowledgement(time_ms as u32),
         })
     }
 

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use tollbridge_proto::session::{
     Contact, HEADER_BYTES, PublicKey, SecretKey, SessionConfig, SessionCrypto, SessionEvent,
-    Sessions,
+    Sessions, ViewerToken,
 };
 use tollbridge_proto::stream::{
     ChunkHeader, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_at,
     get_chunk_time, join_layer,
 };
+use tollbridge_proto::wire::Message;
 use tollbridge_proto::{
     Duration, Event, Instant, MAX_DATAGRAM_BYTES, Mechanisms, Peer, PeerConfig, Role,
     SigningPermission, StreamDescriptor, ViewerLimits,
@@ -31,6 +32,8 @@ pub const HOSTILE: usize = NODE_COUNT;
 const MAX_WAKE_COUNT: usize = 10;
 /// The timeline settles within 3 s of its start, which is within 1 s of the swarm's.
 const MAX_SETTLING_DURATION: Duration = Duration::from_secs(4);
+pub const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+const STAMP_TICK_MICROS: u64 = 250;
 const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
 
 pub struct Node {
@@ -56,6 +59,10 @@ pub struct Swarm {
 
 impl Swarm {
     pub fn new() -> Self {
+        Self::with_tokens(false)
+    }
+
+    pub fn with_tokens(has_tokens: bool) -> Self {
         let now = Instant::ZERO;
         let roles = [
             Role::Publisher { stream_time: Duration::ZERO },
@@ -63,9 +70,12 @@ impl Swarm {
             Role::Viewer,
             Role::Viewer,
         ];
-        let create_node = |(index, role)| Node {
-            peer: Peer::new(create_config(role, index), [index; 32], now),
-            reported_chunk: None,
+        let create_node = |(index, role)| {
+            let mut peer = Peer::new(create_config(role, index, has_tokens), [index; 32], now);
+            if role == Role::Origin {
+                peer.set_unix_time(now, UNIX_TIME);
+            }
+            Node { peer, reported_chunk: None }
         };
         Self {
             now,
@@ -73,7 +83,7 @@ impl Swarm {
             keys: std::array::from_fn(|index| derive_public_key(index as u8)),
             next_chunk: 0,
             foreign_destinations: Vec::new(),
-            hostile: create_hostile_sessions(HOSTILE as u8, now),
+            hostile: create_hostile_sessions(HOSTILE as u8, now, has_tokens),
             source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
             layout: Layout::new([100, 150, 200, 250, 300]).expect("the rates increase"),
             epoch: Epoch::default(),
@@ -83,7 +93,7 @@ impl Swarm {
 
     /// Gives the hostile node another key, which evades a ban.
     pub fn restart_hostile_node(&mut self, key_number: u8) {
-        self.hostile = create_hostile_sessions(key_number.max(HOSTILE as u8), self.now);
+        self.hostile = create_hostile_sessions(key_number.max(HOSTILE as u8), self.now, false);
     }
 
     /// Sends `plaintext` from the hostile node to `target`, or connects if it has no session.
@@ -210,6 +220,14 @@ impl Swarm {
     }
 }
 
+/// Returns `message` after a link stamp with `time` and `sequence`.
+pub fn build_plaintext(time: Duration, sequence: u8, message: &Message<'_>) -> Vec<u8> {
+    let [time_low, time_high] = ((time.as_micros() / STAMP_TICK_MICROS) as u16).to_le_bytes();
+    let mut plaintext = vec![time_low, time_high, sequence << 1, 0];
+    message.encode(&mut plaintext);
+    plaintext
+}
+
 pub fn get_address(index: usize) -> SocketAddr {
     (Ipv4Addr::new(198, 51, 100, 1 + index as u8), 7000).into()
 }
@@ -218,7 +236,13 @@ fn derive_public_key(key_number: u8) -> PublicKey {
     TestSuite::derive_public_key(&SecretKey([key_number; 32]))
 }
 
-fn create_config(role: Role, key_number: u8) -> PeerConfig {
+/// [`SIGNING_KEY`] is also the token key.
+pub fn issue_token(key_number: u8) -> ViewerToken {
+    let stream_key = TestSuite::derive_verifying_key(&SIGNING_KEY);
+    ViewerToken::issue::<TestSuite>(&SIGNING_KEY, &stream_key, UNIX_TIME * 2, [key_number; 32])
+}
+
+fn create_config(role: Role, key_number: u8, has_tokens: bool) -> PeerConfig {
     let origin =
         Contact { key: derive_public_key(ORIGIN as u8), locator: get_address(ORIGIN).into() };
     PeerConfig {
@@ -228,17 +252,20 @@ fn create_config(role: Role, key_number: u8) -> PeerConfig {
             feed_key: derive_public_key(PUBLISHER as u8),
             origins: vec![origin],
             playout_delay: Duration::from_secs(3),
-            token_key: None,
+            token_key: has_tokens.then(|| TestSuite::derive_verifying_key(&SIGNING_KEY)),
         },
         secret_key: SecretKey([key_number; 32]),
-        token: None,
+        token: (has_tokens && role == Role::Viewer).then(|| issue_token(key_number)),
         limits: ViewerLimits::default(),
         mechanisms: Mechanisms::default(),
     }
 }
 
-fn create_hostile_sessions(key_number: u8, now: Instant) -> Sessions<TestSuite> {
+fn create_hostile_sessions(key_number: u8, now: Instant, has_tokens: bool) -> Sessions<TestSuite> {
     let mut seed = [key_number; 32];
     seed[..8].copy_from_slice(&now.as_micros().to_le_bytes());
-    Sessions::new(SessionConfig::from(&create_config(Role::Viewer, key_number)), seed, now)
+    let config = SessionConfig::from(&create_config(Role::Viewer, key_number, has_tokens));
+    let mut sessions = Sessions::new(config, seed, now);
+    sessions.set_unix_time(now, UNIX_TIME);
+    sessions
 }

@@ -1,0 +1,122 @@
+//! Connects the components of [`crate::tokens`] to the endpoint, in front of the peer's role.
+
+mod server;
+mod viewer;
+
+use self::server::ServerTokens;
+use self::viewer::ViewerTokens;
+use super::{Peer, RoleState};
+use crate::connection::{ConnectionEvent, Endpoint};
+use crate::session::SessionId;
+use crate::tokens::{Refusal, TokenLedger, TokenMessage, TokenUse};
+use crate::wire::Message;
+use crate::{Instant, PeerConfig, Phase, Role, Status, Suite};
+
+/// The token state of a peer.
+pub enum Tokens {
+    /// The stream requires no token.
+    Disabled,
+    Server(Box<ServerTokens>),
+    Viewer(Box<ViewerTokens>),
+}
+
+impl Tokens {
+    pub fn new(config: &PeerConfig) -> Self {
+        match config.role {
+            _ if config.descriptor.token_key.is_none() => Self::Disabled,
+            Role::Viewer => Self::Viewer(Box::default()),
+            Role::Origin | Role::Publisher { .. } => Self::Server(Box::default()),
+        }
+    }
+
+    /// Handles `message` if it concerns tokens. Returns whether the role may handle it.
+    pub fn filter_message<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        message: &Message<'_>,
+    ) -> bool {
+        match (self, message) {
+            (Self::Server(server), Message::Token(message)) => {
+                server.handle_message(endpoint, now, id, message)
+            }
+            (Self::Viewer(viewer), Message::Token(message)) => {
+                viewer.handle_message(endpoint, now, id, message)
+            }
+            (Self::Server(server), _) => return server.admit_message(endpoint, now, id, message),
+            (Self::Viewer(_) | Self::Disabled, _) => return true,
+        }
+        false
+    }
+
+    /// Runs after the last message of a packet.
+    pub fn finish_packet<S: Suite>(&mut self, endpoint: &mut Endpoint<S>, now: Instant) {
+        if let Self::Viewer(viewer) = self {
+            viewer.send_due_claim(endpoint, now);
+        }
+    }
+
+    /// Runs before the role handles `event`, so that a claim precedes the role's first messages.
+    pub fn handle_connection_event<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        event: ConnectionEvent,
+    ) {
+        match (self, event) {
+            (Self::Server(server), _) => server.handle_connection_event(endpoint, event),
+            (Self::Viewer(viewer), ConnectionEvent::Established { id, .. }) => {
+                viewer.add_session(endpoint, now, id)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn complete_status(&self, status: &mut Status) {
+        match self {
+            Self::Disabled => {}
+            Self::Server(server) => status.tokens = Some(server.ledger.get_status()),
+            Self::Viewer(viewer) => match viewer.get_refusal() {
+                Some(Refusal::Displaced) => status.phase = Phase::Displaced,
+                Some(Refusal::Revoked) => status.phase = Phase::Revoked,
+                None => {}
+            },
+        }
+    }
+}
+
+impl<S: Suite> Peer<S> {
+    /// At an origin or a publisher of a stream with tokens, returns the claims and revocations.
+    pub fn get_token_ledger_mut(&mut self) -> Option<&mut TokenLedger> {
+        let Tokens::Server(server) = &mut self.tokens else { return None };
+        Some(&mut server.ledger)
+    }
+
+    pub(super) fn run_token_tick(&mut self, now: Instant) {
+        match (&mut self.tokens, &self.role) {
+            (Tokens::Server(server), _) => server.send_updates(&mut self.endpoint, now),
+            // A drained peer opens no session, so a refusal is final.
+            (Tokens::Viewer(tokens), _) if tokens.get_refusal().is_some() => self.start_drain(now),
+            (Tokens::Viewer(tokens), RoleState::Viewer(viewer)) => {
+                tokens.send_check(&mut self.endpoint, now, viewer.membership.get_primary_origin())
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the token and the device of the viewer `id`, once its session is established.
+fn get_token_use<S: Suite>(endpoint: &Endpoint<S>, id: SessionId) -> Option<TokenUse> {
+    let connection = endpoint.get_connections().get(id).filter(|other| other.is_established())?;
+    Some((endpoint.get_sessions().get_token_id(id)?, connection.get_key().into()))
+}
+
+fn send_message<S: Suite>(
+    endpoint: &mut Endpoint<S>,
+    deadline: Instant,
+    id: SessionId,
+    message: TokenMessage,
+) {
+    endpoint.send_message(deadline, id, &Message::Token(Box::new(message)));
+}

@@ -1,0 +1,170 @@
+//! The claims and revocations that one origin or publisher knows.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeBounds;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Claim, Claims, LedgerUpdate, MAX_CLAIM_COUNT, Refusal, TokenUse};
+use crate::Duration;
+use crate::session::TokenId;
+
+/// Beyond this many tokens the oldest record is dropped, and its device claims the token again.
+pub(super) const MAX_RECORD_COUNT: usize = 500_000;
+/// A claim's time is limited to this far ahead of the origin's clock, so that a later one wins.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
+
+/// The decision on one device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    /// The ledger has no claim of the device.
+    Unclaimed,
+    /// The device has the latest claim.
+    Admitted,
+    /// The device must get no media.
+    Refused(Refusal),
+}
+
+/// The size of a [`TokenLedger`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenStatus {
+    /// Tokens with a claim.
+    pub claimed_count: usize,
+    /// Revoked tokens.
+    pub revoked_count: usize,
+    /// Times that a token has passed from one device to another.
+    pub takeover_count: u64,
+}
+
+#[derive(Debug, Default)]
+struct Record {
+    claims: Claims,
+    /// The record's key in the change log, if it is there.
+    version: Option<u64>,
+}
+
+/// The claims and revocations that one origin or publisher knows.
+#[derive(Debug, Default)]
+pub struct TokenLedger {
+    records: BTreeMap<TokenId, Record>,
+    insertion_order: VecDeque<TokenId>,
+    /// The records to replicate, each once, by the version of its last change.
+    change_log: BTreeMap<u64, TokenId>,
+    next_version: u64,
+    revoked: BTreeSet<TokenId>,
+    revocation_log: Vec<TokenId>,
+    takeover_count: u64,
+}
+
+impl TokenLedger {
+    /// Returns the decision on a device.
+    pub fn get_admission(&self, (token, device): TokenUse) -> Admission {
+        let claims = self.records.get(&token).map_or(&[][..], |record| &record.claims);
+        match claims.iter().position(|claim| claim.device == device) {
+            _ if self.revoked.contains(&token) => Admission::Refused(Refusal::Revoked),
+            None => Admission::Unclaimed,
+            Some(0) => Admission::Admitted,
+            Some(_) => Admission::Refused(Refusal::Displaced),
+        }
+    }
+
+    /// Records the `claim` of a device that has presented `token` to this origin at `unix_time`.
+    /// A repeated claim never becomes later.
+    pub fn claim_token(
+        &mut self,
+        unix_time: Duration,
+        token: TokenId,
+        claim: Claim,
+    ) -> Result<(), Refusal> {
+        let time_ms = claim.time_ms.min((unix_time + MAX_CLOCK_SKEW).as_millis());
+        self.merge_claims(token, &[Claim { time_ms, ..claim }]);
+        // Logging an unchanged record lets a new publisher get the active tokens first.
+        self.log_record(token);
+        match self.get_admission((token, claim.device)) {
+            Admission::Admitted => Ok(()),
+            Admission::Refused(refusal) => Err(refusal),
+            Admission::Unclaimed => Err(Refusal::Displaced),
+        }
+    }
+
+    /// Refuses every device with `token` from now on.
+    pub fn revoke_token(&mut self, token: TokenId) {
+        if self.revoked.insert(token) {
+            self.revocation_log.push(token);
+        }
+    }
+
+    /// Returns the revoked tokens. The list only grows, at its end.
+    pub fn list_revocations(&self) -> &[TokenId] {
+        &self.revocation_log
+    }
+
+    /// Returns the counts for the node's status.
+    pub fn get_status(&self) -> TokenStatus {
+        TokenStatus {
+            claimed_count: self.records.len(),
+            revoked_count: self.revoked.len(),
+            takeover_count: self.takeover_count,
+        }
+    }
+
+    /// Merges `update`. With `is_publisher`, it logs the tokens that several devices have claimed,
+    /// unless both sides knew that already. No other origin needs a token's only claim.
+    pub(crate) fn merge_update(&mut self, update: &LedgerUpdate, is_publisher: bool) {
+        update.revocations.iter().for_each(|&token| self.revoke_token(token));
+        for (token, claims) in &update.records {
+            let previous = self.merge_claims(*token, claims);
+            let merged = &self.records[token].claims;
+            if is_publisher && merged.len() > 1 && (*merged != previous || merged != claims) {
+                self.log_record(*token);
+            }
+        }
+    }
+
+    pub(super) fn get_next_version(&self) -> u64 {
+        self.next_version
+    }
+
+    pub(super) fn iter_changes(
+        &self,
+        versions: impl RangeBounds<u64>,
+    ) -> impl DoubleEndedIterator<Item = (u64, TokenId, &Claims)> {
+        (self.change_log.range(versions))
+            .map(|(&version, token)| (version, *token, &self.records[token].claims))
+    }
+
+    /// Keeps the earliest claim of each device, and returns the claims before the merge.
+    fn merge_claims(&mut self, token: TokenId, received: &[Claim]) -> Claims {
+        if !self.records.contains_key(&token) {
+            self.evict_excess_record();
+            self.insertion_order.push_back(token);
+        }
+        let claims = &mut self.records.entry(token).or_default().claims;
+        let mut merged = [claims, received].concat();
+        merged.sort_unstable_by_key(|claim| (claim.device, claim.time_ms));
+        merged.dedup_by_key(|claim| claim.device);
+        merged.sort_unstable_by(|left, right| right.cmp(left));
+        merged.truncate(MAX_CLAIM_COUNT);
+        let is_takeover = claims.first().is_some_and(|holder| holder.device != merged[0].device);
+        self.takeover_count += u64::from(is_takeover);
+        std::mem::replace(claims, Claims::from_slice(&merged))
+    }
+
+    fn evict_excess_record(&mut self) {
+        if self.records.len() >= MAX_RECORD_COUNT
+            && let Some(token) = self.insertion_order.pop_front()
+            && let Some(version) = self.records.remove(&token).and_then(|record| record.version)
+        {
+            self.change_log.remove(&version);
+        }
+    }
+
+    fn log_record(&mut self, token: TokenId) {
+        let Some(record) = self.records.get_mut(&token) else { return };
+        if let Some(version) = record.version.replace(self.next_version) {
+            self.change_log.remove(&version);
+        }
+        self.change_log.insert(self.next_version, token);
+        self.next_version += 1;
+    }
+}

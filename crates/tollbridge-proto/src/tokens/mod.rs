@@ -1,0 +1,105 @@
+//! Admits one device per viewer token, and none for a revoked token.
+//!
+//! Each device claims its token at the origins, and the latest claim holds it. Origins exchange
+//! claims and revocations through the publishers. A relay asks its primary origin about its
+//! neighbours. Only a known later claim or revocation refuses a device, so no outage does.
+
+mod ledger;
+mod neighbour_checker;
+mod replicator;
+#[cfg(test)]
+mod tests;
+
+pub use ledger::{Admission, TokenLedger, TokenStatus};
+pub(crate) use neighbour_checker::NeighbourChecker;
+pub(crate) use replicator::Replicator;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::session::{PublicKey, TokenId};
+
+/// The latest claims that are kept for each token.
+const MAX_CLAIM_COUNT: usize = 8;
+/// The devices in one [`TokenMessage::Check`].
+const MAX_CHECKED_COUNT: usize = 32;
+
+/// Identifies one run of a viewer, or one HLS player.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DeviceId(pub [u8; 8]);
+
+impl From<&PublicKey> for DeviceId {
+    fn from(session_key: &PublicKey) -> Self {
+        Self(std::array::from_fn(|index| session_key.0[index]))
+    }
+}
+
+/// A device, and the token that it has presented.
+pub type TokenUse = (TokenId, DeviceId);
+
+/// A device's claim to a token. The greatest one holds the token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Claim {
+    /// The Unix time of the device's first answer from an origin.
+    pub time_ms: u64,
+    /// The claimant.
+    pub device: DeviceId,
+}
+
+/// The claims to one token, in descending order.
+pub type Claims = SmallVec<[Claim; 1]>;
+
+/// Why a device with an authentic token is refused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Another device has a later claim.
+    #[error("the viewer token is now in use on another device")]
+    Displaced,
+    /// The operator has revoked the token.
+    #[error("the viewer token has been revoked")]
+    Revoked,
+}
+
+/// A part of a [`TokenLedger`]. Merging is idempotent and commutative.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerUpdate {
+    /// Counts the sender's updates in this session.
+    pub sequence: u32,
+    /// Revoked tokens.
+    pub revocations: Vec<TokenId>,
+    /// Tokens with their claims.
+    pub records: Vec<(TokenId, Claims)>,
+}
+
+/// A message of a stream with tokens. The order of the variants is their code on the wire.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenMessage {
+    /// From an origin that has no claim of the receiver.
+    ClaimRequest,
+    /// A viewer's claim to the token of its session.
+    Claim {
+        /// As in [`Claim`].
+        time_ms: u64,
+    },
+    /// From an origin, which then closes the session.
+    Refusal(Refusal),
+    /// Asks an origin about neighbours of the sender.
+    Check(Vec<TokenUse>),
+    /// Those of a [`Self::Check`] that the origin refuses, if there are any.
+    CheckAnswer(Vec<TokenUse>),
+    /// Between an origin and a publisher, repeated until it is acknowledged.
+    Update(LedgerUpdate),
+    /// Acknowledges the update with this sequence number.
+    Acknowledgement(u32),
+}
+
+impl TokenMessage {
+    /// Checks the lengths of the lists.
+    pub(crate) fn is_valid(&self) -> bool {
+        match self {
+            Self::Check(uses) | Self::CheckAnswer(uses) => uses.len() <= MAX_CHECKED_COUNT,
+            Self::Update(update) => (update.records.iter())
+                .all(|(_, claims)| (1..=MAX_CLAIM_COUNT).contains(&claims.len())),
+            _ => true,
+        }
+    }
+}

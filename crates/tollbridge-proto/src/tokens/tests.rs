@@ -1,0 +1,176 @@
+//! The ledger, its replication through a publisher, and the checks of neighbours.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::ledger::MAX_RECORD_COUNT;
+use super::replicator::MAX_UPDATE_BYTES;
+use super::*;
+use crate::{Duration, Instant};
+
+const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+const DISPLACED: Admission = Admission::Refused(Refusal::Displaced);
+
+fn create_use(token: u64, device: u64) -> TokenUse {
+    (TokenId(token.to_be_bytes()), DeviceId(device.to_be_bytes()))
+}
+
+/// A greater `device` has a later claim.
+fn claim_token(ledger: &mut TokenLedger, token: u64, device: u64) -> Result<(), Refusal> {
+    let time_ms = UNIX_TIME.as_millis() + device;
+    let (token, device) = create_use(token, device);
+    ledger.claim_token(UNIX_TIME, token, Claim { time_ms, device })
+}
+
+/// Three origins and a publisher.
+#[derive(Default)]
+struct Servers {
+    origins: [TokenLedger; 3],
+    publisher: TokenLedger,
+    /// For each origin, the replicators to the publisher and back.
+    replicators: Vec<[Replicator; 2]>,
+    round_count: u64,
+}
+
+impl Servers {
+    fn restart_publisher(&mut self) {
+        self.publisher = TokenLedger::default();
+        let create_pair = |origin| [origin, &self.publisher].map(Replicator::new);
+        self.replicators = self.origins.iter().map(create_pair).collect();
+    }
+
+    /// Runs one round trip of each session, and returns the number of sent updates. Each bit of
+    /// `loss_mask` drops one update or acknowledgement.
+    fn run_round(&mut self, mut loss_mask: u16) -> usize {
+        self.round_count += 1;
+        let (now, mut update_count) = (Instant::ZERO + Duration::from_secs(self.round_count), 0);
+        for (direction, is_publisher) in [true, false].into_iter().enumerate() {
+            for (origin, replicators) in self.origins.iter_mut().zip(&mut self.replicators) {
+                let (sender, receiver) = match is_publisher {
+                    true => (origin, &mut self.publisher),
+                    false => (&mut self.publisher, origin),
+                };
+                let Some(update) = replicators[direction].poll_update(now, sender) else {
+                    continue;
+                };
+                assert!(postcard::to_stdvec(&update).unwrap().len() <= MAX_UPDATE_BYTES + 8);
+                if loss_mask & 1 == 0 {
+                    receiver.merge_update(&update, is_publisher);
+                }
+                if loss_mask & 3 == 0 {
+                    replicators[direction].handle_acknowledgement(update.sequence);
+                }
+                (update_count, loss_mask) = (update_count + 1, loss_mask >> 2);
+            }
+        }
+        update_count
+    }
+
+    fn run_until_idle(&mut self) {
+        assert!((0..1_000).any(|_| self.run_round(0) == 0), "the replication does not end");
+    }
+}
+
+#[test]
+fn latest_claim_holds_the_token_however_often_the_others_are_repeated() {
+    let mut ledger = TokenLedger::default();
+    for device in 0..20 {
+        assert_eq!(ledger.get_admission(create_use(1, device)), Admission::Unclaimed);
+        assert_eq!(claim_token(&mut ledger, 1, device), Ok(()));
+    }
+    for device in 0..19 {
+        assert_eq!(claim_token(&mut ledger, 1, device), Err(Refusal::Displaced));
+    }
+    assert_eq!(claim_token(&mut ledger, 2, 0), Ok(()));
+    assert_eq!(ledger.get_admission(create_use(1, 19)), Admission::Admitted);
+    let expected = TokenStatus { claimed_count: 2, revoked_count: 0, takeover_count: 19 };
+    assert_eq!(ledger.get_status(), expected);
+}
+
+#[test]
+fn claim_with_a_future_time_neither_keeps_nor_regains_the_token() {
+    let mut ledger = TokenLedger::default();
+    let mut claim_at = |elapsed_seconds, device, time_ms| {
+        let (token, device) = create_use(1, device);
+        let unix_time = UNIX_TIME + Duration::from_secs(elapsed_seconds);
+        ledger.claim_token(unix_time, token, Claim { time_ms, device })
+    };
+    assert_eq!(claim_at(0, 1, u64::MAX), Ok(()));
+    assert_eq!(claim_at(2, 2, UNIX_TIME.as_millis() + 2_000), Ok(()));
+    assert_eq!(claim_at(9, 1, u64::MAX), Err(Refusal::Displaced));
+}
+
+#[test]
+fn full_ledger_drops_its_oldest_claim_and_no_revocation() {
+    let mut ledger = TokenLedger::default();
+    ledger.revoke_token(create_use(0, 0).0);
+    for token in 0..MAX_RECORD_COUNT as u64 + 2 {
+        assert_eq!(claim_token(&mut ledger, token, 0).is_ok(), token > 0);
+    }
+    assert_eq!(ledger.iter_changes(..).count(), MAX_RECORD_COUNT);
+    assert_eq!(ledger.get_admission(create_use(1, 0)), Admission::Unclaimed);
+    assert_eq!(claim_token(&mut ledger, 0, 1), Err(Refusal::Revoked));
+}
+
+#[test]
+fn takeover_and_revocation_precede_the_backlog_of_a_new_publisher() {
+    let mut servers = Servers::default();
+    (0..4_000).for_each(|token| claim_token(&mut servers.origins[0], token, 0).unwrap());
+    servers.restart_publisher();
+    servers.origins[0].revoke_token(create_use(5, 0).0);
+    claim_token(&mut servers.origins[1], 3_999, 1).unwrap();
+    servers.run_round(0);
+    for origin in &servers.origins {
+        assert_eq!(origin.get_admission(create_use(3_999, 0)), DISPLACED);
+        assert_eq!(origin.get_admission(create_use(5, 7)), Admission::Refused(Refusal::Revoked));
+    }
+    servers.run_until_idle();
+    assert_eq!(servers.publisher.get_status().claimed_count, 4_000);
+    assert_eq!(servers.origins[2].get_status().claimed_count, 1, "only conflicts are forwarded");
+}
+
+proptest! {
+    #[test]
+    fn origins_agree_after_loss_and_publisher_restarts_and_never_refuse_the_latest_device(
+        steps in vec((0..3usize, 0..4u64, 0..8u64, any::<u16>(), prop::bool::weighted(0.1)), 1..60),
+    ) {
+        let mut servers = Servers::default();
+        servers.restart_publisher();
+        let mut holders = [0; 4];
+        for &(origin, token, device, loss_mask, is_restarted) in &steps {
+            let holder = &mut holders[token as usize];
+            *holder = device.max(*holder);
+            let result = claim_token(&mut servers.origins[origin], token, device);
+            prop_assert!(result.is_ok() || device < *holder);
+            servers.run_round(loss_mask);
+            if is_restarted {
+                servers.restart_publisher();
+            }
+        }
+        servers.run_until_idle();
+        for (_, token, device, ..) in steps {
+            for origin in &servers.origins {
+                let is_displaced = origin.get_admission(create_use(token, device)) == DISPLACED;
+                prop_assert_eq!(is_displaced, device < holders[token as usize]);
+            }
+        }
+    }
+}
+
+#[test]
+fn checker_asks_about_each_neighbour_once_per_interval_while_new_ones_connect() {
+    let mut checker = NeighbourChecker::default();
+    let neighbours = (0..100).map(|token| create_use(token, 0));
+    let mut checked = Vec::new();
+    for tick in 0..40 {
+        let now = Instant::ZERO + Duration::from_millis(100 * tick);
+        checker.add_neighbour(create_use(tick, 1));
+        let batch = checker.poll_check(now, neighbours.clone()).unwrap();
+        assert!(batch.contains(&create_use(tick, 1)) || batch.len() == MAX_CHECKED_COUNT);
+        assert!(TokenMessage::Check(batch.clone()).is_valid());
+        checked.extend(batch);
+    }
+    for neighbour in neighbours {
+        assert_eq!(checked.iter().filter(|other| **other == neighbour).count(), 2);
+    }
+}

@@ -1,0 +1,61 @@
+//! A modified viewer that ignores the origin's refusal of its token.
+
+use tollbridge_proto::link::Stamp;
+use tollbridge_proto::tokens::{Claim, DeviceId, TokenLedger, TokenMessage};
+use tollbridge_proto::wire::{Demand, Message};
+use tollbridge_proto::{Duration, Instant};
+
+use crate::TestSuite;
+use crate::common::swarm::{HOSTILE, ORIGIN, Swarm, UNIX_TIME, build_plaintext, issue_token};
+
+const RELAY: usize = 2;
+
+fn send_message(swarm: &mut Swarm, target: usize, message: &Message<'_>) {
+    let plaintext = build_plaintext(swarm.now - Instant::ZERO, swarm.next_chunk as u8, message);
+    swarm.send_plaintext(target, &plaintext);
+}
+
+/// Requests the base layer from `target` for `seconds`, and returns the number of received blocks.
+fn request_blocks(swarm: &mut Swarm, target: usize, seconds: usize) -> usize {
+    let request_chunk = |_| {
+        let (demand, chunk) = (Demand { stripe: 0, value: u16::MAX }, swarm.next_chunk.max(4) - 4);
+        send_message(swarm, target, &Message::Request { demand, chunk, blocks: 0 });
+        let plaintexts = (0..20).flat_map(|_| swarm.run_step());
+        let is_block =
+            |bytes: &[u8]| matches!(Message::decode(&mut &*bytes), Some(Message::Block(_)));
+        plaintexts.filter(|(_, plaintext)| is_block(&plaintext[Stamp::BYTES..])).count()
+    };
+    (0..5 * seconds).map(request_chunk).sum()
+}
+
+#[test]
+fn displaced_or_revoked_device_gets_no_media_from_an_origin_or_a_relay() {
+    let token = issue_token(HOSTILE as u8).get_id::<TestSuite>();
+    let time_ms = UNIX_TIME.as_millis();
+    let later_claim = Claim { time_ms: time_ms + 1, device: DeviceId([9; 8]) };
+    let changes: [&dyn Fn(&mut TokenLedger); 2] =
+        [&|ledger| ledger.claim_token(UNIX_TIME, token, later_claim).unwrap(), &|ledger| {
+            ledger.revoke_token(token)
+        }];
+    for change_ledger in changes {
+        let mut swarm = Swarm::with_tokens(true);
+        assert_eq!(request_blocks(&mut swarm, ORIGIN, 6), 0, "the device has made no claim");
+        send_message(
+            &mut swarm,
+            ORIGIN,
+            &Message::Token(Box::new(TokenMessage::Claim { time_ms })),
+        );
+        for target in [ORIGIN, RELAY] {
+            assert!(request_blocks(&mut swarm, target, 2) > 0, "node {target}");
+        }
+
+        change_ledger(swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap());
+        request_blocks(&mut swarm, RELAY, 3);
+        for target in [RELAY, ORIGIN] {
+            assert_eq!(request_blocks(&mut swarm, target, 6), 0, "node {target}");
+        }
+        let status = swarm.nodes[RELAY].peer.get_status(swarm.now);
+        assert!(Duration::from_millis(status.base_age_ms.unwrap()) < Duration::from_secs(1));
+        assert_eq!(status.counters.skipped_chunk_count, 0);
+    }
+}
