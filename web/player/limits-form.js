@@ -1,9 +1,10 @@
 // The form that changes the viewer's limits while it plays. The viewer parses the typed text.
 
-import { patchLimits, RefusalError, resetQuotaCount } from "./api.js";
-import { getElement } from "./dom.js";
+import { patchLimits, RefusalError, resetQuotaCount } from "./viewer-api.js";
+import { getElement, setText } from "./dom.js";
+import { formatBytes } from "./format.js";
 
-/** @typedef {import("./api.js").Limits} Limits */
+/** @typedef {import("./source.js").Limits} Limits */
 
 /** One control, which follows the viewer's value except while it holds an edit. */
 class LimitField {
@@ -11,7 +12,7 @@ class LimitField {
   #appliedText;
 
   /**
-   * @param {keyof import("./api.js").LimitsPatch} key
+   * @param {keyof import("./viewer-api.js").LimitsPatch} key
    * @param {HTMLInputElement | HTMLSelectElement} control
    * @param {(limits: Limits) => string} formatValue
    * @param {(text: string) => unknown} encodeValue Returns the value of `key` in a patch.
@@ -48,30 +49,30 @@ class LimitField {
 }
 
 export class LimitsForm {
-  #fieldSet = getElement("limit-fields", HTMLFieldSetElement);
-  #result = getElement("limits-result", HTMLOutputElement);
+  #fieldSet = getElement(document, "limit-fields", HTMLFieldSetElement);
+  #result = getElement(document, "limits-result", HTMLOutputElement);
   #fields = [
     new LimitField(
       "relay",
-      getElement("relay", HTMLInputElement),
+      getElement(document, "relay", HTMLInputElement),
       (limits) => String(limits.relay),
       (text) => text === "true",
     ),
     new LimitField(
       "max_layer",
-      getElement("max-layer", HTMLSelectElement),
+      getElement(document, "max-layer", HTMLSelectElement),
       (limits) => String(limits.max_layer),
       Number,
     ),
     new LimitField(
       "max_upload",
-      getElement("max-upload", HTMLInputElement),
+      getElement(document, "max-upload", HTMLInputElement),
       (limits) => formatQuantity(limits.max_upload_kbps, ["kbit/s", "Mbit/s"]),
       (text) => text.trim() || null,
     ),
     new LimitField(
       "upload_quota",
-      getElement("upload-quota", HTMLInputElement),
+      getElement(document, "upload-quota", HTMLInputElement),
       (limits) => formatQuantity(limits.upload_quota_bytes, ["bytes", "kB", "MB", "GB"]),
       encodeQuota,
     ),
@@ -82,22 +83,26 @@ export class LimitsForm {
   #appliedLimits = null;
 
   constructor() {
-    const form = getElement("limits", HTMLFormElement);
+    const form = getElement(document, "limits", HTMLFormElement);
     form.addEventListener("input", () => this.#showEditState());
     form.addEventListener("submit", (event) => {
       event.preventDefault();
       if (this.#patchedAtMs !== Infinity) this.#submitEdits();
     });
-    getElement("quota-reset", HTMLElement).addEventListener("click", () => this.#resetCount());
+    getElement(document, "quota-reset", HTMLElement).addEventListener("click", () =>
+      this.#resetCount(),
+    );
   }
 
   /**
    * Shows the limits in force, in the fields that hold no edit.
-   * @param {Limits | null} limits `null` while the viewer is unreachable.
-   * @param {number} requestedAtMs When `limits` was requested, by `performance.now()`.
+   * @param {import("./source.js").Status | null} status `null` while the viewer is unreachable.
+   * @param {number} requestedAtMs When `status` was requested, by `performance.now()`.
    */
-  showLimits(limits, requestedAtMs) {
+  showLimits(status, requestedAtMs) {
     if (requestedAtMs < this.#patchedAtMs) return;
+    const limits = status?.limits;
+    showQuota(limits?.upload_quota_bytes ?? null, status?.quota_used_bytes ?? 0);
     this.#fieldSet.disabled = !limits;
     const hadEdit = this.#hasEdit();
     if (limits) this.#fields.forEach((field) => field.showValue(limits));
@@ -174,6 +179,18 @@ export class LimitsForm {
     this.#result.value = text;
     this.#result.classList.toggle("failed", hasFailed);
   }
+}
+
+/**
+ * @param {number | null} quotaBytes
+ * @param {number} usedBytes
+ */
+function showQuota(quotaBytes, usedBytes) {
+  getElement(document, "quota", HTMLElement).hidden = quotaBytes === null;
+  if (quotaBytes === null) return;
+  const consequence = usedBytes >= quotaBytes ? " Relaying has stopped." : "";
+  const amounts = `${formatBytes(usedBytes)} of ${formatBytes(quotaBytes)}`;
+  setText(document, "quota-used", `${amounts} used, over all runs.${consequence}`);
 }
 
 /**

@@ -23,11 +23,18 @@ export class PictureMonitor {
   #thumbnail = new Uint8ClampedArray(4 * THUMBNAIL_WIDTH * THUMBNAIL_HEIGHT);
   #context;
   #video;
+  #canReadFrames;
 
-  /** @param {HTMLVideoElement} video */
-  constructor(video) {
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {boolean} canReadFrames If false, only the playback position is observed. A platform's
+   * own HLS player need not count its frames or expose them to a canvas.
+   */
+  constructor(video, canReadFrames) {
     this.#video = video;
-    const canvas = new OffscreenCanvas(THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT);
+    this.#canReadFrames = canReadFrames;
+    const canvas = document.createElement("canvas");
+    [canvas.width, canvas.height] = [THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT];
     // Scaling on the GPU avoids copying each whole frame to memory.
     const context = canvas.getContext("2d", { willReadFrequently: false });
     if (!context) throw new Error("the browser has no 2D canvas");
@@ -42,23 +49,32 @@ export class PictureMonitor {
   samplePicture() {
     const nowMs = performance.now();
     // A hidden page plays the sound without decoding the video.
-    if (this.#samplePosition()) {
+    const hasFrames = this.#canReadFrames && !document.hidden;
+    if (this.#samplePosition(hasFrames)) {
       this.advancedAtMs = nowMs;
-      if (document.hidden || this.#sampleThumbnail()) this.#changedAtMs = nowMs;
+      if (!hasFrames || this.#sampleThumbnail()) this.#changedAtMs = nowMs;
     }
     if (this.advancedAtMs === -Infinity) return "none";
     if (nowMs - this.advancedAtMs >= FREEZE_TIMEOUT_MS) return "frozen";
     return nowMs - this.#changedAtMs >= STILL_TIMEOUT_MS ? "still" : "moving";
   }
 
-  /** Returns whether playback has advanced since the previous call. */
-  #samplePosition() {
+  /** Gives playback that the user has resumed or moved the full timeouts to advance. */
+  restartTimeouts() {
+    this.advancedAtMs = this.#changedAtMs = performance.now();
+  }
+
+  /**
+   * Returns whether playback has advanced since the previous call.
+   * @param {boolean} hasFrames Whether an advance includes a new frame.
+   */
+  #samplePosition(hasFrames) {
     const video = this.#video;
     const quality = video.getVideoPlaybackQuality();
     const previous = this.#position;
     const frameCount = quality.totalVideoFrames - quality.droppedVideoFrames;
     this.#position = { mediaTime: video.currentTime, frameCount };
-    const hasNewFrame = document.hidden || frameCount > previous.frameCount;
+    const hasNewFrame = !hasFrames || frameCount > previous.frameCount;
     return !video.paused && video.currentTime !== previous.mediaTime && hasNewFrame;
   }
 

@@ -1,8 +1,10 @@
-// Decides what the page tells the user.
+// Decides what the player tells the user.
+
+import { SourceError } from "./source.js";
 
 /**
  * @typedef {object} PlayerState
- * @property {"waiting" | "joining" | "live" | "still" | "skipping" | "frozen" | "ended" | "error"} name
+ * @property {"waiting" | "joining" | "live" | "still" | "paused" | "rewound" | "skipping" | "frozen" | "ended" | "error"} name
  * @property {string} badge
  * @property {string} title
  * @property {string} detail
@@ -26,29 +28,70 @@ const SKIP_DETAILS = {
 const STATES = {
   live: ["live", "Live", "", ""],
   still: ["still", "Still picture", "", ""],
+  paused: ["paused", "Paused", "", ""],
+  rewound: ["rewound", "Replay", "", ""],
   frozen: ["frozen", "Frozen", "The picture has stopped", "Playback resumes by itself."],
   waiting: ["waiting", "Not started", "The broadcast has not started yet", "Keep this page open. Playback starts by itself."],
   interrupted: ["waiting", "Interrupted", "The broadcast is interrupted", "Keep this page open. Playback starts when the feed returns."],
-  ended: ["ended", "Ended", "The broadcast has ended", "You can close this page."],
-  offline: ["error", "Not playing", "The viewer is not running", "Start “tollbridge view” again. This page reconnects."],
+  ended: ["ended", "Ended", "The broadcast has ended", "Thank you for watching."],
   draining: ["error", "Not playing", "The viewer is stopping", "Start “tollbridge view” again. This page reconnects."],
   unreachable: ["error", "Not playing", "No origin answers", "Check your network connection, and that your firewall allows outgoing UDP. The viewer keeps trying."],
+  unreachable_from_browser: ["error", "Not playing", "The broadcast cannot be reached", "Check your network connection. The player keeps trying."],
   unauthorized: ["error", "Not playing", "Access was refused", "This broadcast needs a valid, unexpired viewer token."],
-  unsupported: ["error", "Not playing", "This browser cannot play the stream", "Open live.webm in mpv or ffplay instead."],
+  unsupported: ["error", "Not playing", "This browser cannot play the stream", "Open it in a current version of Chrome, Edge or Firefox."],
   no_video: ["error", "Not playing", "This stream has no video", "It carries synthetic data for tests."],
 };
 
 /**
- * @param {object} observation
- * @param {import("./api.js").Status | null} observation.status The last status received.
- * @param {boolean} observation.isReachable Whether the last status request succeeded.
- * @param {import("./live-stream.js").StreamProblem} observation.problem
- * @param {import("./picture-monitor.js").PictureState} observation.picture
+ * @typedef {object} Observation
+ * @property {import("./source.js").Status} status The last status received.
+ * @property {Error | null} failure Why the last status request failed.
+ * @property {import("./source.js").PlaybackProblem} problem
+ * @property {import("./picture-monitor.js").PictureState} picture
+ * @property {ReturnType<import("./time-shift.js").TimeShift["getMode"]>} mode
+ */
+
+/**
+ * @param {Observation} observation
  * @returns {PlayerState}
  */
-export function getPlayerState({ status, isReachable, problem, picture }) {
-  if (status?.phase === "ended") return buildState("ended");
-  if (!status || !isReachable) return buildState("offline");
+export function getPlayerState(observation) {
+  const { status, picture, mode } = observation;
+  const isAdvancing = mode !== "finished" && (picture === "moving" || picture === "still");
+  const hasEnded = status.phase === "ended";
+  const state = hasEnded ? buildState("ended") : getLiveState(observation);
+  if (mode === "paused" || (mode === "rewound" && isAdvancing)) {
+    // The history plays whatever has become of the broadcast, which a banner then states.
+    const hasBanner = hasEnded || state.name === "error";
+    return { ...buildState(mode), title: hasBanner ? state.title : "" };
+  }
+  // The end is known a buffer ahead of the last picture.
+  return hasEnded && isAdvancing ? buildState(picture === "still" ? "still" : "live") : state;
+}
+
+/**
+ * @param {Error} failure
+ * @returns {PlayerState}
+ */
+export function getFailureState(failure) {
+  const title = failure instanceof SourceError ? failure.title : "Playback has stopped";
+  return { name: "error", badge: "Not playing", title, detail: failure.message };
+}
+
+/**
+ * @param {string} detail
+ * @returns {PlayerState}
+ */
+export function getJoiningState(detail) {
+  return { name: "joining", badge: "Joining", title: "Joining the broadcast", detail };
+}
+
+/**
+ * @param {Observation} observation
+ * @returns {PlayerState}
+ */
+function getLiveState({ status, failure, problem, picture }) {
+  if (failure) return getFailureState(failure);
   const { phase } = status;
   if (phase === "unauthorized") return buildState(phase);
   if (problem) return buildState(problem);
@@ -56,22 +99,23 @@ export function getPlayerState({ status, isReachable, problem, picture }) {
   // The phase describes the chunks that arrive, which is a playout delay ahead of the picture.
   if (picture === "moving" && !status.skip_reason) return buildState("live");
   if (picture === "still" && !status.skip_reason) return buildState("still");
+  if (phase === "unreachable" && status.transport) return buildState("unreachable_from_browser");
   if (phase === "waiting" || phase === "unreachable" || phase === "draining") {
     return buildState(phase);
   }
 
   // A viewer skips no chunks before it has played one, so then only its phase shows an outage.
-  const hasPlayed = status.counters.played_chunk_count > 0;
+  const hasPlayed = (status.counters?.played_chunk_count ?? 0) > 0;
   const isOutage = hasPlayed ? status.skip_reason === "no_feed" : phase === "stalled";
   if (isOutage && (!hasPlayed || picture === "none")) return buildState("interrupted");
 
   const reason = phase === "no_capacity" ? phase : status.skip_reason;
   const detail = reason && (SKIP_DETAILS[reason] ?? reason);
   if (picture === "none" || (phase === "joining" && !detail)) {
-    const progress =
-      status.stripes.length > 0 ? "Waiting for the first picture." : "Finding peers.";
-    const title = "Joining the broadcast";
-    return { name: "joining", badge: "Joining", title, detail: detail ?? progress };
+    const isSearching = status.stripes?.length === 0;
+    return getJoiningState(
+      detail || (isSearching ? "Finding peers." : "Waiting for the first picture."),
+    );
   }
   if (detail) return { name: "skipping", badge: "Skipping", title: "Skipping video", detail };
   return buildState("frozen");

@@ -1,14 +1,14 @@
 // A broadcast of real processes on loopback: publishers, origins and viewers.
 
 import { execFileSync, spawn } from "node:child_process";
-import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+
+import { reservePort } from "./ports.js";
 
 const PROGRAM =
   process.env.TOLLBRIDGE_PROGRAM ??
@@ -36,7 +36,7 @@ export class Broadcast {
       await Promise.all(broadcast.#children.map((child) => killNode({ child })));
       rmSync(broadcast.directory, { recursive: true });
     });
-    const ports = await Promise.all(Array.from({ length: originCount }, findUdpPort));
+    const ports = await Promise.all(Array.from({ length: originCount }, reservePort));
     broadcast.#originAddresses = ports.map((port) => `127.0.0.1:${port}`);
     const options = broadcast.#originAddresses.flatMap((address) => ["--origin", address]);
     execFileSync(PROGRAM, ["keygen", "--output", broadcast.directory, ...options], {
@@ -74,7 +74,7 @@ export class Broadcast {
    * @returns {Promise<Node>}
    */
   async #startNode(command, directory, options, url) {
-    url ??= `http://127.0.0.1:${await findTcpPort()}/`;
+    url ??= `http://127.0.0.1:${await reservePort()}/`;
     const common = ["--http", new URL(url).host, "--log-level", "error"];
     const child = spawn(PROGRAM, [command, join(directory, "stream.toml"), ...common, ...options], {
       stdio: ["ignore", "ignore", "inherit"],
@@ -92,20 +92,4 @@ export class Broadcast {
 /** @param {Pick<Node, "child">} node */
 export async function killNode({ child }) {
   if (child.kill("SIGKILL")) await once(child, "exit");
-}
-
-async function findUdpPort() {
-  const socket = createSocket("udp4").bind(0, "127.0.0.1");
-  await once(socket, "listening");
-  const { port } = socket.address();
-  await once(socket.close(), "close");
-  return port;
-}
-
-async function findTcpPort() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  await once(server.close(), "close");
-  return port;
 }

@@ -9,9 +9,10 @@ import { chromium } from "playwright-core";
 
 const START_TIMEOUT_MS = 60_000;
 
-export function launchBrowser() {
+/** @param {string[]} args Further command-line switches. */
+export function launchBrowser(args = []) {
   const executablePath = execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  return chromium.launch({ executablePath });
+  return chromium.launch({ executablePath, args });
 }
 
 /**
@@ -45,7 +46,19 @@ export async function openBrowserPage(context) {
  * @param {import("../state.js").PlayerState["name"]} name
  */
 export function waitForState(page, name) {
-  return page.waitForSelector(`body[data-state="${name}"]`);
+  return page.waitForSelector(`tollbridge-player[state="${name}"]`);
+}
+
+/**
+ * Moves the mouse over the player, which reveals its controls, and clicks one of them.
+ * @param {Page} page
+ * @param {string} name
+ */
+export async function clickButton(page, name) {
+  const button = page.getByRole("button", { name, exact: true });
+  await button.waitFor();
+  await button.hover({ force: true });
+  await button.click();
 }
 
 /**

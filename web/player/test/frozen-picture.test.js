@@ -24,7 +24,7 @@ function recordFalseLiveTime(video) {
   };
   recordFrame();
   setInterval(() => {
-    if (document.getElementById("badge")?.textContent !== "Live") return;
+    if (video.parentElement?.querySelector("#badge")?.textContent !== "Live") return;
     const longestMs = Math.max(
       Number(video.dataset.falseLiveMs ?? 0),
       performance.now() - validAtMs,

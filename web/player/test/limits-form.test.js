@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { Broadcast, killNode } from "./broadcast.js";
-import { openBrowserPage, openPage } from "./browser.js";
+import { clickButton, openBrowserPage, openPage } from "./browser.js";
 
 /** @typedef {import("./browser.js").Page} Page */
 
@@ -38,6 +38,7 @@ test("the form sets exactly the limits that were typed", { timeout: 120_000 }, a
   const fetchLimits = async () => (await fetch(`${viewer.url}limits`)).json();
   const { browser, page, errors } = await openBrowserPage(context);
   await page.goto(viewer.url);
+  await clickButton(page, "Details");
   const [rate, quota] = [page.getByLabel("Upload rate"), page.getByLabel("Upload quota")];
 
   await context.test("units and decimal commas are read, and the result is shown", async () => {
@@ -92,6 +93,7 @@ test("the form sets exactly the limits that were typed", { timeout: 120_000 }, a
   await context.test("one tab keeps and shows the changes of another", async () => {
     const { page: otherPage } = await openPage(browser);
     await otherPage.goto(viewer.url);
+    await clickButton(otherPage, "Details");
     await rate.fill("3 Mbit");
     await otherPage.getByLabel("Relay to other viewers").uncheck();
     await otherPage.getByLabel("Upload quota").fill("7 GB");
@@ -130,9 +132,13 @@ test("the page shows a used-up quota of an earlier run, and resets its count", a
   const viewer = await broadcast.startViewer(["--limits-file", path, "--upload-quota", "5GB"]);
   const { page, errors } = await openBrowserPage(context);
   await page.goto(viewer.url);
+  const notice = page.getByRole("alert").getByText(/^Upload quota reached.*5.00 GB/);
+  await notice.waitFor();
+  await clickButton(page, "Details");
   await page.getByText("5.20 GB of 5.00 GB used, over all runs. Relaying has stopped.").waitFor();
   await page.getByRole("button", { name: "Reset count" }).click();
   await page.getByText(/^\d+ kB of 5.00 GB used, over all runs.$/).waitFor();
+  await notice.waitFor({ state: "hidden" });
   await page.getByText("The count was reset", { exact: true }).waitFor();
   assert.deepEqual(errors, []);
 });

@@ -6,7 +6,13 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { Broadcast, killNode } from "./broadcast.js";
-import { assertMovingPictures, openBrowserPage, openPage, waitForState } from "./browser.js";
+import {
+  assertMovingPictures,
+  clickButton,
+  openBrowserPage,
+  openPage,
+  waitForState,
+} from "./browser.js";
 
 const PLAYOUT_DELAY_MS = 3000;
 
@@ -27,7 +33,9 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
 
   await context.test("it plays, and shows the layer and the parent", async () => {
     await assertMovingPictures(page);
-    await page.locator("#layer-label", { hasText: /^Layer [1-4] · \d+p$/ }).waitFor();
+    assert.ok(await page.locator("#panel").isHidden(), "the details are open by default");
+    await clickButton(page, "Details");
+    await page.locator("#played-layer", { hasText: /^Layer [1-4] · \d+p$/ }).waitFor();
     await page.locator("#downlink", { hasText: "bit/s" }).waitFor();
     await page.locator("#parents td", { hasText: /^127\.0\.0\.1:\d+$/ }).waitFor();
   });
@@ -35,14 +43,14 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
   await context.test("a lower layer limit takes effect while it plays", async () => {
     await page.getByLabel("Highest layer").selectOption("0");
     await page.getByRole("button", { name: "Apply" }).click();
-    await page.locator("#layer-label", { hasText: "Layer 0" }).waitFor();
+    await page.locator("#played-layer", { hasText: "Layer 0" }).waitFor();
   });
 
   await context.test("full screen and mute work", async () => {
-    await page.getByRole("button", { name: "Full screen" }).click();
-    await page.waitForSelector("#stage:fullscreen");
+    await clickButton(page, "Full screen");
+    await page.waitForSelector("tollbridge-player:fullscreen");
     await page.keyboard.press("f");
-    await page.waitForSelector("#stage:not(:fullscreen)");
+    await page.waitForSelector("tollbridge-player:not(:fullscreen)");
     await page.getByLabel("Volume").fill("0.5");
     await page.keyboard.press("m");
     await page.getByRole("button", { name: "Mute", pressed: true }).waitFor();
@@ -81,10 +89,17 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
     await assertMovingPictures(page);
   });
 
+  await context.test("it rewinds and returns to live", async () => {
+    await page.getByRole("button", { name: "Back 10 seconds" }).click({ clickCount: 2 });
+    await waitForState(page, "rewound");
+    await page.getByRole("button", { name: "Back to live" }).click();
+    await waitForState(page, "live");
+  });
+
   await context.test("it shows the end", async () => {
     await fetch(`${publisher.url}end`, { method: "POST" });
     await waitForState(page, "ended");
-    await page.waitForFunction(() => document.querySelector("video")?.ended);
+    await page.waitForFunction((video) => video?.ended, await page.$("video"));
   });
 
   assert.deepEqual(errors, []);

@@ -10,7 +10,7 @@ function buildCounters(played_chunk_count) {
 
 /**
  * Returns the state of a viewer with a moving picture, after the given changes.
- * @param {Partial<import("../api.js").Status>} statusChanges
+ * @param {Partial<import("../source.js").Status>} statusChanges
  * @param {Partial<Parameters<typeof getPlayerState>[0]>} changes
  */
 function getChangedState(statusChanges, changes = {}) {
@@ -21,10 +21,11 @@ function getChangedState(statusChanges, changes = {}) {
     counters: buildCounters(1),
     ...statusChanges,
   };
-  const status = /** @type {import("../api.js").Status} */ (fields);
+  const status = /** @type {import("../source.js").Status} */ (fields);
   return getPlayerState({
     status,
-    isReachable: true,
+    failure: null,
+    mode: "live",
     problem: null,
     picture: "moving",
     ...changes,
@@ -40,8 +41,20 @@ test("each skip reason has its own explanation, and an unknown one is shown as i
 });
 
 test("the end outlasts the viewer process, but any other exit is an error", () => {
-  assert.equal(getChangedState({ phase: "ended" }, { isReachable: false }).name, "ended");
-  assert.equal(getChangedState({}, { isReachable: false }).name, "error");
+  const failure = new Error("no answer");
+  assert.equal(getChangedState({ phase: "ended" }, { failure, mode: "finished" }).name, "ended");
+  assert.equal(getChangedState({ phase: "ended" }, { failure, picture: "frozen" }).name, "ended");
+  assert.equal(getChangedState({}, { failure }).name, "error");
+});
+
+test("the end and errors do not cover media that is still to be played", () => {
+  assert.equal(getChangedState({ phase: "ended" }).name, "live");
+  for (const mode of /** @type {const} */ (["paused", "rewound"])) {
+    const { name, title } = getChangedState({ phase: "ended" }, { mode });
+    assert.deepEqual([name, title], [mode, "The broadcast has ended"]);
+    assert.equal(getChangedState({}, { mode, failure: new Error("no answer") }).name, mode);
+    assert.equal(getChangedState({ skip_reason: "late" }, { mode }).title, "");
+  }
 });
 
 test("only a moving picture is live, in any phase", () => {

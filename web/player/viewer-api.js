@@ -1,12 +1,8 @@
-// The viewer's local HTTP interface.
+// The native viewer's local HTTP interface.
 
-/**
- * @typedef {object} Limits
- * @property {boolean} relay
- * @property {number} max_layer
- * @property {number | null} max_upload_kbps
- * @property {number | null} upload_quota_bytes
- */
+import { SourceError } from "./source.js";
+
+/** @typedef {import("./source.js").Limits} Limits */
 
 /**
  * An absent key keeps its limit, and `null` removes it.
@@ -17,35 +13,26 @@
  * @property {string | null} [upload_quota] A size as the user typed it.
  */
 
-/** @typedef {{ layer: number, parent: string, depth: number, lag_ms: number }} Stripe */
-
-/**
- * The fields of `/status` that the page reads.
- * @typedef {object} Status
- * @property {string} phase
- * @property {string | null} skip_reason
- * @property {number} playout_delay_ms
- * @property {number[]} layer_kbps
- * @property {number} played_layer_count
- * @property {number} target_layer_count
- * @property {number} uplink_estimate_kbps
- * @property {number} downlink_estimate_kbps
- * @property {number} child_count
- * @property {Stripe[]} stripes
- * @property {Limits} limits
- * @property {number} quota_used_bytes
- * @property {{ sent: Record<string, number>, received_bytes: number, played_chunk_count: number, skipped_chunk_count: number }} counters
- */
-
 const REQUEST_TIMEOUT_MS = 3000;
 
 /** An unsuccessful response. The message is the viewer's reason. */
 export class RefusalError extends Error {}
 
-/** @returns {Promise<Status>} */
-export function fetchStatus() {
-  return fetchJson("./status", {});
-}
+/** @type {import("./source.js").WebmSource} */
+export const viewerSource = {
+  fetchStatus: () =>
+    fetchJson("./status", {}).catch(() => {
+      const remedy = "Start “tollbridge view” again. This page reconnects.";
+      throw new SourceError("The viewer is not running", remedy);
+    }),
+  async openMedia(signal) {
+    const response = await fetch("./live.webm", { signal });
+    if (response.status === 415) return null;
+    if (!response.ok) throw new RefusalError(`live.webm has HTTP status ${response.status}`);
+    return response.body;
+  },
+  close() {},
+};
 
 /**
  * @param {LimitsPatch} changes

@@ -1,0 +1,91 @@
+// Chooses the buffer of live playback, and the playback rate that holds it. A buffer is the media
+// time ahead of the playback position just after an append. All times are in seconds.
+
+export const CHUNK_S = 0.2;
+/** The range of the target buffer. journal/player.md has the stalls at other minimums. */
+const [MIN_TARGET_S, MAX_TARGET_S] = [0.42, 1];
+/** The initial estimate of the media that the decoders and the audio device read ahead. */
+const INITIAL_READ_AHEAD_S = 0.17;
+const READ_AHEAD_STEP_S = 0.1;
+/** The peak lateness decreases by this much with each second: 0.1 s in 100 s. */
+const LATENESS_DECAY = 0.001;
+/** A connection starts with a burst of the chunks since a keyframe, which is not lateness. */
+const INITIAL_BURST_S = 1;
+/** The playback rate changes once the smoothed buffer is this far from its target. */
+const TOLERANCE_S = 0.06;
+const RATE_CORRECTION = 0.04;
+/** Above the target by this much, playback seeks instead of catching up. */
+const MAX_EXCESS_S = 1;
+/** Below the target by this much, as after a skip, playback stops once instead of stuttering. */
+const MAX_DEFICIT_S = 0.15;
+
+export class DelayController {
+  /** The smoothed buffer. */
+  bufferSeconds = MIN_TARGET_S;
+  #readAhead = INITIAL_READ_AHEAD_S;
+  #peakLateness = 0;
+  /** How far the current burst of appends has been ahead of real time. */
+  #burstGain = 0;
+  /** @type {{ time: number, mediaEnd: number, firstTime: number } | null} */
+  #lastAppend = null;
+  #rate = 0;
+
+  getTarget() {
+    const required = CHUNK_S + this.#readAhead + this.#peakLateness;
+    return Math.min(Math.max(required, MIN_TARGET_S), MAX_TARGET_S);
+  }
+
+  startConnection() {
+    this.#lastAppend = null;
+    this.#burstGain = 0;
+  }
+
+  /**
+   * Measures lateness by the burst that follows it. No burst follows a skipped chunk, against which
+   * a larger buffer would not help.
+   * @param {number} time
+   * @param {number} mediaEnd The end of the buffered media.
+   */
+  recordAppend(time, mediaEnd) {
+    const last = this.#lastAppend;
+    this.#lastAppend = { time, mediaEnd, firstTime: last?.firstTime ?? time };
+    if (!last || time - last.firstTime < INITIAL_BURST_S) return;
+    const elapsed = time - last.time;
+    this.#burstGain = Math.max(0, this.#burstGain + mediaEnd - last.mediaEnd - 1.01 * elapsed);
+    // No allowed buffer covers a longer interruption, such as a suspended process.
+    const lateness = Math.min(this.#burstGain, MAX_TARGET_S - CHUNK_S - this.#readAhead);
+    this.#peakLateness = Math.max(this.#peakLateness - LATENESS_DECAY * elapsed, lateness, 0);
+  }
+
+  /**
+   * A stall before the next chunk is due shows a longer read-ahead, as of a Bluetooth device.
+   * @param {number} time
+   */
+  recordStall(time) {
+    const isChunkDue = !this.#lastAppend || time - this.#lastAppend.time > CHUNK_S;
+    if (!isChunkDue && this.#rate === 1) this.#readAhead += READ_AHEAD_STEP_S;
+  }
+
+  /**
+   * Returns the playback rate, and whether to seek to the target buffer.
+   * @param {number} buffer
+   */
+  chooseCorrection(buffer) {
+    const target = this.getTarget();
+    const isStopped = this.#rate === 0;
+    const mustSeek = buffer - target > (isStopped ? CHUNK_S : MAX_EXCESS_S);
+    const minBuffer = isStopped ? target - TOLERANCE_S : MIN_TARGET_S - MAX_DEFICIT_S;
+    if (buffer < minBuffer) {
+      this.#rate = 0;
+    } else if (mustSeek || isStopped) {
+      this.bufferSeconds = mustSeek ? target : buffer;
+      this.#rate = 1;
+    } else {
+      this.bufferSeconds += 0.2 * (buffer - this.bufferSeconds);
+      const error = this.bufferSeconds - target;
+      if (Math.abs(error) > TOLERANCE_S) this.#rate = 1 + Math.sign(error) * RATE_CORRECTION;
+      else if (Math.sign(error) !== Math.sign(this.#rate - 1)) this.#rate = 1;
+    }
+    return { rate: this.#rate, mustSeek };
+  }
+}

@@ -1,0 +1,90 @@
+// Plays an HLS playlist through hls.js if the page names that library, and otherwise natively.
+
+import { waitForEvent } from "./events.js";
+
+/** @import { Playback, PlaybackProblem } from "./source.js" */
+
+/** @implements {Playback} */
+export class HlsPlayback {
+  /** It exceeds the download of the first segments on a slow link. */
+  stuckTimeoutMs = 12_000;
+  #video;
+  #source;
+  #timeShift;
+  /** @type {import("hls.js").default | null} */
+  #library = null;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {import("./hls-source.js").HlsSource} source
+   * @param {import("./time-shift.js").TimeShift} timeShift
+   */
+  constructor(video, source, timeShift) {
+    this.#video = video;
+    this.#source = source;
+    this.#timeShift = timeShift;
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @returns {Promise<PlaybackProblem>}
+   */
+  async playMedia(signal) {
+    const { phase, libraryUrl } = this.#source;
+    if (phase !== "live") return null;
+    if (libraryUrl && globalThis.MediaSource) return this.#playWithLibrary(libraryUrl, signal);
+    if (!this.#video.canPlayType("application/vnd.apple.mpegurl")) return "unsupported";
+    this.#video.src = this.#source.getPlaylistUrl().href;
+    this.#timeShift.returnToLive();
+    await waitForEvent(this.#video, "error", signal);
+    throw new Error(`the HLS player failed: ${this.#video.error?.message}`);
+  }
+
+  getSeekWindow() {
+    const { seekable } = this.#video;
+    if (seekable.length === 0) return null;
+    const [start, end] = [seekable.start(0), seekable.end(seekable.length - 1)];
+    if (end === start || !Number.isFinite(end)) return null;
+    return { start, end, live: this.#library?.liveSyncPosition ?? end };
+  }
+
+  /** It compares the playlist's dates with this device's clock, so an implausible result is dropped. */
+  getDelaySeconds() {
+    const playingAtMs = this.#library?.playingDate?.getTime();
+    const seconds = playingAtMs ? (Date.now() - playingAtMs) / 1000 : 0;
+    return seconds > 0 && seconds < 600 ? seconds : null;
+  }
+
+  /** Every connection starts with a new decoder. */
+  discardMedia() {}
+
+  /** The playlist marks its own end. */
+  finishMedia() {}
+
+  /**
+   * @param {URL} libraryUrl
+   * @param {AbortSignal} signal
+   * @returns {Promise<PlaybackProblem>}
+   */
+  async #playWithLibrary(libraryUrl, signal) {
+    /** @type {typeof import("hls.js")} */
+    const { default: Hls } = await import(libraryUrl.href);
+    signal.throwIfAborted();
+    if (!Hls.isSupported()) return "unsupported";
+    // The playlist holds the history, so little of it stays in memory.
+    const library = new Hls({ liveDurationInfinity: true, backBufferLength: 30 });
+    this.#library = library;
+    try {
+      library.loadSource(this.#source.getPlaylistUrl().href);
+      library.attachMedia(this.#video);
+      this.#timeShift.returnToLive();
+      return await new Promise((_, reject) => {
+        signal.addEventListener("abort", () => reject(signal.reason));
+        library.on(Hls.Events.ERROR, (_, { fatal, error }) => fatal && reject(error));
+      });
+    } finally {
+      this.#library = null;
+      library.destroy();
+    }
+  }
+}

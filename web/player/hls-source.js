@@ -1,0 +1,84 @@
+// The origins' HLS playlist as a source, for browsers that cannot run the peer.
+
+/** @import { Status } from "./source.js" */
+
+const REQUEST_TIMEOUT_MS = 4000;
+/** The playlists are requested for the status at most this often. */
+const STATUS_MAX_AGE_MS = 2000;
+/** @type {Record<number, string>} */
+const PHASE_BY_HTTP_STATUS = {
+  401: "unauthorized",
+  403: "unauthorized",
+  404: "waiting",
+  503: "waiting",
+};
+
+export class HlsSource {
+  /** The phase of the last status. */
+  phase = "joining";
+  #playlistUrls;
+  #fetchedAtMs = -Infinity;
+
+  /**
+   * @param {object} options
+   * @param {URL[]} options.originUrls
+   * @param {string | null} options.token
+   * @param {URL | null} options.libraryUrl The ES module of hls.js.
+   */
+  constructor({ originUrls, token, libraryUrl }) {
+    this.libraryUrl = libraryUrl;
+    this.#playlistUrls = originUrls.map((originUrl) => {
+      const url = new URL("hls/live.m3u8", originUrl);
+      if (token) url.searchParams.set("token", token);
+      return url;
+    });
+  }
+
+  /** Returns the multivariant playlist of the origin in use. */
+  getPlaylistUrl() {
+    return this.#playlistUrls[0];
+  }
+
+  /** @returns {Promise<Status>} */
+  async fetchStatus() {
+    if (performance.now() - this.#fetchedAtMs >= STATUS_MAX_AGE_MS) {
+      const phase = await this.#selectOrigin();
+      // Origins can stop after the end.
+      if (this.phase !== "ended" || phase === "live") this.phase = phase;
+      this.#fetchedAtMs = performance.now();
+    }
+    return { phase: this.phase, transport: "hls" };
+  }
+
+  close() {}
+
+  /** Moves the first origin that has the broadcast to the front, and returns the phase. */
+  async #selectOrigin() {
+    let failurePhase = "unreachable";
+    for (const [index, url] of this.#playlistUrls.entries()) {
+      const phase = await fetchPhase(url).catch(() => "unreachable");
+      if (phase === "live" || phase === "ended") {
+        this.#playlistUrls.push(...this.#playlistUrls.splice(0, index));
+        return phase;
+      }
+      if (phase !== "unreachable") failurePhase = phase;
+    }
+    return failurePhase;
+  }
+}
+
+/**
+ * Returns the phase that the first media playlist of the multivariant playlist at `url` shows.
+ * @param {URL} url
+ */
+async function fetchPhase(url) {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  let response = await fetch(url, { signal });
+  if (response.ok) {
+    const [variantUri] = /^[^#\s].*/m.exec(await response.text()) ?? [];
+    if (!variantUri) return "waiting";
+    response = await fetch(new URL(variantUri, response.url), { signal });
+  }
+  if (!response.ok) return PHASE_BY_HTTP_STATUS[response.status] ?? "unreachable";
+  return /^#EXT-X-ENDLIST/m.test(await response.text()) ? "ended" : "live";
+}

@@ -1,0 +1,254 @@
+// Embeds the element in a page of another origin, and uses it in Chromium on mock sources.
+
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+
+import {
+  assertMovingPictures,
+  clickButton,
+  launchBrowser,
+  openPage,
+  waitForState,
+} from "./browser.js";
+import { MockSite } from "./mock-site.js";
+
+/** @import { JSHandle, Page } from "playwright-core" */
+
+const TEST_OPTIONS = { timeout: 180_000 };
+const site = await MockSite.create({ after });
+const browser = await launchBrowser();
+after(() => browser.close());
+
+/**
+ * Opens the embedding page for the length of a test.
+ * @param {import("node:test").TestContext} context
+ */
+async function openPlayer(context, attributes = "", pageBrowser = browser) {
+  const { page, errors } = await openPage(pageBrowser);
+  context.after(() => page.close());
+  await page.goto(site.getPageUrl(attributes));
+  return { page, errors };
+}
+
+/**
+ * Waits until the mock peer plays, and returns it.
+ * @param {Page} page
+ * @returns {Promise<JSHandle<import("./mock-peer.js").MockPeer>>}
+ */
+async function waitForPeer(page) {
+  const player = await waitForState(page, "live");
+  return /** @type {Promise<JSHandle>} */ (player.getProperty("source"));
+}
+
+/**
+ * Waits until the video element's times satisfy `predicate`, and returns them.
+ * @param {Page} page
+ * @param {(times: { position: number, start: number, end: number }) => boolean} predicate
+ */
+async function waitForTimes(page, predicate = () => true) {
+  for (;;) {
+    const times = await page.$eval("video", ({ currentTime, buffered, seeking }) =>
+      buffered.length > 0 && !seeking
+        ? {
+            position: currentTime,
+            start: buffered.start(0),
+            end: buffered.end(buffered.length - 1),
+          }
+        : null,
+    );
+    if (times && predicate(times)) return times;
+    await page.waitForTimeout(50);
+  }
+}
+
+/**
+ * Waits until the player has played a further second, and asserts its state.
+ * @param {Page} page
+ * @param {"live" | "rewound"} expectedState
+ */
+async function assertPlayback(page, expectedState) {
+  const first = await waitForTimes(page);
+  await waitForTimes(page, ({ position }) => position > first.position + 1);
+  await waitForState(page, expectedState);
+  return first;
+}
+
+/**
+ * @param {Page} page
+ * @param {string[]} keys
+ */
+async function pressKeys(page, ...keys) {
+  for (const key of keys) await page.keyboard.press(key);
+}
+
+describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
+  test("it rewinds a minute, across a reconnection, and returns to live", async (context) => {
+    const { page, errors } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await peer.evaluate((peer) => peer.advanceStream(70));
+    await waitForTimes(page, ({ position }) => position > 69);
+    await peer.evaluate((peer) => peer.closeStream("live"));
+    const { end: boundary } = await waitForTimes(page);
+    await waitForTimes(page, ({ position }) => position > boundary + 2);
+    await page.getByLabel("Position").fill("-3");
+    await waitForTimes(page, ({ position }) => position > boundary + 1);
+    const { position: livePosition } = await waitForTimes(page);
+    await page.getByLabel("Position").fill("-68");
+    assert.ok((await assertPlayback(page, "rewound")).position < livePosition - 60);
+    await clickButton(page, "Back to live");
+    assert.ok((await assertPlayback(page, "live")).position > livePosition);
+    assert.deepEqual(errors, []);
+  });
+
+  for (const [limitMb, minHistory, maxHistory] of [
+    [150, 89, 100],
+    [1, 8, 60],
+  ]) {
+    test(`a long pause keeps a bounded history in a buffer of ${limitMb} MB`, async (context) => {
+      const limitedBrowser = await launchBrowser([`--mse-video-buffer-size-limit-mb=${limitMb}`]);
+      const { page, errors } = await openPlayer(context, "", limitedBrowser);
+      context.after(() => limitedBrowser.close());
+      const peer = await waitForPeer(page);
+      await clickButton(page, "Pause");
+      await waitForState(page, "paused");
+      await peer.evaluate((peer) => peer.advanceStream(200));
+      const { start, end, position } = await waitForTimes(page, ({ end }) => end > 200);
+      assert.ok(end - start > minHistory && end - start < maxHistory, `${start} to ${end}`);
+      assert.ok(position < start, `the paused position moved to ${position}`);
+      await clickButton(page, "Play");
+      const resumed = await waitForTimes(page, ({ position }) => position >= start);
+      assert.ok(resumed.position < start + 15, `it resumed at ${resumed.position}, not ${start}`);
+      await waitForTimes(page, ({ position }) => position > resumed.position + 5);
+      await waitForState(page, "rewound");
+      assert.deepEqual(errors, []);
+    });
+  }
+
+  test("arrow keys, Enter and Escape reach the controls, as on a remote", async (context) => {
+    const { page } = await openPlayer(context, "autofocus");
+    await (await waitForPeer(page)).evaluate((peer) => peer.advanceStream(30));
+    await waitForTimes(page, ({ position }) => position > 29);
+    await pressKeys(page, "ArrowLeft", "ArrowLeft");
+    await page.locator("#shift-label", { hasText: /−0:2\d/ }).waitFor();
+    await pressKeys(page, "ArrowDown", "Enter");
+    await waitForState(page, "paused");
+    await pressKeys(page, "ArrowUp", "ArrowUp", "Enter");
+    await page.getByRole("switch", { checked: false }).waitFor();
+    await pressKeys(page, "ArrowRight", "Enter");
+    await page.getByRole("switch").waitFor({ state: "hidden" });
+    await pressKeys(page, "ArrowDown", ...Array(6).fill("ArrowRight"), "Enter");
+    await page.getByText("Delay, encoder to screen").waitFor();
+    await pressKeys(page, "Escape", "ArrowLeft", "ArrowLeft", "Enter");
+    await waitForState(page, "live");
+    assert.ok(await page.locator("#panel").isHidden());
+    await page.dispatchEvent("body", "keydown", { key: "MediaPlayPause" });
+    await waitForState(page, "paused");
+  });
+
+  test("every control fits a phone, and text grows for a TV", async (context) => {
+    const { page } = await openPlayer(context);
+    await waitForPeer(page);
+    await clickButton(page, "Pause");
+    await page.getByText("Back to live").waitFor();
+    for (const [width, height, minFontPx] of [
+      [336, 640, 14],
+      [667, 375, 14],
+      [1920, 1080, 24],
+    ]) {
+      await page.setViewportSize({ width, height });
+      const { overflowPx, fontPx } = await page.$eval("#buttons", (row) => ({
+        overflowPx: row.scrollWidth - row.clientWidth,
+        fontPx: parseFloat(getComputedStyle(row).fontSize),
+      }));
+      assert.equal(overflowPx, 0, `at a width of ${width}`);
+      assert.ok(fontPx >= minFontPx, `${fontPx} px at a width of ${width}`);
+    }
+  });
+
+  test("the sharing switch applies at once, and before the next peer starts", async (context) => {
+    const { page } = await openPlayer(context, 'token="tbt1_a"');
+    let peer = await waitForPeer(page);
+    const expectedOptions = { originUrls: [site.originUrl], token: "tbt1_a" };
+    assert.deepEqual(await peer.evaluate((peer) => peer.options), expectedOptions);
+    await page.getByText(/uploads it to other viewers, and they can see your IP address/).waitFor();
+    await peer.evaluate((peer) => (peer.status.sharing = "metered"));
+    await page.getByText(/connection is metered.*can see your IP address/).waitFor();
+    await page.getByRole("switch", { checked: true }).click();
+    await page.getByText("You are not sharing this stream.").waitFor();
+    assert.deepEqual(await peer.evaluate((peer) => peer.sharingHistory), [true, false]);
+    await page.reload();
+    peer = await waitForPeer(page);
+    assert.ok(await page.locator("#sharing-notice").isHidden());
+    await clickButton(page, "Not sharing");
+    await page.getByRole("switch", { checked: false }).click();
+    assert.deepEqual(await peer.evaluate((peer) => peer.sharingHistory), [false, true]);
+    await page.$eval("tollbridge-player", (player) => player.remove());
+    assert.ok(await peer.evaluate((peer) => peer.isClosed), "a removed player keeps its peer");
+  });
+
+  test("the end waits for a paused user, covers the picture and offers a replay", async (context) => {
+    const { page, errors } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await waitForTimes(page, ({ position }) => position > 3);
+    await clickButton(page, "Pause");
+    await peer.evaluate((peer) => peer.closeStream("ended"));
+    await page.getByText("The broadcast has ended").waitFor();
+    await clickButton(page, "Play");
+    const player = await waitForState(page, "ended");
+    assert.deepEqual(await page.locator("#notice").boundingBox(), await player.boundingBox());
+    await clickButton(page, "Watch the end again");
+    await waitForState(page, "rewound");
+    await waitForState(page, "ended");
+    assert.deepEqual(errors, []);
+  });
+
+  test("a bad attribute is named, as text", async (context) => {
+    const { page } = await openPlayer(context, 'src="tollbridge://<b>x</b>"');
+    await page.getByText("src has “tollbridge://<b>x</b>”, which is not an HTTP").waitFor();
+    await page.$eval(
+      "tollbridge-player",
+      (player, url) => player.setAttribute("src", url),
+      site.originUrl,
+    );
+    await waitForState(page, "live");
+  });
+
+  test("repeated decoder failures change to HLS", async (context) => {
+    const { page } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await peer.evaluate((peer) => (peer.isCorrupt = true));
+    await page.locator("#transport", { hasText: "HLS" }).waitFor({ state: "attached" });
+    await waitForState(page, "live");
+    assert.ok(await peer.evaluate((peer) => peer.isClosed));
+    assert.ok(await page.locator("#sharing-toggle").isHidden());
+  });
+});
+
+test(
+  "without VP9, hls.js plays from the second origin to the end",
+  TEST_OPTIONS,
+  async (context) => {
+    const attributes = `src="${site.originUrl}absent ${site.originUrl}" token="a&b" hls-library="${site.originUrl}hls.js"`;
+    const { page, errors } = await openPlayer(context, attributes);
+    await waitForPeer(page);
+    assert.ok(!site.requestedPaths.includes("/hls.js"), "the peer's page loaded hls.js");
+    await page.addInitScript(() => {
+      const { isTypeSupported } = MediaSource;
+      MediaSource.isTypeSupported = (type) => !type.includes("vp9") && isTypeSupported(type);
+    });
+    site.playlistStatus = 403;
+    await page.reload();
+    await page.getByText("Access was refused").waitFor();
+    site.playlistStatus = 200;
+    await assertMovingPictures(page);
+    assert.ok(site.requestedPaths.includes("/hls/live.m3u8?token=a%26b"));
+    const { position: livePosition } = await waitForTimes(page);
+    await page.getByLabel("Position").fill("-68");
+    assert.ok((await assertPlayback(page, "rewound")).position < livePosition - 60);
+    await clickButton(page, "Back to live");
+    assert.ok((await assertPlayback(page, "live")).position > livePosition - 2);
+    site.endPlaylist();
+    await page.getByText("Watch the end again").waitFor();
+    assert.deepEqual(errors, []);
+  },
+);

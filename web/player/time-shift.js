@@ -1,0 +1,89 @@
+// The user's position in the broadcast: live, paused or rewound.
+
+/** Playback within this many seconds of the live position becomes live. */
+const LIVE_MARGIN_S = 0.5;
+
+export class TimeShift {
+  /** Whether playback follows the newest media. */
+  isLive = true;
+  #video;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {() => import("./source.js").SeekWindow | null} getSeekWindow
+   * @param {AbortSignal} signal Removes the event listeners.
+   */
+  constructor(video, getSeekWindow, signal) {
+    this.#video = video;
+    this.getSeekWindow = getSeekWindow;
+    // A headset, a lock screen or picture-in-picture also pauses and resumes the video element.
+    video.addEventListener("pause", () => (this.isLive &&= !video.paused), { signal });
+    video.addEventListener("play", () => this.#leaveRemovedMedia(), { signal });
+    video.addEventListener("timeupdate", () => this.#detectLivePosition(), { signal });
+  }
+
+  /** @returns {"live" | "paused" | "rewound" | "finished"} */
+  getMode() {
+    const video = this.#video;
+    if (video.ended) return "finished";
+    if (video.paused && video.readyState > video.HAVE_NOTHING && !video.error) return "paused";
+    return this.isLive ? "live" : "rewound";
+  }
+
+  /** Returns the distance from the live position, in seconds. */
+  getShiftSeconds() {
+    const live = this.getSeekWindow()?.live ?? 0;
+    return this.isLive ? 0 : Math.max(0, live - this.#video.currentTime);
+  }
+
+  /** @param {boolean} isPaused */
+  setPaused(isPaused) {
+    if (isPaused) this.#video.pause();
+    else this.#startPlayback();
+  }
+
+  /** @param {number} shiftSeconds The distance from the live position, limited to the history. */
+  seekToShift(shiftSeconds) {
+    const seekWindow = this.getSeekWindow();
+    if (!seekWindow) return;
+    if (shiftSeconds < LIVE_MARGIN_S) return this.returnToLive();
+    const wasFinished = this.#video.ended;
+    this.isLive = false;
+    this.#video.playbackRate = 1;
+    this.#video.currentTime = Math.max(seekWindow.start, seekWindow.live - shiftSeconds);
+    if (wasFinished) this.#startPlayback();
+  }
+
+  returnToLive() {
+    if (this.#video.ended) return;
+    const seekWindow = this.getSeekWindow();
+    if (seekWindow && !this.isLive) this.#video.currentTime = seekWindow.live;
+    this.isLive = true;
+    this.#startPlayback();
+  }
+
+  /** After a pause longer than the history, playback resumes at the oldest media. */
+  #leaveRemovedMedia() {
+    if (this.isLive) return;
+    const start = this.getSeekWindow()?.start ?? 0;
+    if (this.#video.currentTime < start) this.#video.currentTime = start;
+    this.#video.playbackRate = 1;
+  }
+
+  /** Rewound playback reaches the live position during an outage, which adds no media. */
+  #detectLivePosition() {
+    if (this.isLive || this.#video.paused || this.#video.seeking) return;
+    this.isLive = this.getShiftSeconds() < LIVE_MARGIN_S;
+  }
+
+  /** Browsers refuse to start with sound before the user has interacted with the page. */
+  #startPlayback() {
+    const video = this.#video;
+    video.play().catch((error) => {
+      if (error.name !== "NotAllowedError" || video.muted) return;
+      video.muted = true;
+      video.dispatchEvent(new Event("soundblocked"));
+      this.#startPlayback();
+    });
+  }
+}

@@ -1,0 +1,120 @@
+// Plays a source's WebM stream, while live at a steady distance from the newest chunk.
+
+import { CHUNK_S, DelayController } from "./delay-controller.js";
+import { isWebmSupported, MediaBuffer } from "./media-buffer.js";
+
+/** @import { Playback, PlaybackProblem, WebmSource } from "./source.js" */
+
+/** A browser can report the end of a complete chunk up to one frame early. */
+const END_TOLERANCE_S = 0.05;
+
+/** @implements {Playback} */
+export class WebmPlayback {
+  /** It exceeds a keyframe interval. */
+  stuckTimeoutMs = 5000;
+  #video;
+  #source;
+  #timeShift;
+  #controller = new DelayController();
+  /** @type {MediaBuffer | null} */
+  #buffer = null;
+  /** Whether the next connection continues `#buffer`, which keeps the history and a pause. */
+  #isBufferReusable = false;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {WebmSource} source
+   * @param {import("./time-shift.js").TimeShift} timeShift
+   */
+  constructor(video, source, timeShift) {
+    this.#video = video;
+    this.#source = source;
+    this.#timeShift = timeShift;
+  }
+
+  /**
+   * The three terms follow a chunk's last picture: to its publication, its playout and its display.
+   * @param {import("./source.js").Status} status
+   */
+  getDelaySeconds({ ingest_delay_ms: ingestMs, playout_delay_ms: playoutMs }) {
+    if (playoutMs === undefined) return null;
+    const bufferSeconds = this.#controller.bufferSeconds + this.#timeShift.getShiftSeconds();
+    return ((ingestMs ?? 0) + playoutMs) / 1000 + bufferSeconds;
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @returns {Promise<PlaybackProblem>}
+   */
+  async playMedia(signal) {
+    if (!isWebmSupported()) return "unsupported";
+    const reader = (await this.#source.openMedia(signal))?.getReader();
+    if (!reader) return "no_video";
+    // The previous picture stays on screen until there is a new one.
+    let part = await reader.read();
+    if (part.done) return null;
+    const buffer = await this.#prepareBuffer(signal);
+    this.#controller.startConnection();
+    this.#video.addEventListener("waiting", () => this.#handleWaiting(), { signal });
+    const streamStart = buffer.getRange()?.end ?? 0;
+    let chunkCount = 0;
+    for (; !part.done; part = await reader.read()) {
+      await buffer.appendBytes(part.value, signal).catch((error) => {
+        this.discardMedia();
+        throw error;
+      });
+      // A chunk can arrive in several parts, and only its last one shows the buffer.
+      const seconds = (buffer.getRange()?.end ?? 0) - streamStart + END_TOLERANCE_S;
+      if (Math.floor(seconds / CHUNK_S) > chunkCount) this.#holdDelay();
+      chunkCount = Math.floor(seconds / CHUNK_S);
+    }
+    return null;
+  }
+
+  getSeekWindow() {
+    const range = this.#buffer?.getRange();
+    if (!range) return null;
+    return { ...range, live: Math.max(range.start, range.end - this.#controller.getTarget()) };
+  }
+
+  discardMedia() {
+    this.#isBufferReusable = false;
+  }
+
+  finishMedia() {
+    this.discardMedia();
+    this.#buffer?.endStream();
+    this.#video.playbackRate = 1;
+  }
+
+  /** @param {AbortSignal} signal */
+  async #prepareBuffer(signal) {
+    if (this.#buffer && this.#isBufferReusable && !this.#video.error) {
+      this.#buffer.startStream();
+    } else {
+      this.#buffer = await MediaBuffer.attachBuffer(this.#video, signal);
+      this.#isBufferReusable = true;
+      this.#timeShift.returnToLive();
+    }
+    return this.#buffer;
+  }
+
+  #handleWaiting() {
+    if (!this.#video.seeking && this.#video.played.length > 0 && this.#timeShift.isLive) {
+      this.#controller.recordStall(performance.now() / 1000);
+    }
+  }
+
+  #holdDelay() {
+    const video = this.#video;
+    const seekWindow = this.getSeekWindow();
+    if (!seekWindow) return;
+    this.#controller.recordAppend(performance.now() / 1000, seekWindow.end);
+    if (!this.#timeShift.isLive || video.paused || video.seeking) return;
+    const { rate, mustSeek } = this.#controller.chooseCorrection(
+      seekWindow.end - video.currentTime,
+    );
+    if (mustSeek || video.currentTime < seekWindow.start) video.currentTime = seekWindow.live;
+    video.playbackRate = rate;
+  }
+}
