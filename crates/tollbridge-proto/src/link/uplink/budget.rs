@@ -8,6 +8,12 @@ use crate::{Bitrate, Duration, Instant};
 const ADMITTED_SHARE: f32 = 0.985;
 /// Admission assumes a rate this many standard errors below the estimate.
 const ADMISSION_ERROR_COUNT: f32 = 0.6;
+/// A larger error than this counts less with each update in demand, by this factor, down to this
+/// value. Light traffic fits a deep bucket at any rate, so only admitting more can resolve it.
+const MAX_LASTING_ERROR: f32 = 0.25;
+const EXCESS_ERROR_DECAY: f32 = 0.9;
+/// An error counts in full for this number of updates in demand, in which a padding train is due.
+const RESOLVING_UPDATE_COUNT: u8 = 20;
 /// Children are shed only for a drop that lasts this number of updates. The pacer acts at once.
 const CONFIRMING_UPDATE_COUNT: usize = 4;
 /// A silence sheds nobody for this long, which outlasts a freeze of the host or a Wi-Fi scan.
@@ -26,6 +32,8 @@ pub struct BudgetPolicy {
     update_time: Instant,
     recent_rates: [f32; CONFIRMING_UPDATE_COUNT],
     max_rate: Option<f32>,
+    /// The updates in demand since the error was last within `MAX_LASTING_ERROR`.
+    unresolved_update_count: u8,
 }
 
 impl BudgetPolicy {
@@ -33,7 +41,7 @@ impl BudgetPolicy {
         self.control_bytes = self.control_bytes.saturating_add(bytes);
     }
 
-    pub fn update(&mut self, now: Instant, load: &LinkLoad, rate: f32) {
+    pub fn update(&mut self, now: Instant, load: &LinkLoad, rate: f32, rate_error: f32) {
         let elapsed =
             (now - std::mem::replace(&mut self.update_time, now)).max(Link::UPDATE_INTERVAL);
         let control_rate =
@@ -42,6 +50,10 @@ impl BudgetPolicy {
         self.recent_rates.rotate_right(1);
         self.recent_rates[0] = rate;
         self.max_rate = load.max_upload.map(convert_to_bytes_per_ms);
+        self.unresolved_update_count = match rate_error > MAX_LASTING_ERROR {
+            true => self.unresolved_update_count.saturating_add(load.is_in_demand.into()),
+            false => 0,
+        };
     }
 
     /// Returns the highest rate of the last few updates.
@@ -57,6 +69,10 @@ impl BudgetPolicy {
         silence: Option<Duration>,
     ) -> UplinkBudget {
         let max_rate = self.max_rate.unwrap_or(f32::INFINITY);
+        let decay_count = self.unresolved_update_count.saturating_sub(RESOLVING_UPDATE_COUNT);
+        let excess_share = EXCESS_ERROR_DECAY.powi(decay_count.into());
+        let rate_error =
+            rate_error - (rate_error - MAX_LASTING_ERROR).max(0.0) * (1.0 - excess_share);
         // A large error counts more than once, since a slot that is lost again interrupts a subtree.
         let error_count = ADMISSION_ERROR_COUNT + (1.2 * rate_error).min(1.44);
         let admitted_rate =

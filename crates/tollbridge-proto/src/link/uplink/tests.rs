@@ -1,0 +1,61 @@
+//! An origin on a fast link, whose only child runs on a busy host.
+
+use fastrand::Rng;
+
+use super::super::Link;
+use super::super::report::DelaySample;
+use super::*;
+
+const STRIPE_RATE: Bitrate = Bitrate::from_kbps(300);
+const STRIPE_COUNT: u64 = 16;
+const SEGMENT_PACKET_COUNT: u32 = 6;
+
+/// Sends one segment that arrives after `delay`, which its report attributes to the downlink.
+fn exchange_segment(uplink: &mut Uplink, now: Instant, path: &mut LinkPath, delay: Duration) {
+    let mut report = Report::default();
+    for index in 1..=SEGMENT_PACKET_COUNT {
+        let kind =
+            PacketKind::Media { is_first: index == 1, is_last: index == SEGMENT_PACKET_COUNT };
+        let stamp = uplink.stamp_packet(now, path, 1_250, kind);
+        let reported_delay = delay + path.assumed_delay.unwrap_or_default();
+        let sample = Some(DelaySample::new(stamp.get_sequence(), reported_delay, reported_delay));
+        match stamp.get_request() {
+            Request::Record => report.first = sample,
+            Request::Report => report.last = sample,
+            Request::None => {}
+        }
+    }
+    if report.last.is_some() {
+        uplink.handle_report(now, path, &report);
+    }
+}
+
+/// Sends the base layer and the stripes that the budget admits. Returns when it first admits all.
+fn find_full_admission_ms(seed: u64) -> Option<u64> {
+    let mut rng = Rng::with_seed(seed);
+    let (mut uplink, mut path) = (Uplink::new(Instant::ZERO), LinkPath::default());
+    let (max_delay_ms, delayed_share) = (2 << rng.u8(..8), rng.f32() / 2.0);
+    let mut stripe_count = 1;
+    (0..30_000).step_by(Link::UPDATE_INTERVAL.as_millis() as usize).find(|&now_ms| {
+        let now = Instant::from_test_millis(now_ms);
+        let granted = STRIPE_RATE * stripe_count;
+        uplink.update(now, &LinkLoad { granted, is_in_demand: true, ..LinkLoad::default() }, false);
+        let admitted_count = uplink.get_budget().admission_limit.as_bps() / STRIPE_RATE.as_bps();
+        stripe_count = admitted_count.clamp(1, STRIPE_COUNT);
+        if now_ms.is_multiple_of(CHUNK_DURATION.as_millis()) {
+            for _ in 0..stripe_count {
+                let delay_ms = if rng.f32() < delayed_share { rng.u64(..max_delay_ms) } else { 0 };
+                exchange_segment(&mut uplink, now, &mut path, Duration::from_millis(delay_ms));
+            }
+        }
+        stripe_count == STRIPE_COUNT
+    })
+}
+
+#[test]
+fn error_that_the_base_layer_cannot_resolve_does_not_keep_the_budget_at_the_base_layer() {
+    for seed in 0..200 {
+        let admission_ms = find_full_admission_ms(seed);
+        assert!(admission_ms.is_some_and(|ms| ms <= 6_000), "seed {seed}: {admission_ms:?} ms");
+    }
+}
