@@ -8,10 +8,14 @@ const STATUS_MAX_AGE_MS = 2000;
 /** @type {Record<number, string>} */
 const PHASE_BY_HTTP_STATUS = {
   401: "unauthorized",
-  403: "unauthorized",
+  403: "revoked",
   404: "waiting",
+  409: "displaced",
+  415: "no_video",
   503: "waiting",
 };
+/** After these, only a new source requests playlists. */
+const FINAL_PHASES = ["revoked", "displaced"];
 
 export class HlsSource {
   /** The phase of the last status. */
@@ -41,7 +45,8 @@ export class HlsSource {
 
   /** @returns {Promise<Status>} */
   async fetchStatus() {
-    if (performance.now() - this.#fetchedAtMs >= STATUS_MAX_AGE_MS) {
+    const isStale = performance.now() - this.#fetchedAtMs >= STATUS_MAX_AGE_MS;
+    if (isStale && !FINAL_PHASES.includes(this.phase)) {
       const phase = await this.#selectOrigin();
       // Origins can stop after the end.
       if (this.phase !== "ended" || phase === "live") this.phase = phase;
@@ -56,7 +61,8 @@ export class HlsSource {
   async #selectOrigin() {
     let failurePhase = "unreachable";
     for (const [index, url] of this.#playlistUrls.entries()) {
-      const phase = await fetchPhase(url).catch(() => "unreachable");
+      const phase = await this.#fetchPhase(url).catch(() => "unreachable");
+      if (FINAL_PHASES.includes(phase)) return phase;
       if (phase === "live" || phase === "ended") {
         this.#playlistUrls.push(...this.#playlistUrls.splice(0, index));
         return phase;
@@ -65,20 +71,24 @@ export class HlsSource {
     }
     return failurePhase;
   }
-}
 
-/**
- * Returns the phase that the first media playlist of the multivariant playlist at `url` shows.
- * @param {URL} url
- */
-async function fetchPhase(url) {
-  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  let response = await fetch(url, { signal });
-  if (response.ok) {
-    const [variantUri] = /^[^#\s].*/m.exec(await response.text()) ?? [];
-    if (!variantUri) return "waiting";
-    response = await fetch(new URL(variantUri, response.url), { signal });
+  /**
+   * Returns the phase that the first media playlist of the multivariant playlist at `url` shows.
+   * @param {URL} url
+   */
+  async #fetchPhase(url) {
+    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+    let response = await fetch(url, { signal });
+    if (response.ok) {
+      const [variantUri] = /^[^#\s].*/m.exec(await response.text()) ?? [];
+      if (!variantUri) return "waiting";
+      const variantUrl = new URL(variantUri, response.url);
+      // A request with a token and without `claim` is a new device, which would displace this one.
+      const claim = variantUrl.searchParams.get("claim");
+      if (claim) this.#playlistUrls.forEach((url) => url.searchParams.set("claim", claim));
+      response = await fetch(variantUrl, { signal });
+    }
+    if (!response.ok) return PHASE_BY_HTTP_STATUS[response.status] ?? "unreachable";
+    return /^#EXT-X-ENDLIST/m.test(await response.text()) ? "ended" : "live";
   }
-  if (!response.ok) return PHASE_BY_HTTP_STATUS[response.status] ?? "unreachable";
-  return /^#EXT-X-ENDLIST/m.test(await response.text()) ? "ended" : "live";
 }

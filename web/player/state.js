@@ -38,6 +38,8 @@ const STATES = {
   unreachable: ["error", "Not playing", "No origin answers", "Check your network connection, and that your firewall allows outgoing UDP. The viewer keeps trying."],
   unreachable_from_browser: ["error", "Not playing", "The broadcast cannot be reached", "Check your network connection. The player keeps trying."],
   unauthorized: ["error", "Not playing", "Access was refused", "This broadcast needs a valid, unexpired viewer token."],
+  displaced: ["error", "Not playing", "Your ticket is in use on another device", "A ticket plays in one place at a time."],
+  revoked: ["error", "Not playing", "Your ticket is no longer valid", "The broadcaster has revoked it."],
   unsupported: ["error", "Not playing", "This browser cannot play the stream", "Open it in a current version of Chrome, Edge or Firefox."],
   no_video: ["error", "Not playing", "This stream has no video", "It carries synthetic data for tests."],
 };
@@ -93,7 +95,17 @@ export function getJoiningState(detail) {
 function getLiveState({ status, failure, problem, picture }) {
   if (failure) return getFailureState(failure);
   const { phase } = status;
-  if (phase === "unauthorized") return buildState(phase);
+  if (phase === "displaced" && !status.transport) {
+    return { ...buildState(phase), detail: "Start “tollbridge view” again to watch here." };
+  }
+  if (
+    phase === "unauthorized" ||
+    phase === "displaced" ||
+    phase === "revoked" ||
+    phase === "no_video"
+  ) {
+    return buildState(phase);
+  }
   if (problem) return buildState(problem);
 
   // The phase describes the chunks that arrive, which is a playout delay ahead of the picture.

@@ -11,6 +11,7 @@ const MARKUP = `
     <span class="spinner"></span>
     <div role="status"><strong id="notice-title"></strong><span id="notice-detail"></span></div>
     <button id="replay" class="filled" hidden>Watch the end again</button>
+    <button id="reclaim" class="filled" hidden>Watch here</button>
   </div>
   <span id="badge"></span>
 

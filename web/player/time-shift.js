@@ -58,6 +58,8 @@ export class TimeShift {
     if (this.#video.ended) return;
     const seekWindow = this.getSeekWindow();
     if (seekWindow && !this.isLive) this.#video.currentTime = seekWindow.live;
+    // Chromium's own HLS player cannot seek in a live playlist, and starts at its end.
+    else if (!this.isLive && this.#video.src.startsWith("http")) this.#video.load();
     this.isLive = true;
     this.#startPlayback();
   }
@@ -72,7 +74,7 @@ export class TimeShift {
 
   /** Rewound playback reaches the live position during an outage, which adds no media. */
   #detectLivePosition() {
-    if (this.isLive || this.#video.paused || this.#video.seeking) return;
+    if (this.isLive || this.#video.paused || this.#video.seeking || !this.getSeekWindow()) return;
     this.isLive = this.getShiftSeconds() < LIVE_MARGIN_S;
   }
 

@@ -2,7 +2,7 @@
 
 import { Controls } from "./controls.js";
 import { DetailsPanel } from "./details-panel.js";
-import { getElement, setText } from "./dom.js";
+import { getElement, setHidden, setText } from "./dom.js";
 import { handleKey } from "./keyboard.js";
 import { QuotaNotice } from "./quota-notice.js";
 import { Session } from "./session.js";
@@ -99,6 +99,8 @@ export class TollbridgePlayer extends HTMLElement {
       signal,
     });
     this.#video.addEventListener("error", () => this.#handleDecoderFailure(), { signal });
+    const reclaimButton = getElement(this.#root, "reclaim", HTMLElement);
+    reclaimButton.addEventListener("click", () => this.#restartPlayer(), { signal });
     this.#sharing.followOtherTabs(signal);
   }
 
@@ -137,6 +139,7 @@ export class TollbridgePlayer extends HTMLElement {
     setText(this.#root, "notice-title", state.title);
     setText(this.#root, "notice-detail", state.detail);
     getElement(this.#root, "notice", HTMLElement).classList.toggle("empty", !state.title);
+    setHidden(this.#root, "reclaim", this.status?.phase !== "displaced" || !!this.#assignedSource);
     this.#controls.showPosition(this.status?.phase === "ended");
     if (!hasChanged) return;
     this.setAttribute("state", state.name);

@@ -29,8 +29,9 @@ export class Broadcast {
   /**
    * Creates a stream whose processes and files last until the end of the test.
    * @param {import("node:test").TestContext} context
+   * @param {string[]} keygenOptions
    */
-  static async create(context, originCount = 1) {
+  static async create(context, originCount = 1, keygenOptions = []) {
     const broadcast = new Broadcast();
     context.after(async () => {
       await Promise.all(broadcast.#children.map((child) => killNode({ child })));
@@ -39,9 +40,13 @@ export class Broadcast {
     const ports = await Promise.all(Array.from({ length: originCount }, reservePort));
     broadcast.#originAddresses = ports.map((port) => `127.0.0.1:${port}`);
     const options = broadcast.#originAddresses.flatMap((address) => ["--origin", address]);
-    execFileSync(PROGRAM, ["keygen", "--output", broadcast.directory, ...options], {
-      stdio: "ignore",
-    });
+    execFileSync(
+      PROGRAM,
+      ["keygen", "--output", broadcast.directory, ...options, ...keygenOptions],
+      {
+        stdio: "ignore",
+      },
+    );
     return broadcast;
   }
 
