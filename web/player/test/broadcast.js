@@ -83,7 +83,8 @@ export class Broadcast {
     const common = ["--http", new URL(url).host, "--log-level", "error"];
     const child = spawn(PROGRAM, [command, join(directory, "stream.toml"), ...common, ...options], {
       stdio: ["ignore", "ignore", "inherit"],
-      env: { ...process.env, XDG_STATE_HOME: this.directory },
+      // A publisher would read TOLLBRIDGE_PROGRAM as its --program.
+      env: { ...process.env, XDG_STATE_HOME: this.directory, TOLLBRIDGE_PROGRAM: undefined },
     });
     this.#children.push(child);
     while (!(await fetch(`${url}status`).catch(() => null))) {

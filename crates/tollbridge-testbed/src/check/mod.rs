@@ -5,6 +5,7 @@
 
 mod all_viewers;
 mod fair_share;
+mod faults;
 mod gaps;
 mod hosts;
 mod integrity;
@@ -26,6 +27,7 @@ use serde::Serialize;
 use tollbridge_netem::records::RunRecords;
 
 pub use all_viewers::AllViewerMetrics;
+pub use faults::{FaultImpact, RateDip};
 pub use hosts::{HostHealth, assess_hosts};
 pub use loss::{LossBreakdown, QualityLoss, UplinkUse};
 pub use metrics::Metrics;
@@ -97,6 +99,9 @@ pub struct CheckResult {
     pub loss: LossBreakdown,
     /// Where quality was lost in the scored part of the steady periods.
     pub steady_loss: Option<LossBreakdown>,
+    /// The effect of each fault.
+    #[serde(skip)]
+    pub faults: Vec<FaultImpact>,
     /// Quality by second and link class.
     #[serde(skip)]
     pub series: QualitySeries,
@@ -124,6 +129,7 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         (4, verdict::judge_steady_periods(records, &roster, &replay)),
     ]);
     let all_viewers = AllViewerMetrics::compute(&replay);
+    let faults = faults::assess_faults(records, &roster, &replay);
     let series = replay.series;
     let is_steady = |second| series.is_steady(second);
     Ok(CheckResult {
@@ -140,6 +146,7 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         loss: LossBreakdown::compute(records, &series, |_| true),
         steady_loss: (!series.steady_seconds.is_empty())
             .then(|| LossBreakdown::compute(records, &series, is_steady)),
+        faults,
         series,
     })
 }

@@ -20,6 +20,8 @@ const SKIP_WINDOW_S: f64 = 10.0;
 pub(super) const ELIGIBLE: u8 = 1;
 pub(super) const RUNNING: u8 = 2;
 const SKIPPED: u8 = 4;
+/// The higher bits hold the number of decodable layers of the chunk that is due.
+const LAYER_COUNT_SHIFT: u8 = 3;
 
 /// The running totals of one peer.
 #[derive(Debug, Clone, Copy, Default)]
@@ -149,6 +151,12 @@ fn load_playback(records: &RunRecords, roster: &Roster) -> Result<Vec<Vec<u8>>, 
 }
 
 impl Replay {
+    /// Returns the decodable layers of `chunk` at the peer `index`, if it ran when `chunk` was due.
+    pub fn get_decodable_count(&self, chunk: usize, index: usize) -> Option<usize> {
+        let flags = self.flags.get(chunk + self.delay_steps)?[index];
+        (flags & RUNNING != 0).then_some(usize::from(flags >> LAYER_COUNT_SHIFT))
+    }
+
     /// Appends the flags of a new step, and returns that step's first sums by class.
     fn track_eligibility(
         &mut self,
@@ -240,6 +248,7 @@ impl Replay {
     ) {
         for (index, viewer) in self.viewers.iter_mut().enumerate() {
             let peer = &roster.peers[index];
+            self.flags[step][index] |= viewer.decodable_layer_count << LAYER_COUNT_SHIFT;
             if peer.is_viewer && viewer.running_s > SKIP_GRACE_S {
                 viewer.has_due_chunk = true;
                 let sums = &mut sums[peer.class_index];

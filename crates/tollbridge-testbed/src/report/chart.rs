@@ -3,6 +3,8 @@
 use maud::{Markup, Render, html};
 use tollbridge_netem::records::RunInfo;
 
+use super::labels::describe_event;
+
 const WIDTH: f64 = 520.0;
 const HEIGHT: f64 = 220.0;
 /// The edges of the plot area.
@@ -72,7 +74,7 @@ impl<'a> Chart<'a> {
         html! { @for (index, event) in self.run.events.iter().enumerate() {
             @let (x, end_x) = (self.get_x(event.at_s), self.get_x(event.at_s + event.duration_s));
             g.event {
-                title { (event.action) " at " (event.at_s) " s" }
+                title { (describe_event(event)) }
                 line x1=(x) x2=(x) y1=(TOP - 6.0) y2=(BOTTOM) {}
                 rect x=(x) y=(TOP - 6.0) width=(round_coordinate(end_x - x)) height="3" {}
                 @if (x - last_label_x).abs() >= MIN_LABEL_DISTANCE {

@@ -1,8 +1,11 @@
 //! One self-contained HTML page about a run. It has no script and loads nothing.
 
 mod chart;
+mod faults;
+mod labels;
 mod origins;
 mod overlay;
+mod planning;
 mod quality;
 mod summary;
 mod timeline;
@@ -17,6 +20,9 @@ use timeline::Timeline;
 pub fn render_report(records: &RunRecords, result: &CheckResult) -> String {
     let timeline = Timeline::new(records, &result.series);
     let sections = [
+        ("Origin bandwidth", planning::render_origin_bandwidth(&timeline)),
+        ("Played rate", planning::render_class_rates(&timeline, result)),
+        ("Faults", faults::render_faults(&records.run, result)),
         ("Quality", quality::render_rates(&timeline)),
         ("Layers by class", quality::render_layers(&timeline)),
         ("Base layer", quality::render_base_gaps(&timeline)),

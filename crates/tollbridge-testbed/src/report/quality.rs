@@ -4,6 +4,7 @@ use maud::{Markup, html};
 use tollbridge_proto::LAYER_COUNT;
 
 use super::chart::Chart;
+use super::labels::name_layer;
 use super::overlay::sum_uplinks;
 use super::timeline::{Sums, Timeline};
 use crate::check::QualitySums;
@@ -64,7 +65,7 @@ fn plot_layouts<'a>(timeline: &Timeline<'a>) -> Chart<'a> {
             let chunk = (interval.seconds.start as f64 / records.run.get_chunk_s()) as usize;
             (!records.layouts.is_empty()).then(|| records.get_layer_kbps(chunk)[layer])
         });
-        chart.add_line(&format!("layer {layer}"), &format!("layers-{}", layer + 1), points)
+        chart.add_line(&name_layer(layer + 1), &format!("layers-{}", layer + 1), points)
     })
 }
 
@@ -79,12 +80,7 @@ pub(super) fn render_layers(timeline: &Timeline) -> Markup {
                         / quality.get_chunk_count() as f64,
                 )
             });
-            let name = match layer_count {
-                0 => "no picture".to_owned(),
-                1 => "base layer".to_owned(),
-                _ => format!("{layer_count} layers"),
-            };
-            chart.add_area(&name, &format!("layers-{layer_count}"), points)
+            chart.add_area(&name_layer(layer_count), &format!("layers-{layer_count}"), points)
         })
     };
     html! { .charts { @for &index in &timeline.viewer_classes { (plot_class(index)) } } }

@@ -3,6 +3,7 @@
 use maud::{Markup, html};
 use tollbridge_netem::records::{RunInfo, Runner};
 
+use super::labels::{describe_event, label_table};
 use crate::check::{CheckResult, OriginLoad, PROMISE_TITLES, Table};
 
 pub(super) fn render_header(run: &RunInfo, result: &CheckResult) -> Markup {
@@ -35,8 +36,7 @@ pub(super) fn render_header(run: &RunInfo, result: &CheckResult) -> Markup {
             }
         } }
         ol.events { @for (index, event) in run.events.iter().enumerate() { li {
-            b { (index + 1) } (event.action) " at " (event.at_s) " s"
-            @if event.duration_s > 0.0 { " for " (event.duration_s) " s" }
+            b { (index + 1) } (describe_event(event))
         } } }
     } }
 }
@@ -73,23 +73,28 @@ fn render_headline_metrics(result: &CheckResult) -> Markup {
     }
 }
 
-fn render_tiles(tiles: &[(&str, Option<String>)]) -> Markup {
+pub(super) fn render_tiles(tiles: &[(&str, Option<String>)]) -> Markup {
     html! { dl.tiles { @for (name, value) in tiles { div { dt { (name) } dd { (value.as_deref().unwrap_or("none")) } } } } }
 }
 
 pub(super) fn render_losses(result: &CheckResult) -> Markup {
     html! {
         p { "The first table of a period divides the rate that was not played by cause. The second divides the true uplink of origins and relays by use." }
-        (render_tables(&result.list_loss_tables()))
+        (render_tables(result.list_loss_tables()))
     }
 }
 
 pub(super) fn render_metrics(result: &CheckResult) -> Markup {
-    render_tables(&result.list_metric_tables())
+    render_tables(result.list_metric_tables())
 }
 
-fn render_tables(tables: &[Table]) -> Markup {
-    html! { .charts { @for table in tables.iter().filter(|table| !table.rows.is_empty()) { figure {
+fn render_tables(tables: impl IntoIterator<Item = Table>) -> Markup {
+    let tables = tables.into_iter().filter(|table| !table.rows.is_empty());
+    html! { .charts { @for table in tables { (render_table(&label_table(table))) } } }
+}
+
+pub(super) fn render_table(table: &Table) -> Markup {
+    html! { figure {
         figcaption { (table.title) }
         table {
             @if !table.column_names.is_empty() {
@@ -99,5 +104,5 @@ fn render_tables(tables: &[Table]) -> Markup {
                 tr { th scope="row" { (name) } @for cell in cells { td { (cell) } } }
             } }
         }
-    } } } }
+    } }
 }

@@ -4,5 +4,6 @@ mod agreement;
 mod files;
 mod fixtures;
 mod peer_metrics;
+mod planning;
 mod promises;
 mod report;

@@ -7,7 +7,7 @@ use tollbridge_testbed::report::render_report;
 use crate::fixtures::{EDITED_PEER, Line, build_run, create_origin_row, create_records};
 use crate::peer_metrics::build_sampled_run;
 
-fn render_page(records: &RunRecords) -> String {
+pub fn render_page(records: &RunRecords) -> String {
     let page = render_report(records, &check_run(records).expect("the records are consistent"));
     for forbidden in ["NaN", "<script", "src=", "url(", "://"] {
         assert!(!page.contains(forbidden), "the page contains {forbidden}");
