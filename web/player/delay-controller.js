@@ -2,7 +2,7 @@
 // time ahead of the playback position just after an append. All times are in seconds.
 
 export const CHUNK_S = 0.2;
-/** The range of the target buffer. journal/player.md has the stalls at other minimums. */
+/** The range of the target buffer. See journal/player.md. */
 const [MIN_TARGET_S, MAX_TARGET_S] = [0.42, 1];
 /** The initial estimate of the media that the decoders and the audio device read ahead. */
 const INITIAL_READ_AHEAD_S = 0.17;
@@ -11,6 +11,8 @@ const READ_AHEAD_STEP_S = 0.1;
 const LATENESS_DECAY = 0.001;
 /** A connection starts with a burst of the chunks since a keyframe, which is not lateness. */
 const INITIAL_BURST_S = 1;
+/** An append belongs to a burst if it gains this much on real time. */
+const MIN_BURST_GAIN_S = 0.02;
 /** The playback rate changes once the smoothed buffer is this far from its target. */
 const TOLERANCE_S = 0.06;
 const RATE_CORRECTION = 0.04;
@@ -51,10 +53,15 @@ export class DelayController {
     this.#lastAppend = { time, mediaEnd, firstTime: last?.firstTime ?? time };
     if (!last || time - last.firstTime < INITIAL_BURST_S) return;
     const elapsed = time - last.time;
-    this.#burstGain = Math.max(0, this.#burstGain + mediaEnd - last.mediaEnd - 1.01 * elapsed);
+    const gain = mediaEnd - last.mediaEnd - elapsed;
+    if (gain > MIN_BURST_GAIN_S) {
+      this.#burstGain += gain;
+      return;
+    }
     // No allowed buffer covers a longer interruption, such as a suspended process.
-    const lateness = Math.min(this.#burstGain, MAX_TARGET_S - CHUNK_S - this.#readAhead);
-    this.#peakLateness = Math.max(this.#peakLateness - LATENESS_DECAY * elapsed, lateness, 0);
+    const lateness = this.#burstGain < MAX_TARGET_S - CHUNK_S ? this.#burstGain : 0;
+    this.#burstGain = 0;
+    this.#peakLateness = Math.max(this.#peakLateness - LATENESS_DECAY * elapsed, lateness);
   }
 
   /**

@@ -58,7 +58,8 @@ export class SharingNotice {
    * @param {boolean} canShare Whether the source has a sharing switch.
    */
   showStatus({ phase, sharing = "on" }, canShare) {
-    this.#isAvailable = canShare && phase !== "ended";
+    this.#isAvailable =
+      canShare && !["ended", "displaced", "revoked", "unauthorized"].includes(phase);
     if (sharing !== "off") this.#enabledState = sharing;
     this.#renderNotice();
   }

@@ -18,9 +18,10 @@ export function launchBrowser(args = []) {
 /**
  * Opens a page, and collects its uncaught exceptions, playback failures and CSP violations.
  * @param {import("playwright-core").Browser} browser
+ * @param {import("playwright-core").BrowserContextOptions} options
  */
-export async function openPage(browser) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 860 } });
+export async function openPage(browser, options = {}) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 860 }, ...options });
   page.setDefaultTimeout(START_TIMEOUT_MS);
   /** @type {string[]} */
   const errors = [];

@@ -202,6 +202,30 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     assert.deepEqual(errors, []);
   });
 
+  test("a tap reveals the controls, and does not pause", async (context) => {
+    const { page } = await openPage(browser, {
+      viewport: { width: 844, height: 480 },
+      hasTouch: true,
+    });
+    context.after(() => page.close());
+    await page.goto(site.getPageUrl());
+    await page.waitForSelector("#stage.idle");
+    await page.touchscreen.tap(700, 50);
+    await page.waitForSelector("#stage:not(.idle)");
+    await assertPlayback(page, "live");
+  });
+
+  test("a displaced ticket is taken back only on request", async (context) => {
+    const { page } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await peer.evaluate((peer) => peer.closeStream("displaced"));
+    await page.getByText("Your ticket is in use on another device").waitFor();
+    assert.ok(await peer.evaluate((peer) => !peer.isClosed));
+    await clickButton(page, "Watch here");
+    await waitForState(page, "live");
+    assert.ok(await peer.evaluate((peer) => peer.isClosed));
+  });
+
   test("a bad attribute is named, as text", async (context) => {
     const { page } = await openPlayer(context, 'src="tollbridge://<b>x</b>"');
     await page.getByText("src has “tollbridge://<b>x</b>”, which is not an HTTP").waitFor();
@@ -236,19 +260,22 @@ test(
       const { isTypeSupported } = MediaSource;
       MediaSource.isTypeSupported = (type) => !type.includes("vp9") && isTypeSupported(type);
     });
-    site.playlistStatus = 403;
+    site.playlistStatus = 401;
     await page.reload();
     await page.getByText("Access was refused").waitFor();
     site.playlistStatus = 200;
     await assertMovingPictures(page);
     assert.ok(site.requestedPaths.includes("/hls/live.m3u8?token=a%26b"));
     const { position: livePosition } = await waitForTimes(page);
+    site.requestedPaths = [];
     await page.getByLabel("Position").fill("-68");
     assert.ok((await assertPlayback(page, "rewound")).position < livePosition - 60);
     await clickButton(page, "Back to live");
     assert.ok((await assertPlayback(page, "live")).position > livePosition - 2);
     site.endPlaylist();
     await page.getByText("Watch the end again").waitFor();
+    const reloads = site.requestedPaths.filter((path) => path.startsWith("/hls/live"));
+    assert.deepEqual([...new Set(reloads)], ["/hls/live.m3u8?token=a%26b&claim=1"]);
     assert.deepEqual(errors, []);
   },
 );

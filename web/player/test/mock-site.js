@@ -101,7 +101,7 @@ export class MockSite {
       case "/clusters":
         return JSON.stringify(splitClusters(readFileSync(join(this.#directory, "live.webm"))));
       case "/hls/live.m3u8":
-        return '#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c00b,mp4a.40.2"\nmedia.m3u8\n';
+        return '#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c00b,mp4a.40.2"\nmedia.m3u8?claim=1\n';
       case "/hls/media.m3u8":
         return this.#formatMediaPlaylist();
     }

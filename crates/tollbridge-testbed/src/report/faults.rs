@@ -45,7 +45,8 @@ fn render_row(run: &RunInfo, classes: &[String], impact: &FaultImpact) -> Markup
         })
     };
     let recovery = impact.hit_dip.map_or(MISSING.into(), |dip| {
-        dip.recovery_s.map_or("not within the run".into(), |seconds| format!("{seconds:.0} s"))
+        dip.recovery_s
+            .map_or("not within the run".into(), |seconds| format!("{:.0} s", seconds.max(1.0)))
     });
     let failed_peers = list_counts(&impact.failed_counts);
     html! { tr {
