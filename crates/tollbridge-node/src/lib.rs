@@ -21,6 +21,7 @@ pub mod files;
 mod handle;
 mod http;
 pub mod limits;
+mod monitor;
 mod node;
 mod playout;
 pub mod publisher;
@@ -34,6 +35,7 @@ mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};
 pub use handle::{HlsStatus, NodeHandle, NodeStopped};
+pub use monitor::ServerNames;
 pub use node::{Node, READ_INTERVAL};
 pub use playout::{ChunkReader, ChunkReport};
 pub use resolver::OriginResolver;

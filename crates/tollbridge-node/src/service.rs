@@ -11,6 +11,7 @@ use tollbridge_proto::Phase;
 use tollbridge_proto::tokens::Refusal;
 
 use crate::limits::{LimitsController, LimitsStore};
+use crate::monitor::{ServerNames, start_monitor};
 use crate::{NodeHandle, http};
 
 const PHASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,6 +25,8 @@ pub struct ServiceConfig {
     pub http_host_names: Vec<String>,
     /// Where a viewer saves the limits that `PATCH /limits` sets and its quota's count, if anywhere.
     pub limits_store: Option<LimitsStore>,
+    /// The names of the origins, and of this publisher.
+    pub server_names: ServerNames,
     /// Whether SIGTERM and SIGINT drain the node. The handlers stay for the life of the process.
     pub drain_on_signal: bool,
 }
@@ -42,6 +45,8 @@ impl Service {
         let _context = runtime.enter();
         let listener = config.http_address.map(http::bind_listener).transpose()?;
         let http_address = listener.as_ref().map(TcpListener::local_addr).transpose()?;
+        let http_port = http_address.map_or(0, |address| address.port());
+        let monitor = start_monitor(&node, config.server_names, http_port)?;
         if config.drain_on_signal {
             for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
                 let (mut signals, node) = (signal(kind)?, node.clone());
@@ -65,6 +70,7 @@ impl Service {
                     node,
                     config.http_host_names,
                     limits,
+                    monitor,
                 )),
                 None => runtime.block_on(node.wait_until_stopped()),
             }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use tollbridge_node::files::{Descriptor, HostPort};
 use tollbridge_node::limits::LimitsStore;
-use tollbridge_node::{Node, OriginResolver, Service, ServiceConfig, UdpSocket};
+use tollbridge_node::{Node, OriginResolver, ServerNames, Service, ServiceConfig, UdpSocket};
 use tollbridge_proto::{PeerConfig, Role};
 
 use crate::output::print_line;
@@ -51,8 +51,9 @@ impl NodeOptions {
         &self,
         config: PeerConfig,
         default_udp_port: u16,
+        server_names: ServerNames,
     ) -> anyhow::Result<(Node, Service)> {
-        self.start_node_with_store(config, default_udp_port, None)
+        self.start_node_with_store(config, default_udp_port, None, server_names)
     }
 
     /// Like [`start_node`](Self::start_node), with the store of a viewer's limits.
@@ -61,6 +62,7 @@ impl NodeOptions {
         config: PeerConfig,
         default_udp_port: u16,
         limits_store: Option<LimitsStore>,
+        server_names: ServerNames,
     ) -> anyhow::Result<(Node, Service)> {
         let default_listen = (Ipv6Addr::UNSPECIFIED, default_udp_port).into();
         let listen =
@@ -84,6 +86,7 @@ impl NodeOptions {
             http_address: Some(http),
             http_host_names: self.http_host.iter().cloned().chain(own_name).collect(),
             limits_store,
+            server_names,
             drain_on_signal: true,
         };
         let service = Service::start(node.get_handle(), service_config)

@@ -1,120 +1,155 @@
-// Checks the dashboard in Chromium, on fixed audience summaries and on real processes.
+// Checks the dashboard in Chromium against real processes. Alarm delays are printed, not asserted.
+// With TOLLBRIDGE_SCREENSHOTS set to a directory, it saves a screenshot of each layout there.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Broadcast, killNode } from "../../player/test/broadcast.js";
 import { openBrowserPage } from "../../player/test/browser.js";
 
-const STATUS = {
-  role: "origin",
-  phase: "live",
-  base_age_ms: 120,
-  layer_kbps: [300, 700, 1400, 2600, 4500],
-  granted_kbps: 400_000,
-  budget_kbps: 950_000,
-  uplink_queue_ms: 3,
-  neighbour_count: 4100,
-  child_count: 1500,
-  publisher_count: 1,
-  feed: { epoch: 71, takeover_count: 2 },
-  counters: { dropped_datagram_count: 7 },
-  audience: {
-    layer_counts: [200, 1800, 0, 8000, 10_000, 20_000],
-    recent_skip_count: 10_000,
-    viewer_budget_kbps: 200_000_000,
-    viewer_granted_kbps: 136_000_000,
-    origin_budget_kbps: 9_500_000,
-    origin_granted_kbps: 4_000_000,
-    viewer_media_kbps: 117_000_000,
-    origin_media_kbps: 3_000_000,
-    origin_sent_kbps: 3_200_000,
-    origin_count: 10,
-    missing_origin_count: 0,
-  },
-};
+/** @typedef {import("playwright-core").Page} Page */
 
-test("the dashboard derives its figures, and reports a stall and a lost node", async (context) => {
-  const { page, errors } = await openBrowserPage(context);
-  /** @type {object | null} */
-  let status = STATUS;
-  let health = { status: 200, body: "ok\n" };
-  await page.route("**", (route) => {
-    const name = new URL(route.request().url()).pathname.slice(1) || "index.html";
-    if (name === "status") return status ? route.fulfill({ json: status }) : route.abort();
-    if (name === "health") return route.fulfill(health);
-    return route.fulfill({ path: fileURLToPath(new URL(`../${name}`, import.meta.url)) });
-  });
-  await page.goto("http://localhost/");
+const MARKUP_NAME = "<img src=x>standby";
 
-  await page.getByText("Live", { exact: true }).waitFor();
-  assert.deepEqual(await page.locator(".value").allTextContents(), [
-    "40,000",
-    "200",
-    "0.50 %",
-    "3.2 Gbit/s",
-    "97.5 %",
-    "69.5 Gbit/s",
-  ]);
-  assert.equal(await page.textContent("#audience-detail"), "playing 3.19 Mbit/s on average");
-  const topRow = await page.locator("#layer-rows tr:first-child > *").allTextContents();
-  assert.deepEqual(topRow, ["4", "4.5 Mbit/s", "20,000", "50.0 %", ""]);
+/**
+ * Causes a fault, and waits until a full-width alarm and the title show `pattern`.
+ * @param {import("node:test").TestContext} context
+ * @param {Page} page
+ * @param {RegExp} pattern
+ * @param {() => unknown} causeFault
+ */
+async function expectAlarm(context, page, pattern, causeFault) {
+  const startMs = performance.now();
+  await causeFault();
+  await page.waitForFunction((source) => RegExp(source).test(document.title), pattern.source);
+  context.diagnostic(`${pattern} after ${Math.round(performance.now() - startMs)} ms`);
+  assert.match(await page.locator("#alarms").innerText(), pattern);
+  assert.equal((await page.locator("#alarms").boundingBox())?.width, page.viewportSize()?.width);
+}
 
-  assert.match((await page.textContent("#node-fields")) ?? "", /Epoch71Takeovers2/);
-  assert.ok(await page.isHidden("#coverage"));
+/** @param {Page} page */
+function waitUntilHealthy(page) {
+  return page.waitForFunction(() => document.title === "Live – Tollbridge dashboard");
+}
 
-  status = { ...STATUS, audience: { ...STATUS.audience, recent_skip_count: 20_000 } };
-  await page.getByText("Live, but viewers skip chunks").waitFor();
-  status = {
-    ...STATUS,
-    audience: { ...STATUS.audience, origin_count: 9, missing_origin_count: 1 },
-  };
-  await page.getByText("Live, but not every origin reports").waitFor();
-  await page.getByText("These figures cover only 9 of 10 origins").waitFor();
-  status = { ...STATUS, phase: "stalled" };
-  await page.getByText("The feed has stalled").waitFor();
-  health = { status: 503, body: "any reason\n" };
-  for (const [phase, severity] of [
-    ["live", "bad"],
-    ["waiting", "neutral"],
-    ["standby", "bad"],
+/**
+ * Asserts that no screen scrolls sideways, and that the page fills a wide one exactly.
+ * @param {Page} page
+ * @param {string} name
+ */
+async function assertLayouts(page, name) {
+  for (const [width, height] of [
+    [360, 740],
+    [3840, 2160],
+    [1920, 1080],
   ]) {
-    status = { ...STATUS, phase };
-    await page
-      .locator(`#state[data-severity="${severity}"]`, { hasText: /^Any reason$/ })
-      .waitFor();
+    await page.setViewportSize({ width, height });
+    const size = await page
+      .locator("html")
+      .evaluate((root) => [root.scrollWidth, root.scrollHeight]);
+    assert.equal(size[0], width);
+    const box = await page.locator("main").boundingBox();
+    assert.equal(box?.width, width);
+    if (width > height) assert.ok(size[1] === height && box.y + box.height > 0.9 * height);
+    const directory = process.env.TOLLBRIDGE_SCREENSHOTS;
+    if (directory)
+      await page.screenshot({ path: join(directory, `${name}-${width}.png`), fullPage: true });
   }
-  status = null;
-  await page.getByText("The node does not answer").waitFor();
-  assert.deepEqual(errors, []);
-});
+}
 
-test("the dashboard shows viewers without a picture, and what its figures lack", async (context) => {
-  const broadcast = await Broadcast.create(context, 2);
+test(
+  "the dashboard raises each fault of a match, and keeps it across a reload",
+  { timeout: 300_000 },
+  async (context) => {
+    const broadcast = await Broadcast.create(context, 3);
+    const { page, errors } = await openBrowserPage(context);
+    const startOrigin = (/** @type {number} */ index) =>
+      broadcast.startOrigin(index, ["--max-upload", "1Mbit"]);
+    const startPublisher = (/** @type {string} */ name) =>
+      broadcast.startPublisher("synthetic", undefined, ["--name", name]);
+    const origins = await Promise.all([0, 1, 2].map(startOrigin));
+    const main = await startPublisher("main");
+    await page.goto(origins[0].url);
+    await waitUntilHealthy(page);
+    const standby = await startPublisher(MARKUP_NAME);
+    await page.locator("article", { hasText: `${MARKUP_NAME}Standing by` }).waitFor();
+
+    // An origin has room for two children and a viewer for one, so the trees are chains.
+    const options = ["--max-layer", "0", "--max-upload", "650kbit"];
+    const viewers = await Promise.all(
+      Array.from({ length: 20 }, () => broadcast.startViewer(options)),
+    );
+    const fetchDepth = async (/** @type {{url: string}} */ { url }) =>
+      (await (await fetch(`${url}status`)).json()).stripes[0]?.depth ?? 0;
+    while (Math.max(...(await Promise.all(viewers.map(fetchDepth)))) < 4) await sleep(500);
+    await page.getByText("20 native, 0 WebRTC, 0 WebSocket, 0 HLS").waitFor();
+    await page.locator("#viewer_count-value", { hasText: /^20$/ }).waitFor();
+    await page.locator("#no_picture_count-value", { hasText: /^0$/ }).waitFor();
+    await page.locator("#offload_ratio-value", { hasText: /^[5-9]\d/ }).waitFor();
+    await waitUntilHealthy(page);
+
+    await expectAlarm(context, page, /Publisher main is down/, () => killNode(main));
+    await page.locator("article", { hasText: `${MARKUP_NAME}Live` }).waitFor();
+    const request = {
+      method: "PATCH",
+      headers: { "Content-Type": "application/json" },
+      body: '{"relay": false}',
+    };
+    await expectAlarm(context, page, /No capacity for \d+ of \d+ viewers/, () =>
+      Promise.all(viewers.map(({ url }) => fetch(`${url}limits`, request))),
+    );
+    await page.locator("#no_picture_count-value", { hasText: /^1[4-7]$/ }).waitFor();
+
+    const originName = await page.locator("#origins tr:last-child td:first-child").innerText();
+    await expectAlarm(context, page, RegExp(`Origin ${originName} is down`), () =>
+      killNode(origins[2]),
+    );
+    await page.getByText(/cover only 2 of 3 origins.*gets no answer from the rest/).waitFor();
+    assert.equal(await page.locator('.value[data-mark="partial"]').count(), 6);
+    await assertLayouts(page, "faults");
+    await startOrigin(2);
+    await page.locator("#alarms p", { hasText: "Origin" }).first().waitFor({ state: "detached" });
+    await page.locator("#coverage").waitFor({ state: "hidden" });
+
+    await expectAlarm(context, page, /No feed/, () => killNode(standby));
+    await page.getByText("only this origin's own share (1 of 3 origins)").waitFor();
+    await page.locator("#origins tr:last-child", { hasText: "Unknown" }).waitFor();
+    await page.locator("#origin_kbps-value", { hasText: /^\d\d?(\.\d+)? kbit/ }).waitFor();
+
+    await page.reload();
+    for (const hasText of [
+      /ongoingNo feed/,
+      /\d sOrigin .* is down/,
+      /\d sNo capacity/,
+      /took over from main/,
+    ]) {
+      await page.locator("#incidents tr", { hasText }).first().waitFor();
+    }
+    const chart = page.locator("#viewer_count-chart");
+    assert.match((await chart.locator("text").allTextContents()).join(), /^0,10,20,.*\d\d:\d\d/);
+    assert.match((await chart.locator("path").getAttribute("d")) ?? "", /(L[^L]+){10}/);
+
+    await expectAlarm(context, page, /This node does not answer/, () =>
+      origins[0].child.kill("SIGSTOP"),
+    );
+    assert.equal(await page.locator('.value[data-mark="stale"]').count(), 6);
+    origins[0].child.kill("SIGCONT");
+    await page.locator("#stale-notice").waitFor({ state: "hidden" });
+    assert.deepEqual(errors, []);
+  },
+);
+
+test("a publisher lists an origin that never started, and shows no audience", async (context) => {
+  const broadcast = await Broadcast.create(context);
   const { page, errors } = await openBrowserPage(context);
-  const publisher = await broadcast.startPublisher("synthetic");
-  await page.goto(publisher.url);
-  await page.getByText("No origin answers").waitFor();
+  await page.goto((await broadcast.startPublisher("synthetic")).url);
+  await page.locator("#alarms", { hasText: "No feed: no origin answers" }).waitFor();
+  await page.locator("#origins", { hasText: "Down, never seen" }).waitFor();
   await page.getByText("No origin reports, so the audience is unknown").waitFor();
-  assert.equal(await page.textContent("#audience-value"), "–");
-
-  const origin = await broadcast.startOrigin(0, ["--max-upload", "1Mbit"]);
-  const otherOrigin = await broadcast.startOrigin(1, ["--max-upload", "1Mbit"]);
-  for (let index = 0; index < 15; index++) await broadcast.startViewer(["--no-relay"]);
-  await page.goto(origin.url);
-  await page.locator("#audience-value", { hasText: /^15$/ }).waitFor();
-  await page.locator("#no-picture-value", { hasText: /^(9|1[0-3])$/ }).waitFor();
-  await page.getByText(/^Live, but \d+ % of viewers have no picture$/).waitFor();
-  await page.locator("#coverage").waitFor({ state: "hidden" });
-
-  await killNode(otherOrigin);
-  await page.getByText(/cover only 1 of 2 origins.*gets no answer from the rest/).waitFor();
-  await killNode(publisher);
-  await page.getByText("only this origin's own share (1 of 2 origins)").waitFor();
-  await page.locator("#traffic-value", { hasText: /^\d\d?(\.\d+)? kbit/ }).waitFor();
+  assert.equal(await page.textContent("#viewer_count-value"), "–");
   assert.deepEqual(errors, []);
 });
 
@@ -129,8 +164,13 @@ test("neither dashboard is live while the feed has sound and no new picture", as
   const publisher = await broadcast.startPublisher(path);
   for (const node of [publisher, origin]) {
     await page.goto(node.url);
-    await page.locator('#state[data-severity="bad"]', { hasText: /picture is frozen/ }).waitFor();
+    await page
+      .locator('#alarms [data-severity="critical"]', { hasText: /^Publisher .*picture is frozen/ })
+      .waitFor();
+    const ingest = /320.180.*-\d+ dBFS.*0 packets.*Output\d+p\d+.*Encoder load.*[1-9]\d*\smissing/;
+    await page.locator("article", { hasText: ingest }).waitFor();
     assert.equal((await fetch(`${node.url}health`)).status, 503);
   }
+  await assertLayouts(page, "ingest");
   assert.deepEqual(errors, []);
 });

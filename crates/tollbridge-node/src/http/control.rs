@@ -50,7 +50,7 @@ pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, S
 
 /// Returns why the node does not carry a moving picture, unless it does, stands by with one, or the
 /// broadcast has ended. Only a publisher knows the `fault` of a faulty input.
-pub(super) fn check_health(status: &Status, fault: Option<FeedFault>) -> Result<(), String> {
+pub(crate) fn check_health(status: &Status, fault: Option<FeedFault>) -> Result<(), String> {
     if let (Phase::Live | Phase::Standby, Some(feed)) = (status.phase, &status.feed) {
         check_feed(feed, fault)?;
     }

@@ -1,5 +1,6 @@
 //! Prometheus metrics, in base units.
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -9,11 +10,16 @@ use tollbridge_proto::{Counters, Load, Role, Status};
 
 use super::control::{check_health, get_role_name};
 use crate::NodeHandle;
+use crate::monitor::{MonitorReceiver, Overview, ServerState};
 
-pub(super) async fn get_metrics(State(node): State<NodeHandle>) -> Response {
+pub(super) async fn get_metrics(
+    State(node): State<NodeHandle>,
+    Extension(monitor): Extension<MonitorReceiver>,
+) -> Response {
     let status = node.get_status().await;
     let is_healthy = check_health(&status, None).is_ok();
-    match format_metrics(node.get_role(), &status, node.get_ingest_status().as_ref(), is_healthy) {
+    let (ingest, overview) = (node.get_ingest_status(), monitor.borrow().get_overview().clone());
+    match format_metrics(node.get_role(), &status, ingest.as_ref(), &overview, is_healthy) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
@@ -23,6 +29,7 @@ fn format_metrics(
     role: Role,
     status: &Status,
     ingest: Option<&IngestStatus>,
+    overview: &Overview,
     is_healthy: bool,
 ) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("tollbridge".into()), None)?);
@@ -37,6 +44,7 @@ fn format_metrics(
     ingest.map_or(Ok(()), |ingest| add_ingest_metrics(&metrics, ingest))?;
     if role != Role::Viewer {
         add_audience_metrics(&metrics, status)?;
+        add_overview_metrics(&metrics, overview)?;
     }
     TextEncoder::new().encode_to_string(&metrics.0.gather())
 }
@@ -67,8 +75,7 @@ fn add_stream_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
 
 #[rustfmt::skip]
 fn add_feed_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
-    let phase = serde_json::json!(status.phase);
-    metrics.add_sample("phase", "1 for the node's phase.", &[("phase", phase.as_str().unwrap_or_default())], 1.0)?;
+    metrics.add_sample("phase", "1 for the node's phase.", &[("phase", &format_label(status.phase))], 1.0)?;
     let Some(feed) = status.feed else { return Ok(()) };
     [
         ("feed_epoch", "The live epoch, or 0.", feed.epoch.unwrap_or(0) as f64),
@@ -140,6 +147,9 @@ fn add_ingest_metrics(metrics: &Metrics, ingest: &IngestStatus) -> Result<()> {
     if let Some(level) = ingest.audio_level_dbfs {
         metrics.add_sample("ingest_audio_level_dbfs", "Peak of the sound in the last second.", &[], level)?;
     }
+    for (cause, count) in [("input", ingest.missing_picture_count), ("encoder", ingest.late_picture_count), ("rate", ingest.rate_limited_picture_count)] {
+        metrics.add_sample("encoder_repeated_pictures_total", "Pictures that repeat the previous one.", &[("cause", cause)], count as f64)?;
+    }
     let is_audio_missing = matches!(ingest.fault, Some(FeedFault::SoundLost | FeedFault::SoundSilent));
     [
         ("ingest_rate_bytes_per_second", "Measured rate of the input.", convert_rate(ingest.rate_kbps)),
@@ -149,6 +159,11 @@ fn add_ingest_metrics(metrics: &Metrics, ingest: &IngestStatus) -> Result<()> {
         ("ingest_audio_errors_total", "Audio frames with a decode error.", ingest.audio_error_count as f64),
         ("ingest_restarts_total", "Restarts of the ingest process.", ingest.restart_count as f64),
         ("ingest_audio_missing", "1 while the input has lost its sound.", is_audio_missing.into()),
+        ("ingest_delay_seconds", "Time from the arrival of a chunk's last picture to its publication.", f64::from(ingest.delay_ms) / 1e3),
+        ("encoder_height_pixels", "Height of the top layer.", ingest.output_height.into()),
+        ("encoder_frames_per_second", "Frame rate of the top layer.", ingest.output_frame_rate.into()),
+        ("encoder_reduced", "1 while the output is reduced for lack of CPU time.", ingest.is_output_reduced.into()),
+        ("encoder_load_ratio", "Encoding time divided by media time.", ingest.encoder_load),
         ("ingest_damaged", "1 while loss or decode errors recur.", (ingest.fault == Some(FeedFault::Damaged)).into()),
     ]
     .into_iter()
@@ -187,6 +202,30 @@ fn add_audience_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[rustfmt::skip]
+fn add_overview_metrics(metrics: &Metrics, overview: &Overview) -> Result<()> {
+    for (role, servers) in [("origin", &overview.origins), ("publisher", &overview.publishers)] {
+        for state in [ServerState::Up, ServerState::Down, ServerState::Unknown] {
+            let count = servers.iter().filter(|server| server.state == state).count();
+            metrics.add_sample("servers", "Origins and publishers by state.", &[("role", role), ("state", &format_label(state))], count as f64)?;
+        }
+    }
+    for alarm in overview.alarms.iter().map(|incident| &incident.alarm) {
+        let labels = [("kind", &*format_label(alarm.kind)), ("severity", &*format_label(alarm.severity)), ("server", &*alarm.server)];
+        metrics.add_sample("alarm", "1 for each alarm of the dashboard.", &labels, 1.0)?;
+    }
+    let viewers = overview.viewers;
+    for (transport, count) in [("udp", viewers.native), ("webrtc", viewers.webrtc), ("websocket", viewers.websocket), ("hls", viewers.hls)] {
+        metrics.add_sample("audience_clients", "Viewers by their transport to an origin.", &[("transport", transport)], count as f64)?;
+    }
+    metrics.add_sample("audience_unserved_viewers", "Viewers that find no parent for the base layer.", &[], viewers.unserved as f64)
+}
+
+/// Returns the JSON name of a unit `variant`.
+fn format_label(variant: impl serde::Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().into()
 }
 
 /// Converts kbit/s to bytes per second.

@@ -7,6 +7,7 @@ mod guard;
 mod handover;
 mod limits;
 mod metrics;
+mod overview;
 mod readers;
 mod streams;
 mod tokens;
@@ -30,7 +31,9 @@ use tollbridge_proto::{Phase, Role};
 
 use crate::NodeHandle;
 use crate::limits::LimitsController;
+use crate::monitor::MonitorReceiver;
 use connections::{Activity, Connection, ConnectionTable};
+pub(crate) use control::check_health;
 
 const LISTEN_QUEUE_LENGTH: u32 = 1024;
 /// Bounds a request's head, and what is buffered for a response beyond its current chunk.
@@ -75,9 +78,11 @@ pub(crate) async fn serve_connections(
     node: NodeHandle,
     host_names: Vec<String>,
     limits_controller: LimitsController,
+    monitor: MonitorReceiver,
 ) {
     let table = Arc::new(ConnectionTable::default());
-    let router = build_router(node.clone(), host_names, limits_controller, table.clone());
+    let router = build_router(node.clone(), host_names, limits_controller, table.clone())
+        .layer(Extension(monitor));
     let shutdown = GracefulShutdown::new();
     tokio::select! {
         () = accept_connections(listener, router, table, &shutdown) => {}
@@ -184,7 +189,10 @@ fn build_router(
         post(tokens::post_revoke).layer(DefaultBodyLimit::max(tokens::MAX_BODY_BYTES));
     let router = match node.get_role() {
         Role::Viewer => router,
-        Role::Origin | Role::Publisher { .. } => router.route("/tokens/revoke", post_revoke),
+        Role::Origin | Role::Publisher { .. } => router
+            .route("/overview", get(overview::get_overview))
+            .route("/history", get(overview::get_history))
+            .route("/tokens/revoke", post_revoke),
     };
     router
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use tollbridge_node::OriginResolver;
+use tollbridge_node::ServerNames;
 use tollbridge_node::files::{EndStore, read_key_file};
 use tollbridge_node::quantity::parse_rate_setting;
 use tollbridge_proto::session::SecretKey;
@@ -51,7 +52,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         limits: ViewerLimits { max_upload: arguments.max_upload, ..ViewerLimits::default() },
         mechanisms: Mechanisms::default(),
     };
-    let (mut node, service) = arguments.node.start_node(config, origin.address.get_port())?;
+    let (mut node, service) = arguments.node.start_node(
+        config,
+        origin.address.get_port(),
+        ServerNames::new(&descriptor, None),
+    )?;
     let [stream_id, origin_id] = [descriptor.verifying_key.0, key.0].map(format_key_prefix);
     let end_path = get_state_directory().join(format!("end-{stream_id}-{origin_id}.toml"));
     node.set_end_store(EndStore::open(end_path));

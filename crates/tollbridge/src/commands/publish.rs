@@ -7,7 +7,7 @@ use anyhow::bail;
 use clap::builder::BoolishValueParser;
 use tollbridge_node::files::PublisherState;
 use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
-use tollbridge_node::{OriginResolver, read_clock, read_unix_time};
+use tollbridge_node::{OriginResolver, ServerNames, read_clock, read_unix_time};
 use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::stream::{SigningKey, SyntheticSource, get_chunk_time};
 use tollbridge_proto::{DEFAULT_PRIORITY, Mechanisms, PeerConfig, Role, ViewerLimits};
@@ -19,6 +19,7 @@ use crate::stream_files::{
 };
 use crate::video_options::{StreamOptions, VideoOptions};
 
+const MAX_NAME_BYTES: usize = 64;
 const SYNTHETIC_SOURCE: &str = "synthetic";
 /// The values of `--source` that are not paths or URLs.
 pub const SOURCE_KEYWORDS: [&str; 2] = ["test", SYNTHETIC_SOURCE];
@@ -68,6 +69,9 @@ pub struct Arguments {
     /// which replaces no moving picture
     #[arg(long, env = "TOLLBRIDGE_PRIORITY", value_name = "0-255", default_value_t = DEFAULT_PRIORITY)]
     priority: u8,
+    /// This publisher's name on the dashboards and in alerts [default: host name and HTTP port]
+    #[arg(long, env = "TOLLBRIDGE_NAME", value_parser = parse_name)]
+    name: Option<String>,
     /// The seed of the synthetic source
     #[arg(long, env = "TOLLBRIDGE_SEED", default_value_t = 1)]
     seed: u64,
@@ -105,7 +109,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         limits: ViewerLimits::default(),
         mechanisms: Mechanisms::default(),
     };
-    let (node, service) = arguments.node.start_node(config, 0)?;
+    let (node, service) =
+        arguments.node.start_node(config, 0, ServerNames::new(&files, arguments.name))?;
     node.get_handle().set_priority(arguments.priority);
     resolver.forward_changes(node.get_handle())?;
     let publisher = Publisher {
@@ -120,6 +125,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     service.wait_until_finished();
     result?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn parse_name(text: &str) -> anyhow::Result<String> {
+    if text.trim().is_empty() || text.len() > MAX_NAME_BYTES || text.contains(char::is_control) {
+        bail!("expected 1 to {MAX_NAME_BYTES} bytes of text without control characters");
+    }
+    Ok(text.into())
 }
 
 fn start_source(arguments: &Arguments, schedule: Schedule) -> anyhow::Result<Box<dyn ChunkSource>> {

@@ -50,7 +50,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let resolver = OriginResolver::start(&descriptor);
     let defaults = tollbridge_node::create_viewer_config(resolver.get_stream_descriptor())?;
     let config = PeerConfig { token, limits, ..defaults };
-    let (node, service) = arguments.node.start_node_with_store(config, 0, Some(store))?;
+    let (node, service) =
+        arguments.node.start_node_with_store(config, 0, Some(store), Default::default())?;
     run_node(node, service, resolver)?;
     Ok(ExitCode::SUCCESS)
 }

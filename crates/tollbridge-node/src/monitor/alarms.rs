@@ -1,0 +1,125 @@
+//! The conditions that need an operator's attention.
+
+use serde::Serialize;
+use tollbridge_proto::Phase;
+
+use super::Overview;
+use super::server_table::{Server, ServerState};
+
+/// The shares of affected viewers or chunks from which a warning and a critical alarm start.
+const WARNING_RATIO: f64 = 0.01;
+const CRITICAL_RATIO: f64 = 0.05;
+
+/// In the order of display.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Severity {
+    Critical,
+    Warning,
+}
+
+/// In the order of display, which has causes before their effects.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum AlarmKind {
+    NoFeed,
+    OriginDown,
+    OriginFault,
+    PublisherDown,
+    PublisherFault,
+    NoCapacity,
+    Skips,
+    ReducedOutput,
+    /// Only an incident has this kind.
+    Takeover,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub(crate) struct Alarm {
+    pub severity: Severity,
+    pub kind: AlarmKind,
+    /// The server's name, or empty for the whole stream.
+    pub server: String,
+    pub message: String,
+}
+
+impl Alarm {
+    pub fn new(severity: Severity, kind: AlarmKind, server: &str, message: String) -> Self {
+        Self { severity, kind, server: server.into(), message }
+    }
+}
+
+/// Returns the alarms whose conditions hold in `overview`.
+pub(super) fn find_alarms(overview: &Overview) -> Vec<Alarm> {
+    let mut alarms = Vec::new();
+    if matches!(overview.phase, Phase::Stalled | Phase::Unreachable) {
+        let cause = match overview.phase {
+            Phase::Stalled => "no origin receives chunks",
+            _ => "no origin answers",
+        };
+        let message = format!("No feed: {cause}");
+        alarms.push(Alarm::new(Severity::Critical, AlarmKind::NoFeed, "", message));
+    }
+    let phase = overview.phase;
+    alarms.extend(overview.origins.iter().filter_map(|origin| check_origin(origin, phase)));
+    alarms.extend(overview.publishers.iter().filter_map(check_publisher));
+    if phase == Phase::Live {
+        alarms.extend(check_audience(overview));
+    }
+    alarms
+}
+
+fn check_origin(origin: &Server, stream_phase: Phase) -> Option<Alarm> {
+    let name = &origin.name;
+    if origin.state == ServerState::Down {
+        let message = format!("Origin {name} is down or unreachable");
+        return Some(Alarm::new(Severity::Critical, AlarmKind::OriginDown, name, message));
+    }
+    let report = origin.get_current_report().filter(|_| stream_phase == Phase::Live)?;
+    let message = format!("Origin {name}: {}", report.health_error.as_ref()?);
+    Some(Alarm::new(Severity::Critical, AlarmKind::OriginFault, name, message))
+}
+
+fn check_publisher(publisher: &Server) -> Option<Alarm> {
+    let name = &publisher.name;
+    if publisher.state == ServerState::Down {
+        let message = format!("Publisher {name} is down or unreachable");
+        return Some(Alarm::new(Severity::Warning, AlarmKind::PublisherDown, name, message));
+    }
+    let report = publisher.get_current_report()?;
+    let (severity, fault) = match (report.phase, report.health_error.as_deref()) {
+        (Phase::Joining | Phase::Waiting | Phase::Draining | Phase::Ended, _) => return None,
+        (Phase::Stalled, _) => (Severity::Warning, "its feed has stopped"),
+        (Phase::Live, Some(error)) => (Severity::Critical, error),
+        (_, Some(error)) => (Severity::Warning, error),
+        (_, None) => {
+            let ingest = report.ingest.as_ref().filter(|ingest| ingest.is_output_reduced)?;
+            let (height, rate) = (ingest.output_height, ingest.output_frame_rate);
+            let message = format!("Publisher {name} lacks CPU time and encodes {height}p{rate}");
+            return Some(Alarm::new(Severity::Warning, AlarmKind::ReducedOutput, name, message));
+        }
+    };
+    let message = format!("Publisher {name}: {fault}");
+    Some(Alarm::new(severity, AlarmKind::PublisherFault, name, message))
+}
+
+fn check_audience(overview: &Overview) -> Vec<Alarm> {
+    let Some(figures) = overview.figures else { return Vec::new() };
+    let (unserved_count, viewer_count) =
+        (overview.viewers.unserved, overview.viewers.get_peer_count());
+    let capacity = (
+        AlarmKind::NoCapacity,
+        unserved_count as f64 / viewer_count.max(1) as f64,
+        format!("No capacity for {unserved_count} of {viewer_count} viewers"),
+    );
+    let skips = (
+        AlarmKind::Skips,
+        figures.skip_ratio,
+        format!("Viewers skip {:.1} % of the chunks", 100.0 * figures.skip_ratio),
+    );
+    let create_alarm = |(kind, ratio, message): (_, f64, _)| {
+        let severity = if ratio >= CRITICAL_RATIO { Severity::Critical } else { Severity::Warning };
+        (ratio >= WARNING_RATIO).then(|| Alarm::new(severity, kind, "", message))
+    };
+    [capacity, skips].into_iter().filter_map(create_alarm).collect()
+}

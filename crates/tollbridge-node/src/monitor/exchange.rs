@@ -1,0 +1,132 @@
+//! The task that exchanges reports with the other servers, and updates the monitor.
+
+use std::collections::VecDeque;
+use std::io;
+
+use tokio::sync::watch;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tollbridge_proto::audience::ViewerCounts;
+use tollbridge_proto::session::PublicKey;
+use tollbridge_proto::{Bitrate, Duration, Instant, Phase, Role, Status};
+
+use super::Monitor;
+use super::report::{ServerId, ServerReport};
+use super::server_table::ServerTable;
+use crate::files::Descriptor;
+use crate::http::check_health;
+use crate::{NodeHandle, NodeStopped, read_clock, read_unix_time};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// The time for one payload to leave a session's outbox, which holds no second one.
+const PAYLOAD_INTERVAL: Duration = Duration::from_millis(20);
+/// The rate of HLS covers 10 s, because its clients fetch whole segments.
+const HLS_SAMPLE_COUNT: usize = 21;
+
+pub(crate) type MonitorReceiver = watch::Receiver<Monitor>;
+
+/// The names that the dashboard and the metrics show.
+#[derive(Debug, Default)]
+pub struct ServerNames {
+    /// This publisher's name. The default is the host name and the HTTP port.
+    pub publisher: Option<String>,
+    /// The name of each origin's key. The default is its IP address and port.
+    pub origins: Vec<(PublicKey, String)>,
+}
+
+impl ServerNames {
+    /// Names each origin by its address in `descriptor`.
+    pub fn new(descriptor: &Descriptor, publisher: Option<String>) -> Self {
+        let origins = (descriptor.origins.iter())
+            .map(|origin| (PublicKey(origin.key.0), origin.address.to_string()));
+        Self { publisher, origins: origins.collect() }
+    }
+}
+
+/// Starts the task in the current runtime, unless `node` is a viewer.
+pub(crate) fn start_monitor(
+    node: &NodeHandle,
+    names: ServerNames,
+    http_port: u16,
+) -> io::Result<MonitorReceiver> {
+    let (sender, receiver) = watch::channel(Monitor::default());
+    if node.get_role() != Role::Viewer {
+        let name = names.publisher.unwrap_or_else(|| {
+            format!("{}:{http_port}", rustix::system::uname().nodename().to_string_lossy())
+        });
+        let publisher_id = ServerId::Publisher { name, run_id: getrandom::u64()? };
+        tokio::spawn(exchange_reports(node.clone(), publisher_id, names.origins, sender));
+    }
+    Ok(receiver)
+}
+
+async fn exchange_reports(
+    node: NodeHandle,
+    publisher_id: ServerId,
+    mut origin_names: Vec<(PublicKey, String)>,
+    monitor: watch::Sender<Monitor>,
+) -> Result<(), NodeStopped> {
+    let (key, origins) =
+        node.access_peer(|peer, _| (peer.get_public_key(), peer.get_origins().to_vec())).await?;
+    origin_names.extend(origins.iter().map(|o| (o.key, o.locator.get_address().to_string())));
+    let own_id = if node.get_role() == Role::Origin { ServerId::Origin(key) } else { publisher_id };
+    let mut builder = ReportBuilder { started_at: read_clock(), hls_samples: VecDeque::new() };
+    let mut table = ServerTable::new(builder.started_at, own_id, origin_names);
+    let mut ticks = interval(REPORT_INTERVAL.into());
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        let (status, viewer_counts, payloads) = node
+            .access_peer(|peer, now| {
+                (peer.get_status(now), peer.count_viewers(now), peer.take_server_reports())
+            })
+            .await?;
+        let (now, unix_ms) = (read_clock(), read_unix_time().as_millis());
+        for (arrival, payload) in payloads {
+            table.handle_payload(arrival, &payload);
+        }
+        table.set_own_report(now, builder.build_report(now, &node, &status, viewer_counts));
+        table.remove_stale_publishers(now, status.phase == Phase::Ended);
+        monitor.send_modify(|monitor| monitor.update_overview(now, unix_ms, &status, &table));
+        for payload in table.build_payloads(now) {
+            node.access_peer(move |peer, now| peer.send_server_reports(now, &payload)).await?;
+            sleep(PAYLOAD_INTERVAL.into()).await;
+        }
+    }
+}
+
+struct ReportBuilder {
+    started_at: Instant,
+    /// Recent readings of the bytes that HLS has sent.
+    hls_samples: VecDeque<(Instant, u64)>,
+}
+
+impl ReportBuilder {
+    fn build_report(
+        &mut self,
+        now: Instant,
+        node: &NodeHandle,
+        status: &Status,
+        viewer_counts: ViewerCounts,
+    ) -> ServerReport {
+        let (hls, ingest) = (node.get_hls_status(), node.get_ingest_status());
+        self.hls_samples.push_front((now, hls.sent_byte_count));
+        self.hls_samples.truncate(HLS_SAMPLE_COUNT);
+        let (sampled_at, byte_count) = self.hls_samples[self.hls_samples.len() - 1];
+        let hls_rate = Bitrate::from_transfer(
+            hls.sent_byte_count.saturating_sub(byte_count),
+            (now - sampled_at).max(REPORT_INTERVAL),
+        );
+        ServerReport {
+            uptime_ms: (now - self.started_at).as_millis(),
+            phase: status.phase,
+            health_error: check_health(status, ingest.as_ref().and_then(|i| i.fault)).err(),
+            priority: status.feed.map_or(0, |feed| feed.priority),
+            budget_kbps: status.budget_kbps,
+            granted_kbps: status.granted_kbps,
+            viewer_counts,
+            hls_viewer_count: hls.viewer_count,
+            hls_kbps: hls_rate.as_kbps(),
+            ingest,
+        }
+    }
+}

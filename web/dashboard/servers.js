@@ -1,0 +1,89 @@
+// The origins and the publishers, with each publisher's ingest health.
+
+import { createElement, createRow, getElement, updateChildren } from "./dom.js";
+import { formatCount, formatDuration, formatPercent, formatRate } from "./format.js";
+
+/** @typedef {import("./api.js").Server} Server */
+
+/** @type {Record<string, [label: string, severity: string]>} */
+export const PHASES = {
+  joining: ["Waiting for a feed", "neutral"],
+  waiting: ["Waiting for a feed", "neutral"],
+  unreachable: ["No origin answers", "critical"],
+  standby: ["Standing by", "good"],
+  live: ["Live", "good"],
+  stalled: ["No feed", "critical"],
+  draining: ["Draining", "neutral"],
+  ended: ["Ended", "neutral"],
+};
+
+/** @param {import("./api.js").Overview} overview */
+export function renderServers({ origins, publishers }) {
+  const heading = createRow("th", ["Name", "State", "Viewers", "Uplink granted"]);
+  updateChildren(getElement("origins"), [heading, ...origins.map(createOriginRow)]);
+  const cards = publishers.map(createPublisherCard);
+  updateChildren(getElement("publishers"), cards.length > 0 ? cards : ["None reports."]);
+}
+
+/** @param {Server} server */
+function createStateLabel({ state, report, report_age_ms }) {
+  if (state !== "up" || !report) {
+    const [label, severity] = state === "down" ? ["Down", "critical"] : ["Unknown", "warning"];
+    const age = report_age_ms === null ? "never seen" : `seen ${formatDuration(report_age_ms)} ago`;
+    return createElement("b", { "data-severity": severity }, `${label}, ${age}`);
+  }
+  const [label, severity] = PHASES[report.phase] ?? [report.phase, "critical"];
+  return severity === "good" && report.health_error
+    ? createElement("b", { "data-severity": "critical" }, `${label}: ${report.health_error}`)
+    : createElement("b", { "data-severity": severity }, label);
+}
+
+/** @param {Server} origin */
+function createOriginRow(origin) {
+  const { name, report, state } = origin;
+  let texts = ["–", "–"];
+  if (report && state === "up") {
+    const { native, webrtc, websocket } = report.viewer_counts;
+    const share = Math.round((100 * report.granted_kbps) / Math.max(report.budget_kbps, 1));
+    texts = [
+      formatCount(native + webrtc + websocket + report.hls_viewer_count),
+      `${share} % of ${formatRate(report.budget_kbps)}`,
+    ];
+  }
+  return createRow("td", [name, createStateLabel(origin), ...texts]);
+}
+
+/** @param {Server} publisher */
+function createPublisherCard(publisher) {
+  const { name, report, state } = publisher;
+  const fields = Object.entries({
+    Priority: String(report?.priority),
+    ...(report?.ingest && describeIngest(report.ingest)),
+  }).flatMap(([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)]);
+  const list = createElement("dl", state === "up" ? {} : { class: "stale" }, ...fields);
+  const heading = createElement("h3", {}, name);
+  return createElement("article", {}, heading, createStateLabel(publisher), list);
+}
+
+/** @param {import("./api.js").Ingest} ingest */
+function describeIngest(ingest) {
+  const errorCount = formatCount(ingest.video_error_count + ingest.audio_error_count);
+  const output = ingest.output_height ? `${ingest.output_height}p${ingest.output_frame_rate}` : "–";
+  const level = ingest.audio_level_dbfs;
+  return {
+    Input: ingest.container ? `${ingest.container}, ${formatRate(ingest.rate_kbps)}` : "–",
+    Video: ingest.video ?? "–",
+    Audio: ingest.audio ?? "–",
+    "Audio level": level === null ? "–" : `${level.toFixed(0)} dBFS`,
+    "Input loss": `${formatCount(ingest.lost_packet_count)} packets, ${errorCount} decode errors`,
+    Output: ingest.is_output_reduced ? `${output}, reduced` : output,
+    "Encoder load": formatPercent(ingest.encoder_load),
+    "Repeated pictures": Object.entries({
+      missing: ingest.missing_picture_count,
+      late: ingest.late_picture_count,
+      "over the rate": ingest.rate_limited_picture_count,
+    })
+      .map(([cause, count]) => `${formatCount(count)}\u00a0${cause}`)
+      .join(", "),
+  };
+}
