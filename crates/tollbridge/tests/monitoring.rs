@@ -5,10 +5,13 @@
 #[path = "cli/harness.rs"]
 mod harness;
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use harness::{NodeProcess, Stream, wait_until};
 use rustix::process::Signal;
+
+const RULES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus");
 
 /// Returns the value of the sample `tollbridge_NAME`.
 fn get_metric(node: &NodeProcess, name: &str) -> f64 {
@@ -80,4 +83,39 @@ fn origin_traffic_agrees_with_the_byte_counters_and_a_lost_origin_is_missing() {
         let rate = get_metric(&publisher, "audience_origin_sent_bytes_per_second");
         (rate / expected_rate - 1.0).abs() < 0.1
     });
+}
+
+#[test]
+fn alert_rules_pass_promtool_and_their_unit_tests() {
+    for arguments in [["check", "rules", "alerts.yml"], ["test", "rules", "alerts.test.yml"]] {
+        let output = Command::new("promtool").args(arguments).current_dir(RULES_DIRECTORY).output();
+        let output = output.expect("promtool is on PATH, as `make test` provides it");
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
+#[cfg(feature = "encoder")]
+fn publisher_exports_every_metric_of_the_alert_rules() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let publisher =
+        stream.start_node("publish stream.toml --source test --max-height 360 --max-cores 2");
+    let rules = std::fs::read_to_string(format!("{RULES_DIRECTORY}/alerts.yml")).unwrap();
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("tollbridge_")) {
+        let is_exported = || publisher.get_text("/metrics").1.contains(&format!("# TYPE {name} "));
+        wait_until(&format!("{name} is exported"), is_exported);
+    }
+}
+
+#[test]
+fn invalid_name_and_history_range_are_refused() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let name = "x".repeat(65);
+    let output = stream.run_command(&format!("publish stream.toml --source test --name {name}"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("expected 1 to 64 bytes"));
+    let origin = stream.start_origin(0, "");
+    for (seconds, expected) in [("0", 200), ("18446744073709551615", 200), ("-1", 400)] {
+        assert_eq!(origin.get_text(&format!("/history?seconds={seconds}")).0, expected);
+    }
 }

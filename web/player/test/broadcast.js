@@ -65,9 +65,14 @@ export class Broadcast {
     return this.#startNode("view", this.directory, [...ANY_PORT_OPTIONS, ...options], url);
   }
 
-  startPublisher(source = "test", directory = this.directory) {
+  /** @param {string[]} extraOptions */
+  startPublisher(source = "test", directory = this.directory, extraOptions = []) {
     const options = ["--source", source, ...(source === "synthetic" ? [] : VIDEO_OPTIONS)];
-    return this.#startNode("publish", directory, [...ANY_PORT_OPTIONS, ...options]);
+    return this.#startNode("publish", directory, [
+      ...ANY_PORT_OPTIONS,
+      ...options,
+      ...extraOptions,
+    ]);
   }
 
   /**

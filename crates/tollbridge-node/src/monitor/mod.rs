@@ -7,6 +7,8 @@ mod incidents;
 mod overview;
 mod report;
 mod server_table;
+#[cfg(test)]
+mod tests;
 
 use serde::Serialize;
 use tollbridge_proto::{Duration, Instant, Phase, Status};

@@ -1,0 +1,172 @@
+//! The monitors of two origins and two publishers, in virtual time.
+
+use tollbridge_proto::MAX_SERVER_REPORTS_BYTES;
+use tollbridge_proto::audience::ViewerCounts;
+use tollbridge_proto::session::PublicKey;
+
+use super::history::{Figures, MAX_INTERVAL_COUNT};
+use super::incidents::MAX_ENDED_COUNT;
+use super::report::{ServerId, ServerReport};
+use super::*;
+
+const START: Instant = Instant::from_micros(1_000_000_000);
+const TICK: Duration = Duration::from_millis(500);
+
+struct TestServer {
+    name: &'static str,
+    is_origin: bool,
+    table: ServerTable,
+    monitor: Monitor,
+    report: ServerReport,
+}
+
+struct Deployment {
+    now: Instant,
+    servers: Vec<TestServer>,
+}
+
+impl Deployment {
+    fn start() -> Self {
+        let mut deployment = Self { now: START, servers: Vec::new() };
+        ["a", "b", "main"].into_iter().for_each(|name| deployment.start_server(name, Phase::Live));
+        deployment.start_server("standby", Phase::Standby);
+        deployment.assert_alarms_after(10, &[]);
+        deployment
+    }
+
+    fn start_server(&mut self, name: &'static str, phase: Phase) {
+        let origins = ["a", "b"].map(|name| (PublicKey([name.as_bytes()[0]; 32]), name.to_owned()));
+        let id = match origins.iter().find(|(_, other)| other == name) {
+            Some((key, _)) => ServerId::Origin(*key),
+            None => ServerId::Publisher { name: name.into(), run_id: self.now.as_micros() },
+        };
+        self.servers.push(TestServer {
+            name,
+            is_origin: id.is_origin(),
+            table: ServerTable::new(self.now, id, origins.into()),
+            monitor: Monitor::default(),
+            report: ServerReport { phase, ..ServerReport::default() },
+        });
+    }
+
+    fn kill_server(&mut self, name: &str) {
+        self.servers.remove(self.servers.iter().position(|server| server.name == name).unwrap());
+    }
+
+    fn run_tick(&mut self) {
+        self.now += TICK;
+        let mut payloads = Vec::new();
+        for TestServer { is_origin, table, monitor, report, .. } in &mut self.servers {
+            table.set_own_report(self.now, report.clone());
+            report.uptime_ms += TICK.as_millis();
+            table.remove_stale_publishers(self.now, report.phase == Phase::Ended);
+            let status = Status { phase: report.phase, ..Status::default() };
+            monitor.update_overview(self.now, self.now.as_micros() / 1_000, &status, table);
+            payloads.extend(table.build_payloads(self.now).into_iter().map(|p| (*is_origin, p)));
+        }
+        for (is_origin, payload) in payloads {
+            for server in self.servers.iter_mut().filter(|server| server.is_origin != is_origin) {
+                server.table.handle_payload(self.now, &payload);
+            }
+        }
+    }
+
+    /// Runs for `seconds`, and compares every server's alarms with `expected`.
+    #[track_caller]
+    fn assert_alarms_after(&mut self, seconds: u64, expected: &[&str]) {
+        (0..2 * seconds).for_each(|_| self.run_tick());
+        for server in &self.servers {
+            let alarms = &server.monitor.get_overview().alarms;
+            let messages: Vec<_> = alarms.iter().map(|incident| &incident.alarm.message).collect();
+            assert_eq!(messages, expected, "at {}", server.name);
+        }
+    }
+}
+
+#[test]
+fn lost_origin_is_one_incident_at_every_server() {
+    let mut deployment = Deployment::start();
+    deployment.kill_server("b");
+    deployment.assert_alarms_after(4, &["Origin b is down or unreachable"]);
+    deployment.start_server("b", Phase::Live);
+    deployment.assert_alarms_after(4, &[]);
+    let incidents = deployment.servers[0].monitor.get_history(None).incidents;
+    assert!(matches!(&incidents[..], [Incident { end_unix_ms: Some(_), .. }]), "{incidents:?}");
+}
+
+#[test]
+fn restarted_publisher_replaces_its_entry_and_a_running_one_of_that_name_does_not() {
+    let mut deployment = Deployment::start();
+    deployment.start_server("standby", Phase::Standby);
+    deployment.assert_alarms_after(4, &[]);
+    deployment.kill_server("standby");
+    deployment.assert_alarms_after(4, &["Publisher standby is down or unreachable"]);
+    deployment.start_server("standby", Phase::Standby);
+    deployment.assert_alarms_after(4, &[]);
+    assert_eq!(deployment.servers[0].monitor.get_overview().publishers.len(), 3);
+}
+
+#[test]
+fn origin_is_unknown_without_a_publisher_and_the_end_is_no_fault() {
+    let mut deployment = Deployment::start();
+    deployment.servers.truncate(2);
+    deployment.servers.iter_mut().for_each(|origin| origin.report.phase = Phase::Ended);
+    deployment.assert_alarms_after(10, &[]);
+    assert_eq!(deployment.servers[0].monitor.get_overview().origins[1].state, ServerState::Unknown);
+    deployment.start_server("main", Phase::Waiting);
+    deployment.assert_alarms_after(10, &[]);
+    let history = deployment.servers[0].monitor.get_history(None);
+    assert!(history.incidents.is_empty());
+    assert_eq!(history.end_unix_s - history.start_unix_s, 10);
+}
+
+#[test]
+fn only_a_lasting_lack_of_parents_is_a_capacity_alarm() {
+    let mut deployment = Deployment::start();
+    for (unserved, seconds, expected) in
+        [(9, 1, &[][..]), (0, 1, &[]), (9, 1, &[]), (9, 2, &["No capacity for 9 of 90 viewers"])]
+    {
+        deployment.servers[1].report.viewer_counts =
+            ViewerCounts { native: 40, webrtc: 30, websocket: 20, unserved };
+        deployment.assert_alarms_after(seconds, expected);
+    }
+}
+
+#[test]
+fn reports_of_64_origins_are_split_into_payloads_that_fit() {
+    let origins: Vec<_> = (0..64).map(|byte| (PublicKey([byte; 32]), byte.to_string())).collect();
+    let create_table = |id| ServerTable::new(START, id, origins.clone());
+    let mut publisher = create_table(ServerId::Publisher { name: "main".into(), run_id: 0 });
+    for (key, _) in &origins {
+        let mut origin = create_table(ServerId::Origin(*key));
+        origin.set_own_report(START, ServerReport::default());
+        publisher.handle_payload(START, &origin.build_payloads(START)[0]);
+    }
+    let mut origin = create_table(ServerId::Origin(origins[0].0));
+    for payload in publisher.build_payloads(START) {
+        assert!(payload.len() <= MAX_SERVER_REPORTS_BYTES);
+        origin.handle_payload(START, &payload);
+    }
+    assert!(origin.list_servers(START, true).iter().all(|other| other.state == ServerState::Up));
+}
+
+#[test]
+fn history_is_bounded_and_keeps_a_fault_of_one_second() {
+    let (mut history, end_s) = (History::default(), 2 * MAX_SAMPLE_COUNT);
+    for now_s in 0..=end_s {
+        let no_picture_count = (now_s == 7 || now_s == end_s - 7).into();
+        history.record_sample(now_s, Figures { no_picture_count, ..Figures::default() });
+    }
+    let (_, points) = history.list_points(0, end_s, 0);
+    assert!(points.len() as u64 <= MAX_INTERVAL_COUNT / 2 + 1);
+    assert_eq!(points.iter().map(|point| point.figures.no_picture_count).sum::<u64>(), 1);
+}
+
+#[test]
+fn incident_log_keeps_the_newest() {
+    let mut log = IncidentLog::default();
+    let alarm = Alarm::new(Severity::Warning, AlarmKind::Skips, "", String::new());
+    (0..=600).for_each(|start_ms| log.add_incident(alarm.clone(), start_ms, TICK));
+    let incidents = log.list_incidents();
+    assert_eq!((incidents.len(), incidents[0].start_unix_ms), (MAX_ENDED_COUNT, 600));
+}
