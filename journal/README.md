@@ -42,6 +42,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Viewer limits](viewer-limits.md) | How is typed text read, which limit and count apply after a restart, and how low may a limit be? |
 | [Reachability](reachability.md) | How does a node outlast moved origins, several addresses, stalled clients and failed writes? |
 | [Monitoring](monitoring.md) | How do the dashboard, the player and the report count what does not work? |
+| [Operator dashboard](operator-dashboard.md) | How does every server learn of a fault within 5 s? |
 | [Forwarded requests](forwarded-requests.md) | How is a control request through a local proxy recognized? |
 | [Origin overload](origin-overload.md) | How does an origin keep serving under a rush, and use its cores? |
 | [A relay's cost per child](relay-cost.md) | How does the work per message stay flat up to 10,000 children? |

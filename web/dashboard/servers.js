@@ -25,15 +25,18 @@ export function renderServers({ origins, publishers }) {
   updateChildren(getElement("publishers"), cards.length > 0 ? cards : ["None reports."]);
 }
 
-/** @param {Server} server */
-function createStateLabel({ state, report, report_age_ms }) {
+/**
+ * @param {Server} server
+ * @param {boolean} showsFault False for an origin, which only repeats its publisher's fault.
+ */
+function createStateLabel({ state, report, report_age_ms }, showsFault) {
   if (state !== "up" || !report) {
     const [label, severity] = state === "down" ? ["Down", "critical"] : ["Unknown", "warning"];
     const age = report_age_ms === null ? "never seen" : `seen ${formatDuration(report_age_ms)} ago`;
     return createElement("b", { "data-severity": severity }, `${label}, ${age}`);
   }
   const [label, severity] = PHASES[report.phase] ?? [report.phase, "critical"];
-  return severity === "good" && report.health_error
+  return severity === "good" && showsFault && report.health_error
     ? createElement("b", { "data-severity": "critical" }, `${label}: ${report.health_error}`)
     : createElement("b", { "data-severity": severity }, label);
 }
@@ -50,7 +53,7 @@ function createOriginRow(origin) {
       `${share} % of ${formatRate(report.budget_kbps)}`,
     ];
   }
-  return createRow("td", [name, createStateLabel(origin), ...texts]);
+  return createRow("td", [name, createStateLabel(origin, false), ...texts]);
 }
 
 /** @param {Server} publisher */
@@ -62,7 +65,7 @@ function createPublisherCard(publisher) {
   }).flatMap(([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)]);
   const list = createElement("dl", state === "up" ? {} : { class: "stale" }, ...fields);
   const heading = createElement("h3", {}, name);
-  return createElement("article", {}, heading, createStateLabel(publisher), list);
+  return createElement("article", {}, heading, createStateLabel(publisher, true), list);
 }
 
 /** @param {import("./api.js").Ingest} ingest */

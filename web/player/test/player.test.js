@@ -82,7 +82,7 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
     await dashboard.getByText("Standing by").waitFor();
     await killNode(publisher);
     publisher = standby;
-    await dashboard.locator("#state", { hasText: /^Live/ }).waitFor();
+    await dashboard.locator("article", { hasText: `:${new URL(standby.url).port}Live` }).waitFor();
     await dashboard.close();
     // The viewer still holds a playout delay of the first publisher's chunks.
     await page.waitForTimeout(PLAYOUT_DELAY_MS + 1000);

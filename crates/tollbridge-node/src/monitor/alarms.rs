@@ -75,7 +75,9 @@ fn check_origin(origin: &Server, stream_phase: Phase) -> Option<Alarm> {
         let message = format!("Origin {name} is down or unreachable");
         return Some(Alarm::new(Severity::Critical, AlarmKind::OriginDown, name, message));
     }
-    let report = origin.get_current_report().filter(|_| stream_phase == Phase::Live)?;
+    // A live origin's health check fails only for a fault of its publisher, which has its own alarm.
+    let report = (origin.get_current_report())
+        .filter(|report| stream_phase == Phase::Live && report.phase != Phase::Live)?;
     let message = format!("Origin {name}: {}", report.health_error.as_ref()?);
     Some(Alarm::new(Severity::Critical, AlarmKind::OriginFault, name, message))
 }
