@@ -60,7 +60,8 @@ impl Deployment {
             table.set_own_report(self.now, report.clone());
             report.uptime_ms += TICK.as_millis();
             table.remove_stale_publishers(self.now, report.phase == Phase::Ended);
-            let status = Status { phase: report.phase, ..Status::default() };
+            let mut status = Status { phase: report.phase, ..Status::default() };
+            status.audience.origin_count = 2;
             monitor.update_overview(self.now, self.now.as_micros() / 1_000, &status, table);
             payloads.extend(table.build_payloads(self.now).into_iter().map(|p| (*is_origin, p)));
         }
@@ -117,14 +118,15 @@ fn origin_is_unknown_without_a_publisher_and_the_end_is_no_fault() {
     deployment.assert_alarms_after(10, &[]);
     let history = deployment.servers[0].monitor.get_history(None);
     assert!(history.incidents.is_empty());
-    assert_eq!(history.end_unix_s - history.start_unix_s, 10);
+    // The last report of the other origin said "live", and counted for 2 s more.
+    assert_eq!(history.end_unix_s - history.start_unix_s, 12);
 }
 
 #[test]
 fn only_a_lasting_lack_of_parents_is_a_capacity_alarm() {
     let mut deployment = Deployment::start();
     for (unserved, seconds, expected) in
-        [(9, 1, &[][..]), (0, 1, &[]), (9, 1, &[]), (9, 2, &["No capacity for 9 of 90 viewers"])]
+        [(9, 1, &[][..]), (0, 1, &[]), (9, 1, &[]), (9, 3, &["No capacity for 9 of 90 viewers"])]
     {
         deployment.servers[1].report.viewer_counts =
             ViewerCounts { native: 40, webrtc: 30, websocket: 20, unserved };
