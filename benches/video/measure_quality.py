@@ -9,6 +9,7 @@ layering penalty is a prefix's rate over the rate at which a rendition reaches t
 import argparse
 import itertools
 import math
+import os
 import re
 import subprocess
 import tempfile
@@ -57,8 +58,13 @@ def encode_layers(arguments: argparse.Namespace, height: int, directory: Path) -
     decode = [*FFMPEG, "-i", arguments.clip, "-vf", f"scale=-2:{height}", "-f", "rawvideo", "-"]
     print(f"{height}p on {arguments.cores} cores:", flush=True)
     with subprocess.Popen(decode, stdout=subprocess.PIPE) as decoder:
-        command = [arguments.encoder, str(height), str(arguments.cores), directory]
+        command = [arguments.encoder, str(height), "25", str(arguments.cores)]
+        command += [str(arguments.speed_level), directory]
+        start = os.times()
         subprocess.run(command, stdin=decoder.stdout, check=True)
+        end = os.times()
+    system_s = end.children_system - start.children_system
+    print(f"{end.children_user - start.children_user + system_s:.1f} s of CPU time", flush=True)
     return [directory / f"layer{layer}.webm" for layer in range(len(RATES_KBPS))]
 
 
@@ -95,6 +101,7 @@ def main() -> None:
     parser.add_argument("--encoder", default="target/release/examples/encode_layers")
     parser.add_argument("--heights", type=int, nargs="+", choices=HEIGHTS, default=HEIGHTS)
     parser.add_argument("--cores", type=int, default=4)
+    parser.add_argument("--speed-level", type=int, choices=range(5), default=0)
     parser.add_argument("--codecs", nargs="*", choices=CODEC_OPTIONS, default=list(CODEC_OPTIONS))
     arguments = parser.parse_args()
 

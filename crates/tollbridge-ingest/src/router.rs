@@ -59,9 +59,9 @@ impl Router {
         let lengths = if output.is_live() { LIVE_QUEUE_LENGTHS } else { FILE_QUEUE_LENGTHS };
         let tracks = [TrackKind::Video, TrackKind::Audio].map(|kind| {
             let (queue, packets) = mpsc::sync_channel(lengths[kind as usize]);
-            let (heights, output) = (job.heights.clone(), Arc::clone(output));
+            let (job, output) = (job.clone(), Arc::clone(output));
             let thread = thread::spawn(move || {
-                let mut decoder = TrackDecoder::new(kind, heights, &output);
+                let mut decoder = TrackDecoder::new(kind, &job, &output);
                 for (format, packet) in packets {
                     decoder.write_packet(format, &packet);
                     if kind == TrackKind::Video {

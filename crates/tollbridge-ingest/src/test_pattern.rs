@@ -44,7 +44,7 @@ fn build_description(kind: TrackKind, height: u32) -> String {
         ),
         TrackKind::Audio => format!(
             "aevalsrc='0.2*sin(2*PI*880*t)*{pulse}':sample_rate={AUDIO_SAMPLE_RATE},\
-             aformat=sample_fmts=s16,abuffersink@out"
+             pan=stereo|c0=c0|c1=c0,aformat=sample_fmts=s16,abuffersink@out"
         ),
     }
 }

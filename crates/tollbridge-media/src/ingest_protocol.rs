@@ -6,6 +6,7 @@
 use std::ffi::OsString;
 use std::fmt;
 use std::io::{self, Read};
+use std::num::NonZero;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ pub const PROGRAM_NAME: &str = "tollbridge-ingest";
 pub const VERSION_ARGUMENT: &str = concat!("--publisher-version=", env!("CARGO_PKG_VERSION"));
 /// Above the largest RTMP message, which has less than 16 MiB.
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+/// The left and the right value of one audio sample.
+pub type StereoSample = [i16; 2];
 
 /// The kind of a track. Its value indexes arrays that have one entry per track.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +98,10 @@ pub struct Job {
     pub heights: Vec<u32>,
     /// The only MPEG-TS program to play.
     pub program: Option<u16>,
+    /// The only audio track to play, counted from 1 in the order of declaration.
+    pub audio_track: Option<NonZero<u8>>,
+    /// Whether rates above 35 frames/s are kept, up to 70, and each field becomes a picture.
+    pub is_high_frame_rate: bool,
 }
 
 /// A message to the ingest process.
@@ -125,8 +133,8 @@ pub enum Report {
         #[serde(with = "serde_bytes")]
         data: Vec<u8>,
     },
-    /// Mono sound at 48 kHz.
-    Sound { time_ms: i64, samples: Vec<i16> },
+    /// Stereo sound at 48 kHz.
+    Sound { time_ms: i64, samples: Vec<StereoSample> },
     /// A file has been decoded up to `time_ms`.
     Progress { time_ms: i64 },
     /// `byte_count` more bytes of a file have been read.

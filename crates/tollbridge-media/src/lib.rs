@@ -8,11 +8,12 @@
 pub mod encoder;
 pub mod ingest_protocol;
 mod ingest_status;
+mod layer_switch;
 mod muxer;
 pub mod payload;
 mod vp9;
 mod webm;
 
 pub use ingest_status::{FeedFault, IngestStatus};
-pub use muxer::{CONTENT_TYPE, MuxError, WebmMuxer};
-pub use payload::is_video_payload;
+pub use muxer::{CONTENT_TYPE, MuxError, WebmMuxer, check_payload_version};
+pub use payload::{is_video_payload, read_ingest_delay_ms};

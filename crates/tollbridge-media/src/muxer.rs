@@ -3,7 +3,8 @@
 use tollbridge_proto::LAYER_COUNT;
 use webm_iterable::errors::TagWriterError;
 
-use crate::payload::{AUDIO_PACKET_MS, CHUNK_MS, Frame, LayerPayload};
+use crate::layer_switch::{LayerSwitch, Selection};
+use crate::payload::{AUDIO_PACKET_MS, CHUNK_MS, LayerPayload, VERSION, split_version};
 use crate::vp9::SuperframeBuilder;
 use crate::webm::{Block, SegmentWriter, Track};
 
@@ -15,14 +16,28 @@ pub const CONTENT_TYPE: &str = "video/webm";
 #[non_exhaustive]
 pub enum MuxError {
     /// The payloads have another format, as those of a synthetic stream do.
-    #[error("the stream does not carry video")]
+    #[error("the stream carries no video")]
     NotVideo,
+    /// The publisher writes another version of the payload format.
+    #[error(
+        "the stream has video payload version {0}, and this viewer plays version {VERSION}; \
+         run the same release of Tollbridge as the publisher"
+    )]
+    UnsupportedVersion(u8),
     /// A frame header is truncated or uses a VP9 feature that the encoder never produces.
     #[error("the chunk holds an invalid VP9 frame header")]
     InvalidFrame,
     /// The container could not be written.
     #[error("cannot write WebM")]
     Container(#[from] TagWriterError),
+}
+
+/// Checks that `base_payload` is video in the version that [`WebmMuxer`] reads.
+pub fn check_payload_version(base_payload: &[u8]) -> Result<(), MuxError> {
+    match split_version(base_payload).ok_or(MuxError::NotVideo)? {
+        (VERSION, _) => Ok(()),
+        (version, _) => Err(MuxError::UnsupportedVersion(version)),
+    }
 }
 
 /// The WebM stream of one client.
@@ -36,8 +51,7 @@ pub struct WebmMuxer {
     writer: Option<SegmentWriter>,
     superframes: SuperframeBuilder,
     previous_chunk: Option<u32>,
-    /// Number of layers whose reference frames the client's decoder holds.
-    decodable_layer_count: usize,
+    layer_switch: LayerSwitch,
     elapsed_ms: u64,
 }
 
@@ -52,22 +66,20 @@ impl WebmMuxer {
         layers: &[impl AsRef<[u8]>],
     ) -> Result<Vec<u8>, MuxError> {
         if self.previous_chunk.take().is_none_or(|previous| previous.wrapping_add(1) != chunk) {
-            self.decodable_layer_count = 0;
+            self.layer_switch = LayerSwitch::default();
         }
+        check_payload_version(layers.first().map_or(&[], AsRef::as_ref))?;
         let layers: Vec<_> = (layers.iter().take(LAYER_COUNT))
             .map_while(|layer| LayerPayload::parse(layer.as_ref()))
             .collect();
-        let base = layers.first().ok_or(MuxError::NotVideo)?;
-        if self.writer.is_none() && !base.frames.first().is_some_and(|frame| frame.is_switch_point)
-        {
+        let mut blocks = self.build_video_blocks(&layers)?;
+        if blocks.is_empty() {
             return Ok(Vec::new());
         }
-
-        let mut blocks = (0..base.frames.len())
-            .map(|picture_index| self.build_picture(&layers, picture_index))
-            .collect::<Result<Vec<_>, _>>()?;
+        let audio_layer = layers.iter().rfind(|layer| !layer.audio_packets.is_empty());
+        let audio_packets = audio_layer.into_iter().flat_map(|layer| &layer.audio_packets);
         let audio_offsets = (0..CHUNK_MS).step_by(AUDIO_PACKET_MS.into());
-        blocks.extend(audio_offsets.zip(&base.audio_packets).map(|(offset_ms, packet)| Block {
+        blocks.extend(audio_offsets.zip(audio_packets).map(|(offset_ms, packet)| Block {
             track: Track::Audio,
             offset_ms,
             is_keyframe: true,
@@ -76,7 +88,7 @@ impl WebmMuxer {
 
         let writer = match &mut self.writer {
             Some(writer) => writer,
-            None => self.writer.insert(SegmentWriter::new(self.superframes.get_shown_size())?),
+            None => self.writer.insert(SegmentWriter::new(self.superframes.get_size())?),
         };
         let output = writer.write_cluster(self.elapsed_ms, blocks)?;
         self.elapsed_ms += u64::from(CHUNK_MS);
@@ -84,26 +96,35 @@ impl WebmMuxer {
         Ok(output)
     }
 
-    /// Joins the decodable frames of one picture. A decoder does not detect a missing reference
-    /// frame and would show a corrupt picture, so the other frames are left out.
-    fn build_picture(
-        &mut self,
-        layers: &[LayerPayload],
-        picture_index: usize,
-    ) -> Result<Block, MuxError> {
-        let frames: Vec<&Frame> =
-            layers.iter().map_while(|layer| layer.frames.get(picture_index)).collect();
-        let is_keyframe = frames[0].is_switch_point;
-        // A keyframe overwrites the reference frames of every layer.
-        let held_count = if is_keyframe { 0 } else { self.decodable_layer_count };
-        let decodable: Vec<&[u8]> = (frames.iter().enumerate())
-            .take_while(|(layer, frame)| *layer < held_count || frame.is_switch_point)
-            .map(|(_, frame)| frame.data)
-            .collect();
-        self.decodable_layer_count = decodable.len();
-
-        let coded: Vec<&[u8]> = decodable.into_iter().filter(|data| !data.is_empty()).collect();
-        let data = self.superframes.build_superframe(&coded).ok_or(MuxError::InvalidFrame)?;
-        Ok(Block { track: Track::Video, offset_ms: frames[0].offset_ms, is_keyframe, data })
+    /// Returns the blocks of the highest decodable layer, or else repeats of the last picture, or
+    /// nothing if there has been none.
+    fn build_video_blocks(&mut self, layers: &[LayerPayload]) -> Result<Vec<Block>, MuxError> {
+        let base = layers.first().ok_or(MuxError::NotVideo)?;
+        let repeats = vec![[].as_slice(); base.picture_count.into()];
+        let (frames, mut hidden_frames, is_keyframe) = match self.layer_switch.select_layer(layers)
+        {
+            Some(Selection { layer, hidden_frames, is_keyframe }) => {
+                (&layers[layer].frames, hidden_frames, is_keyframe)
+            }
+            None if self.writer.is_some() => (&repeats, Vec::new(), false),
+            None => return Ok(Vec::new()),
+        };
+        let mut blocks: Vec<Block> = Vec::new();
+        for (index, frame) in frames.iter().enumerate() {
+            let picture_ms = (index * usize::from(CHUNK_MS) + frames.len() / 2) / frames.len();
+            let superframes = self.superframes.build_superframes(&hidden_frames, frame);
+            hidden_frames.clear();
+            for data in superframes.ok_or(MuxError::InvalidFrame)? {
+                // Media Source Extensions replace a block by a later one with the same timestamp.
+                let free_ms = blocks.last().map_or(0, |last| last.offset_ms.saturating_add(1));
+                blocks.push(Block {
+                    track: Track::Video,
+                    offset_ms: free_ms.max(picture_ms as u8),
+                    is_keyframe: is_keyframe && blocks.is_empty(),
+                    data,
+                });
+            }
+        }
+        Ok(blocks)
     }
 }

@@ -1,11 +1,13 @@
-//! Rewrites VP9 frame headers so that the layers of a picture decode to one output picture.
+//! Rewrites VP9 frame headers so that a decoder reads reference frames without showing them.
 //!
-//! libvpx marks the frame of every spatial layer as shown, and ffmpeg's decoder outputs them all.
 //! Section numbers refer to the VP9 Bitstream and Decoding Process Specification, version 0.6.
 //! Only error-resilient frames of profile 0 are accepted, since other frames cannot be hidden
 //! without changing how the next frame decodes.
 
-const SLOT_COUNT: usize = 8;
+use std::sync::Arc;
+
+/// The most frames in a superframe.
+const MAX_FRAME_COUNT: usize = 8;
 const MIN_TILE_SUPERBLOCKS: u32 = 4;
 const SHOW_FRAME_MASK: u8 = 0b10;
 /// The first header byte of a shown, error-resilient keyframe of profile 0.
@@ -23,51 +25,44 @@ pub(crate) struct FrameSize {
 /// Joins frames into superframes, and tracks the decoder state that header parsing depends on.
 #[derive(Debug, Default)]
 pub(crate) struct SuperframeBuilder {
-    slot_sizes: [FrameSize; SLOT_COUNT],
-    shown_slot: u8,
+    /// The size of the last keyframe, and of all frames since.
+    size: FrameSize,
 }
 
 impl SuperframeBuilder {
-    /// Returns a superframe (annex B) that decodes all `frames` and shows the last. Without
-    /// `frames`, it shows the previous picture again. Returns `None` for an invalid header.
-    pub(crate) fn build_superframe(&mut self, frames: &[&[u8]]) -> Option<Vec<u8>> {
-        let Some((shown_frame, hidden_frames)) = frames.split_last() else {
-            return Some(build_copy_frame(self.shown_slot, self.get_shown_size()));
-        };
-        let mut output = Vec::with_capacity(frames.iter().map(|frame| frame.len() + 8).sum());
-        let marker = 0b1101_1000 | hidden_frames.len() as u8; // Sizes have four bytes.
-        let mut index = vec![marker];
-        for frame in hidden_frames {
-            let start = output.len();
-            append_hidden_frame(frame, self.parse_header(frame)?, &mut output);
-            index.extend(u32::try_from(output.len() - start).ok()?.to_le_bytes());
-        }
-        self.parse_header(shown_frame)?;
-        output.extend_from_slice(shown_frame);
-        if !hidden_frames.is_empty() {
-            index.extend(u32::try_from(shown_frame.len()).ok()?.to_le_bytes());
-            index.push(marker);
-            output.append(&mut index);
-        }
-        Some(output)
+    /// Returns superframes (annex B) that decode `hidden_frames` and then show `shown_frame`, or the
+    /// last decoded picture if that is empty. Returns `None` for an invalid header.
+    pub(crate) fn build_superframes(
+        &mut self,
+        hidden_frames: &[Arc<[u8]>],
+        shown_frame: &[u8],
+    ) -> Option<Vec<Vec<u8>>> {
+        let mut frames = (hidden_frames.iter())
+            .map(|frame| Some(hide_frame(frame, self.parse_header(frame)?)))
+            .collect::<Option<Vec<_>>>()?;
+        frames.push(match shown_frame {
+            [] => build_copy_frame(self.size),
+            _ => self.parse_header(shown_frame).map(|_| shown_frame.to_vec())?,
+        });
+        Some(frames.chunks(MAX_FRAME_COUNT).map(join_frames).collect())
     }
 
-    /// Returns the size of the last shown picture.
-    pub(crate) fn get_shown_size(&self) -> FrameSize {
-        self.slot_sizes[usize::from(self.shown_slot)]
+    /// Returns the size of the last picture.
+    pub(crate) fn get_size(&self) -> FrameSize {
+        self.size
     }
 
-    /// Parses the uncompressed header (6.2), updates the slots and returns its length in bits.
+    /// Parses the uncompressed header (6.2), updates the size and returns its length in bits.
     fn parse_header(&mut self, frame: &[u8]) -> Option<usize> {
         let mut reader = BitReader { bytes: frame, position: 0 };
-        let (refresh_mask, size) = match reader.read_bits(8)? as u8 {
+        let size = match reader.read_bits(8)? as u8 {
             KEYFRAME_BYTE => {
                 reader.read_bits(28)?; // Sync code, colour space and range.
                 let size = reader.read_size()?;
                 reader.skip_optional(32)?; // Render size.
-                (0xff, size)
+                size
             }
-            INTER_FRAME_BYTE => (reader.read_bits(8)?, self.parse_references(&mut reader)?),
+            INTER_FRAME_BYTE => self.parse_references(&mut reader)?,
             _ => return None,
         };
         reader.read_bits(2)?; // Frame context index.
@@ -78,24 +73,15 @@ impl SuperframeBuilder {
         skip_tile_info(&mut reader, size.width)?;
         reader.read_bits(16)?; // Size of the compressed header.
 
-        for slot in (0..SLOT_COUNT).filter(|slot| refresh_mask >> slot & 1 == 1) {
-            self.slot_sizes[slot] = size;
-            self.shown_slot = slot as u8;
-        }
+        self.size = size;
         Some(reader.position)
     }
 
     /// Parses the fields that only an inter frame has, and returns the frame size.
     fn parse_references(&self, reader: &mut BitReader) -> Option<FrameSize> {
-        let references = [reader.read_bits(4)?, reader.read_bits(4)?, reader.read_bits(4)?];
-        let mut inherited_size = None;
-        for reference in references {
-            if reader.read_flag()? {
-                inherited_size = Some(self.slot_sizes[reference as usize >> 1]);
-                break;
-            }
-        }
-        let size = inherited_size.or_else(|| reader.read_size())?;
+        reader.read_bits(20)?; // The refreshed slots and the three references.
+        let is_inherited = reader.read_flag()? || reader.read_flag()? || reader.read_flag()?;
+        let size = if is_inherited { self.size } else { reader.read_size()? };
         reader.skip_optional(32)?; // Render size.
         reader.read_bits(1)?; // High-precision motion vectors.
         if !reader.read_flag()? {
@@ -105,13 +91,25 @@ impl SuperframeBuilder {
     }
 }
 
-/// Appends `frame` with `show_frame` cleared. A hidden inter frame has one more header bit,
+/// Returns `frames` with the index that more than one of them need.
+fn join_frames(frames: &[Vec<u8>]) -> Vec<u8> {
+    let mut superframe = frames.concat();
+    if frames.len() > 1 {
+        let marker = 0b1101_1000 | (frames.len() - 1) as u8; // Sizes have four bytes.
+        superframe.push(marker);
+        superframe.extend(frames.iter().flat_map(|frame| (frame.len() as u32).to_le_bytes()));
+        superframe.push(marker);
+    }
+    superframe
+}
+
+/// Returns `frame` with `show_frame` cleared. A hidden inter frame has one more header bit,
 /// `intra_only`, directly after the first byte.
-fn append_hidden_frame(frame: &[u8], header_bits: usize, output: &mut Vec<u8>) {
-    output.push(frame[0] & !SHOW_FRAME_MASK);
+fn hide_frame(frame: &[u8], header_bits: usize) -> Vec<u8> {
+    let mut output = vec![frame[0] & !SHOW_FRAME_MASK];
     if frame[0] == KEYFRAME_BYTE {
         output.extend_from_slice(&frame[1..]);
-        return;
+        return output;
     }
     let (header, body) = frame.split_at(header_bits.div_ceil(8));
     let mut carry = 0;
@@ -123,22 +121,22 @@ fn append_hidden_frame(frame: &[u8], header_bits: usize, output: &mut Vec<u8>) {
         output.push(carry);
     }
     output.extend_from_slice(body);
+    output
 }
 
-/// Returns an inter frame that copies the picture in `slot` and changes no slot.
+/// Returns an inter frame that copies slot 0, which every encoded frame refreshes.
 ///
 /// The one-byte `show_existing_frame` would do the same, but Firefox displays it as black. Here the
 /// header forces every block to skip, so every arithmetic-coded symbol can be 0, as zero bytes
 /// give.
-fn build_copy_frame(slot: u8, size: FrameSize) -> Vec<u8> {
+fn build_copy_frame(size: FrameSize) -> Vec<u8> {
     const COMPRESSED_HEADER_BYTES: usize = 16;
     let (column_count, row_count) = (size.width.div_ceil(64), size.height.div_ceil(64));
     let tile_column_bits = usize::from(column_count >= 2 * MIN_TILE_SUPERBLOCKS);
-    let reference = u32::from(slot) << 1;
     let fields = [
         (INTER_FRAME_BYTE.into(), 8),
         (0, 8),                    // No slot is refreshed.
-        (reference * 0x111, 12),   // All three references are `slot`.
+        (0, 12),                   // All three references are slot 0.
         (0b10, 2),                 // The size of the first reference, and no render size.
         (0, 6),                    // Motion vector precision, filter and frame context.
         (0, 10),                   // No loop filter.

@@ -8,7 +8,7 @@ use crate::payload::AUDIO_SAMPLE_RATE;
 use crate::vp9::FrameSize;
 
 /// The lookahead of the Opus encoder, in samples.
-const OPUS_PRE_SKIP: u16 = 312;
+const OPUS_PRE_SKIP: u16 = 120;
 /// The value of BT.709 in the matrix, transfer and primaries tables of ITU-T H.273.
 const BT709: u64 = 1;
 const LIMITED_RANGE: u64 = 1;
@@ -118,12 +118,12 @@ pub(crate) fn build_opus_head(channel_count: u8, pre_skip: u16) -> Vec<u8> {
 
 fn build_audio_track() -> Tag {
     let codec_tags = vec![
-        Tag::CodecPrivate(build_opus_head(1, OPUS_PRE_SKIP)),
+        Tag::CodecPrivate(build_opus_head(2, OPUS_PRE_SKIP)),
         Tag::CodecDelay(u64::from(OPUS_PRE_SKIP) * 1_000_000_000 / u64::from(AUDIO_SAMPLE_RATE)),
         Tag::SeekPreRoll(80_000_000),
         Tag::Audio(Master::Full(vec![
             Tag::SamplingFrequency(AUDIO_SAMPLE_RATE.into()),
-            Tag::Channels(1),
+            Tag::Channels(2),
         ])),
     ];
     build_track(Track::Audio, "A_OPUS", codec_tags)

@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use clap::builder::BoolishValueParser;
+use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 #[cfg(feature = "encoder")]
 use tollbridge_media::encoder::{EncoderConfig, Secret};
 use tollbridge_proto::LAYER_COUNT;
@@ -34,12 +34,23 @@ pub struct VideoOptions {
     /// The MPEG-TS program to play [default: the first with video]
     #[arg(long, env = "TOLLBRIDGE_PROGRAM", value_name = "NUMBER")]
     program: Option<NonZero<u16>>,
+    /// The audio track to play, counted from 1 [default: the first with data]
+    #[arg(long, env = "TOLLBRIDGE_AUDIO_TRACK", value_name = "NUMBER")]
+    audio_track: Option<NonZero<u8>>,
+    /// The jitter of a live feed to absorb at least; it adds to the delay
+    #[arg(long, env = "TOLLBRIDGE_JITTER_BUFFER_MS", value_name = "MS", default_value = "20")]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=600))]
+    jitter_buffer_ms: u16,
     /// Repeat a video file, instead of ending the broadcast with it
     #[arg(long, env = "TOLLBRIDGE_LOOP_FILE", value_parser = BoolishValueParser::new())]
     loop_file: bool,
     /// The picture height of the top layer at most [default: what the CPU can encode]
     #[arg(long, env = "TOLLBRIDGE_MAX_HEIGHT", value_name = "PIXELS")]
     max_height: Option<u32>,
+    /// The frame rate of the top layer at most [default: what the CPU can encode]
+    #[arg(long, env = "TOLLBRIDGE_MAX_FRAME_RATE", value_name = "RATE")]
+    #[arg(value_parser = PossibleValuesParser::new(["30", "60"]).try_map(|text| text.parse::<u32>()))]
+    max_frame_rate: Option<u32>,
     /// The number of cores to encode on at most
     #[arg(long, env = "TOLLBRIDGE_MAX_CORES", value_name = "COUNT")]
     max_cores: Option<NonZero<usize>>,
@@ -58,6 +69,9 @@ impl VideoOptions {
         Ok(EncoderConfig {
             secret: secret.map(|text| Secret::new(text.trim().into())),
             program: self.program.map(u16::from),
+            audio_track: self.audio_track,
+            jitter_buffer_ms: self.jitter_buffer_ms,
+            max_frame_rate: self.max_frame_rate,
             loop_file: self.loop_file,
             max_height: self.max_height,
             max_cores: self.max_cores.map(usize::from),

@@ -5,7 +5,7 @@ use std::thread;
 
 use ffmpeg_next::codec::Id;
 use ffmpeg_next::{Error, Frame, frame};
-use tollbridge_media::ingest_protocol::{Report, TrackKind};
+use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
 use tollbridge_media::payload::AUDIO_SAMPLE_RATE;
 
 use super::change_limit::ChangeLimit;
@@ -17,10 +17,11 @@ use crate::output::Output;
 const MIN_PICTURE_INTERVAL_MS: i64 = 28;
 const MAX_FILTER_THREAD_COUNT: usize = 8;
 const MAX_SURROUND_CHANNEL_COUNT: u16 = 8;
+const MONO_FILTER: &str = "pan=stereo|c0=c0|c1=c0";
 
 pub(super) struct Converter<'a> {
     kind: TrackKind,
-    heights: Vec<u32>,
+    job: &'a Job,
     /// The filters and their description.
     chain: Option<(String, FilterChain)>,
     /// The last reported format.
@@ -33,10 +34,10 @@ pub(super) struct Converter<'a> {
 }
 
 impl<'a> Converter<'a> {
-    pub(super) fn new(kind: TrackKind, heights: Vec<u32>, output: &'a Output) -> Self {
+    pub(super) fn new(kind: TrackKind, job: &'a Job, output: &'a Output) -> Self {
         Self {
             kind,
-            heights,
+            job,
             chain: None,
             description: String::new(),
             change_limit: ChangeLimit::new(output.is_live()),
@@ -66,15 +67,22 @@ impl<'a> Converter<'a> {
         if self.has_interlaced_picture && format.scan == Scan::Progressive {
             format.scan = Scan::Interlaced;
         }
+        // The deinterlacer makes two pictures of an interlaced one.
+        let is_rate_doubled = self.job.is_high_frame_rate && !picture.is_interlaced();
+        let min_interval_ms = MIN_PICTURE_INTERVAL_MS / if is_rate_doubled { 2 } else { 1 };
         let is_selected = match format.scan {
             Scan::Fields => self.selector.select_field(picture.is_top_first()),
-            _ => self.selector.select_picture(picture.pts().unwrap_or(0)),
+            _ => self.selector.select_picture(picture.pts().unwrap_or(0), min_interval_ms),
         };
         if !is_selected {
             return Ok(());
         }
         let description = format!("{}, {format}", codec_id.name());
-        self.filter_frame(&picture, format.build_filters(&self.heights), description)
+        self.filter_frame(
+            &picture,
+            format.build_filters(&self.job.heights, self.job.is_high_frame_rate),
+            description,
+        )
     }
 
     /// Sends what the filters hold, and discards them.
@@ -120,21 +128,24 @@ impl<'a> Converter<'a> {
 
 fn build_sound_filters(sound: &frame::Audio) -> String {
     let channels = match (libav::describe_channels(sound), sound.channels()) {
+        // `aresample` would lower the level by 3 dB.
+        (Some(layout), 1) => format!("channel_layout={layout},{MONO_FILTER}"),
+        (None, 1) => format!("channels=1,{MONO_FILTER}"),
         (Some(layout), _) => format!("channel_layout={layout}"),
         (None, count @ ..=MAX_SURROUND_CHANNEL_COUNT) => format!("channels={count}"),
         // These are the separate mixes of a studio feed, of which the first pair is the main one.
-        (None, count) => format!("channels={count},pan=mono|c0<c0+c1"),
+        (None, count) => format!("channels={count},pan=stereo|c0=c0|c1=c1"),
     };
     format!(
         "abuffer@in=time_base=1/1000:sample_rate={}:sample_fmt={}:{channels},aresample,\
-         aformat=sample_fmts=s16:sample_rates={AUDIO_SAMPLE_RATE}:channel_layouts=mono,\
+         aformat=sample_fmts=s16:sample_rates={AUDIO_SAMPLE_RATE}:channel_layouts=stereo,\
          abuffersink@out",
         sound.rate(),
         sound.format().name(),
     )
 }
 
-/// Sends the frames that `chain` has ready, which are mono `s16` or `yuv420p`.
+/// Sends the frames that `chain` has ready, which are stereo `s16` or `yuv420p`.
 pub(crate) fn send_filtered_frames(
     chain: &mut FilterChain,
     kind: TrackKind,
@@ -142,7 +153,9 @@ pub(crate) fn send_filtered_frames(
 ) -> Result<(), Error> {
     while let Some((time_ms, frame)) = chain.receive_frame()? {
         let report = if kind == TrackKind::Audio {
-            Report::Sound { time_ms, samples: frame::Audio::from(frame).plane::<i16>(0).to_vec() }
+            let sound = frame::Audio::from(frame);
+            let samples = sound.plane::<(i16, i16)>(0).iter().map(|&pair| pair.into()).collect();
+            Report::Sound { time_ms, samples }
         } else {
             let picture = frame::Video::from(frame);
             Report::Picture { time_ms, height: picture.height(), data: pack_planes(&picture) }
@@ -173,9 +186,9 @@ struct PictureSelector {
 
 impl PictureSelector {
     /// A step back is selected, so that one timestamp in the future holds up no other picture.
-    fn select_picture(&mut self, time_ms: i64) -> bool {
+    fn select_picture(&mut self, time_ms: i64, min_interval_ms: i64) -> bool {
         let is_dropped = (self.last_selected_ms)
-            .is_some_and(|last_ms| (0..MIN_PICTURE_INTERVAL_MS).contains(&(time_ms - last_ms)));
+            .is_some_and(|last_ms| (0..min_interval_ms).contains(&(time_ms - last_ms)));
         if !is_dropped {
             self.last_selected_ms = Some(time_ms);
         }
@@ -198,7 +211,9 @@ mod tests {
     fn high_rates_are_halved_and_a_future_timestamp_drops_nothing_else() {
         let mut selector = PictureSelector::default();
         let times_ms = [0, 20, 40, 60, 5880, 100, 120, 140, 173];
-        let selected = times_ms.into_iter().filter(|&time_ms| selector.select_picture(time_ms));
+        let selected = times_ms
+            .into_iter()
+            .filter(|&time_ms| selector.select_picture(time_ms, MIN_PICTURE_INTERVAL_MS));
         assert_eq!(selected.collect::<Vec<_>>(), [0, 40, 5880, 100, 140, 173]);
     }
 

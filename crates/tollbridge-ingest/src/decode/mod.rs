@@ -8,7 +8,7 @@ mod picture_format;
 
 use ffmpeg_next::codec::Parameters;
 use ffmpeg_next::{Frame, Packet};
-use tollbridge_media::ingest_protocol::{Report, TrackKind};
+use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
 
 use crate::libav;
 use crate::output::Output;
@@ -78,8 +78,8 @@ pub(crate) struct TrackDecoder<'a> {
 }
 
 impl<'a> TrackDecoder<'a> {
-    pub(crate) fn new(kind: TrackKind, heights: Vec<u32>, output: &'a Output) -> Self {
-        let converter = Converter::new(kind, heights, output);
+    pub(crate) fn new(kind: TrackKind, job: &'a Job, output: &'a Output) -> Self {
+        let converter = Converter::new(kind, job, output);
         Self {
             kind,
             stream: None,

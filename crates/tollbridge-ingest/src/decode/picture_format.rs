@@ -159,8 +159,8 @@ impl PictureFormat {
     }
 
     /// Returns a chain that letterboxes into the lowest of `heights` that holds the picture, or into
-    /// the last.
-    pub(super) fn build_filters(&self, heights: &[u32]) -> String {
+    /// the last. If `is_field_rate`, each field of an interlaced picture becomes a picture.
+    pub(super) fn build_filters(&self, heights: &[u32], is_field_rate: bool) -> String {
         let (width, height) = self.get_display_size();
         let required_height = height.max(width / OUTPUT_ASPECT_RATIO);
         let fitting_height =
@@ -170,11 +170,12 @@ impl PictureFormat {
             let scaled_length = length * f64::from(output_height) / required_height;
             2 * ((scaled_length / 2.0 - 0.01).ceil() as u32).max(1)
         });
+        let mode = if is_field_rate { "send_field" } else { "send_frame" };
         let deinterlacer = match self.scan {
-            Scan::Progressive => "",
+            Scan::Progressive => String::new(),
             // bwdif holds one picture, even a progressive one.
-            Scan::Interlaced => "bwdif=mode=send_frame:deint=interlaced,",
-            Scan::Fields => "weave=first_field=top,bwdif=mode=send_frame:parity=tff,",
+            Scan::Interlaced => format!("bwdif=mode={mode}:deint=interlaced,"),
+            Scan::Fields => format!("weave=first_field=top,bwdif=mode={mode}:parity=tff,"),
         };
         format!(
             "buffer@in=time_base=1/1000:video_size={}x{}:pix_fmt={},{deinterlacer}{}\
@@ -277,7 +278,7 @@ mod tests {
             (3840, 1600, "scale=w=1280:h=534:", "pad=w=1280:h=720:"),
             (16_000, 2, "scale=w=1280:h=2:", "pad=w=1280:h=720:"),
         ] {
-            let filters = get_format(width, height, |_| {}).build_filters(&[360, 540, 720]);
+            let filters = get_format(width, height, |_| {}).build_filters(&[360, 540, 720], false);
             assert!(
                 filters.contains(expected_scale) && filters.contains(expected_pad),
                 "{filters}"

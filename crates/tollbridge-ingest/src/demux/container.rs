@@ -42,7 +42,7 @@ pub(super) fn read_container(
     }
     let mut router =
         Router::new(job, timing.may_jump.then(|| Timeline::new(false)), start_ms, output);
-    let (mut selector, mut formats) = (Selector::default(), Vec::new());
+    let (mut selector, mut formats) = (Selector::new(job.audio_track), Vec::new());
     let (mut end_ms, mut is_last_corrupt) = (None, false);
     let error = loop {
         let mut packet = Packet::empty();

@@ -101,7 +101,7 @@ pub(super) fn read_transport_stream(
     input.wait_for_tables(job.program)?;
     let mut reader = TransportReader {
         input,
-        selector: Selector::default(),
+        selector: Selector::new(job.audio_track),
         router: Router::new(job, Some(Timeline::new(output.is_live())), start_ms, output),
         last_ticks: 0,
         reported_program: None,

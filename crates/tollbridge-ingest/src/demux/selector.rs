@@ -6,6 +6,7 @@
 //! pause never puts another channel on air.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZero;
 
 use tollbridge_media::ingest_protocol::TrackKind;
 
@@ -44,6 +45,8 @@ impl Backlog {
 
 #[derive(Default)]
 pub(super) struct Selector {
+    /// The only audio track of a program that may play, counted from 1.
+    audio_track: Option<NonZero<u8>>,
     /// In the order of preference.
     candidates: Vec<Candidate>,
     program: Option<u16>,
@@ -52,7 +55,20 @@ pub(super) struct Selector {
 }
 
 impl Selector {
-    pub(super) fn set_candidates(&mut self, candidates: Vec<Candidate>) {
+    pub(super) fn new(audio_track: Option<NonZero<u8>>) -> Self {
+        Self { audio_track, ..Self::default() }
+    }
+
+    pub(super) fn set_candidates(&mut self, mut candidates: Vec<Candidate>) {
+        if let Some(audio_track) = self.audio_track {
+            let mut track_counts = BTreeMap::<u16, usize>::new();
+            candidates.retain(|candidate| {
+                let is_audio = candidate.kind == TrackKind::Audio;
+                let track_count = track_counts.entry(candidate.program).or_default();
+                *track_count += usize::from(is_audio);
+                !is_audio || *track_count == usize::from(audio_track.get())
+            });
+        }
         self.program.take_if(|program| candidates.iter().all(|other| other.program != *program));
         self.backlogs.retain(|id, _| candidates.iter().any(|candidate| candidate.id == Some(*id)));
         self.candidates = candidates;

@@ -1,98 +1,164 @@
-//! Fits the resolution to the processor time that the encoder gets.
+//! Fits the encoder's work to the processor time that it gets.
+//!
+//! libvpx's speed gives way first, since a viewer hardly sees that. Only an overload that lasts at
+//! the highest speed halves the frame rate, and after that lowers the resolution.
 
 use std::time::Duration;
 
 use tollbridge_proto::CHUNK_DURATION;
 
-use super::ladder;
+use super::ladder::{self, SPEED_LEVEL_COUNT};
 
-/// Weight of one chunk in the smoothed load, for a time constant of 2 s.
-const SMOOTHING: f64 = 0.1;
+/// Weight of one chunk in the smoothed load, for a time constant of 1.3 s.
+const SMOOTHING: f64 = 0.15;
+/// The speed falls below the first load, and rises above the second.
+const SPEED_THRESHOLDS: (f64, f64) = (0.5, 0.75);
+/// Chunks at one speed before it may fall, and before it may rise.
+const SPEED_HOLD_COUNTS: (u32, u32) = (50, 5);
 const OVERLOAD_THRESHOLD: f64 = 0.95;
-/// The resolution rises again only if the load predicted for it is below this value.
-const UPGRADE_THRESHOLD: f64 = 0.7;
-/// Chunks of low load before the resolution rises. Each reduction doubles it, to stop oscillation.
+/// Chunks of overload at the highest speed before the format is reduced.
+const REDUCTION_DELAY: u32 = 15;
+/// The format rises again only if the load predicted for it is below this value.
+const UPGRADE_THRESHOLD: f64 = 0.75;
+/// About the ratio of the loads at two adjacent speed levels.
+const SPEED_LEVEL_RATIO: f64 = 1.2;
+/// Chunks of low load before the format rises. Each reduction doubles it, to stop oscillation.
 const INITIAL_UPGRADE_DELAY: u32 = 75;
-/// Chunks between two warnings at the lowest resolution.
+/// Chunks between two warnings at the lowest format.
 const WARNING_INTERVAL: u32 = 50;
 
-/// Tracks encoding time over media time, and chooses the height of the top layer.
+/// The format of the top layer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct OutputFormat {
+    pub(super) height: u32,
+    /// Whether it has more than 30 frames/s.
+    pub(super) is_high_frame_rate: bool,
+}
+
+impl OutputFormat {
+    fn get_relative_cost(self) -> f64 {
+        f64::from(self.height).powi(2) * if self.is_high_frame_rate { 1.6 } else { 1.0 }
+    }
+
+    fn get_lower_format(self) -> Self {
+        let height = self.height - u32::from(!self.is_high_frame_rate);
+        Self { height: ladder::round_height_down(height), is_high_frame_rate: false }
+    }
+}
+
+/// Tracks encoding time over media time, and chooses the speed level and the output format.
 pub(super) struct LoadGovernor {
-    max_height: u32,
-    height: u32,
+    format: OutputFormat,
+    /// The formats before each reduction that is in effect.
+    higher_formats: Vec<OutputFormat>,
+    speed_level: usize,
     load: f64,
+    same_speed_chunk_count: u32,
+    overloaded_chunk_count: u32,
     low_load_chunk_count: u32,
     upgrade_delay: u32,
-    overloaded_chunk_count: u32,
 }
 
 impl LoadGovernor {
-    pub(super) fn new(max_height: u32) -> Self {
-        let max_height = ladder::round_height_down(max_height);
+    pub(super) fn new(max_height: u32, is_high_frame_rate: bool) -> Self {
         Self {
-            max_height,
-            height: max_height,
-            load: 0.0,
+            format: OutputFormat {
+                height: ladder::round_height_down(max_height),
+                is_high_frame_rate,
+            },
+            higher_formats: Vec::new(),
+            speed_level: SPEED_LEVEL_COUNT / 2,
+            load: SPEED_THRESHOLDS.0,
+            same_speed_chunk_count: 0,
+            overloaded_chunk_count: 0,
             low_load_chunk_count: 0,
             upgrade_delay: INITIAL_UPGRADE_DELAY,
-            overloaded_chunk_count: 0,
         }
     }
 
-    pub(super) fn get_height(&self) -> u32 {
-        self.height
+    pub(super) fn get_format(&self) -> OutputFormat {
+        self.format
+    }
+
+    pub(super) fn get_speed_level(&self) -> usize {
+        self.speed_level
     }
 
     pub(super) fn is_reduced(&self) -> bool {
-        self.height < self.max_height
+        !self.higher_formats.is_empty()
     }
 
     pub(super) fn get_load(&self) -> f64 {
         self.load
     }
 
-    /// Records the time that all pictures of a chunk take at `encoded_height`.
-    pub(super) fn record_chunk(&mut self, encoded_height: u32, encoding_time: Duration) {
-        if encoded_height > self.height {
-            return; // The reduction takes effect at the next keyframe.
+    /// Records the time that all pictures of a chunk take in the format `encoded`.
+    pub(super) fn record_chunk(&mut self, encoded: OutputFormat, encoding_time: Duration) {
+        if encoded > self.format {
+            return; // A lower height takes effect at the next keyframe.
         }
-        // The cap keeps a single pause of the process from lowering the resolution.
+        // The cap keeps a single pause of the process from counting as a lasting overload.
         let sample = (encoding_time.as_secs_f64() / CHUNK_DURATION.as_secs_f64()).min(2.0);
         self.load += SMOOTHING * (sample - self.load);
-        if self.load > OVERLOAD_THRESHOLD {
-            self.handle_overload(encoded_height);
-            return;
-        }
-
-        let higher = ladder::get_higher_height(self.height).min(self.max_height);
-        let predicted_load = self.load * (f64::from(higher) / f64::from(encoded_height)).powi(2);
-        let has_headroom = higher > self.height && predicted_load < UPGRADE_THRESHOLD;
-        self.low_load_chunk_count = if has_headroom { self.low_load_chunk_count + 1 } else { 0 };
-        if self.low_load_chunk_count >= self.upgrade_delay {
-            tracing::info!("the encoder has spare CPU time; raising the resolution to {higher}p");
-            (self.height, self.low_load_chunk_count) = (higher, 0);
+        self.adjust_speed();
+        if self.load > OVERLOAD_THRESHOLD && self.speed_level == SPEED_LEVEL_COUNT - 1 {
+            self.handle_overload(encoded);
+        } else {
+            self.handle_headroom(encoded);
         }
     }
 
-    fn handle_overload(&mut self, encoded_height: u32) {
+    fn adjust_speed(&mut self) {
+        self.same_speed_chunk_count += 1;
+        let count = self.same_speed_chunk_count;
+        if self.load < SPEED_THRESHOLDS.0 && count >= SPEED_HOLD_COUNTS.0 {
+            self.speed_level = self.speed_level.saturating_sub(1);
+            self.same_speed_chunk_count = 0;
+        } else if self.load > SPEED_THRESHOLDS.1 && count >= SPEED_HOLD_COUNTS.1 {
+            self.speed_level = (self.speed_level + 1).min(SPEED_LEVEL_COUNT - 1);
+            self.same_speed_chunk_count = 0;
+        }
+    }
+
+    fn handle_overload(&mut self, encoded: OutputFormat) {
         self.low_load_chunk_count = 0;
-        if encoded_height > ladder::MIN_HEIGHT {
-            self.height = ladder::round_height_down(encoded_height - 1);
-            tracing::warn!(
-                "the encoder cannot keep up at {encoded_height}p; lowering the resolution to {}p",
-                self.height
-            );
-            self.load = 0.0;
-            self.upgrade_delay = self.upgrade_delay.saturating_mul(2);
+        self.overloaded_chunk_count = (self.overloaded_chunk_count + 1) % WARNING_INTERVAL;
+        if self.overloaded_chunk_count != REDUCTION_DELAY {
             return;
         }
-        if self.overloaded_chunk_count.is_multiple_of(WARNING_INTERVAL) {
+        let (height, lower) = (encoded.height, encoded.get_lower_format());
+        if lower == encoded {
             tracing::warn!(
-                "the encoder cannot keep up even at {encoded_height}p and drops pictures; \
+                "the encoder cannot keep up even at {height}p and drops pictures; \
                  it needs more CPU time"
             );
+            return;
         }
-        self.overloaded_chunk_count = self.overloaded_chunk_count.wrapping_add(1);
+        let action = match encoded.is_high_frame_rate {
+            true => "halving the frame rate".into(),
+            false => format!("lowering the resolution to {}p", lower.height),
+        };
+        tracing::warn!("the encoder cannot keep up at {height}p; {action}");
+        self.higher_formats.push(self.format);
+        (self.format, self.overloaded_chunk_count) = (lower, 0);
+        self.load = SPEED_THRESHOLDS.1;
+        self.upgrade_delay = self.upgrade_delay.saturating_mul(2);
+    }
+
+    fn handle_headroom(&mut self, encoded: OutputFormat) {
+        self.overloaded_chunk_count = 0;
+        let Some(&higher) = self.higher_formats.last() else { return };
+        let speed_reserve =
+            SPEED_LEVEL_RATIO.powi((SPEED_LEVEL_COUNT - 1 - self.speed_level) as i32);
+        let cost_ratio = higher.get_relative_cost() / encoded.get_relative_cost();
+        let has_headroom = self.load * cost_ratio / speed_reserve < UPGRADE_THRESHOLD;
+        self.low_load_chunk_count = if has_headroom { self.low_load_chunk_count + 1 } else { 0 };
+        if self.low_load_chunk_count >= self.upgrade_delay {
+            tracing::info!(format = ?higher, "the encoder has spare CPU time; raising its format");
+            self.higher_formats.pop();
+            (self.format, self.low_load_chunk_count) = (higher, 0);
+            (self.speed_level, self.same_speed_chunk_count) = (SPEED_LEVEL_COUNT - 1, 0);
+        }
     }
 }
 
@@ -100,31 +166,40 @@ impl LoadGovernor {
 mod tests {
     use super::*;
 
-    /// Runs on a machine that takes `millis_at_720p` per chunk, in proportion to the pixel count.
-    fn run_chunks(governor: &mut LoadGovernor, millis_at_720p: u64, chunk_count: u32) {
+    /// Runs on a machine that takes `millis_at_720p` per chunk at 25 frames/s and speed level 0.
+    /// Returns the last height, and whether the frame rate is high.
+    fn run_chunks(
+        governor: &mut LoadGovernor,
+        millis_at_720p: u64,
+        chunk_count: u32,
+    ) -> (u32, bool) {
         for _ in 0..chunk_count {
-            let height = governor.get_height();
-            let millis = millis_at_720p * u64::from(height * height) / (720 * 720);
-            governor.record_chunk(height, Duration::from_millis(millis));
+            let format = governor.get_format();
+            let speed = SPEED_LEVEL_RATIO.powi(governor.get_speed_level() as i32);
+            let factor = format.get_relative_cost() / (720.0 * 720.0) / speed;
+            governor.record_chunk(format, Duration::from_millis(millis_at_720p).mul_f64(factor));
         }
+        (governor.format.height, governor.format.is_high_frame_rate)
     }
 
     #[test]
-    fn resolution_follows_the_available_time() {
-        let mut governor = LoadGovernor::new(720);
-        run_chunks(&mut governor, 300, 2000);
-        assert_eq!(governor.get_height(), 540);
-        run_chunks(&mut governor, 20, 2000);
-        assert_eq!(governor.get_height(), 720);
-        run_chunks(&mut governor, 10_000, 100);
-        assert_eq!(governor.get_height(), ladder::MIN_HEIGHT);
+    fn speed_gives_way_before_the_frame_rate_and_that_before_the_resolution() {
+        let mut governor = LoadGovernor::new(720, true);
+        assert_eq!(run_chunks(&mut governor, 180, 2000), (720, true));
+        assert_eq!(run_chunks(&mut governor, 300, 2000), (720, false));
+        assert_eq!(run_chunks(&mut governor, 500, 2000), (540, false));
+        assert_eq!(run_chunks(&mut governor, 20, 2000), (720, true));
+        assert_eq!((governor.get_speed_level(), governor.is_reduced()), (0, false));
+        assert_eq!(run_chunks(&mut governor, 10_000, 100), (ladder::MIN_HEIGHT, false));
     }
 
     #[test]
-    fn single_pause_keeps_the_resolution() {
-        let mut governor = LoadGovernor::new(720);
-        run_chunks(&mut governor, 140, 100);
-        run_chunks(&mut governor, 60_000, 1);
-        assert_eq!(governor.get_height(), 720);
+    fn single_pause_or_brief_overload_keeps_the_resolution() {
+        let mut governor = LoadGovernor::new(720, false);
+        for (millis_at_720p, chunk_count) in
+            [(140, 100), (60_000, 1), (140, 50), (500, 15), (140, 20)]
+        {
+            assert_eq!(run_chunks(&mut governor, millis_at_720p, chunk_count), (720, false));
+        }
     }
 }

@@ -8,12 +8,15 @@ mod activity;
 mod audio;
 mod chunk;
 mod config;
+mod downmix;
 mod error;
 mod ingest;
 mod ladder;
+mod layer;
 mod load;
 mod rate_control;
 mod raw;
+mod scaler;
 mod source;
 mod video;
 mod vpx;
@@ -32,6 +35,7 @@ pub use config::{DEFAULT_LAYER_KBPS, EncoderConfig};
 pub use error::EncoderError;
 #[cfg(feature = "fuzzing")]
 pub use ingest::parse_rtmp_connection;
+pub use ladder::SPEED_LEVEL_COUNT;
 pub use raw::{Picture, RawChunk};
 pub use source::{DatagramSource, Secret, Source};
 
@@ -99,7 +103,7 @@ impl Encoder {
         }));
         let clock = ChunkClock { first_chunk, first_chunk_time };
         let worker = Worker::new(&config, clock, ingest, Arc::clone(&controls))?;
-        let (sender, outputs) = mpsc::sync_channel(worker::LEAD_CHUNK_COUNT as usize);
+        let (sender, outputs) = mpsc::sync_channel(worker::QUEUE_LENGTH);
         let _worker = ScopedThread::spawn(move || worker.run(&sender));
         Ok(Self { outputs, _worker, controls, source })
     }

@@ -23,6 +23,8 @@ const KEYFRAME_QUANTIZER_OFFSET: f64 = 10.0;
 const MAX_KEYFRAME_SHARE: f64 = 0.28;
 /// The first frame of a new scene is predicted by models that were fitted to the old one.
 const CUT_MARGIN: f64 = 1.5;
+/// A model that underestimates sizes leaves a standing debt of its error divided by this value.
+const DEBT_GAIN: f64 = 2.0;
 const HEIGHT_EXPONENT: f64 = 1.7;
 /// A layer's resolution falls if it needs a quantizer above the first value, and rises if it would
 /// then need less than the second.
@@ -122,12 +124,14 @@ impl RateControl {
             self.window.fill(usage);
         }
         let get_excess = |usage: &ChunkUsage| usage.spent - usage.budget * self.policy.mean_target;
-        let excess: f64 = self.window.iter().map(get_excess).sum();
-        // The entries from before the first chunk earn no credit.
-        let max_credit = match self.chunk_count {
+        // Each chunk counts in five windows. The first chunks are in three full ones on average.
+        let window_count = match self.chunk_count {
             ..WINDOW_CHUNK_COUNT => 0.0,
-            _ => self.policy.max_credit * usage.budget * WINDOW_CHUNK_COUNT as f64,
+            WINDOW_CHUNK_COUNT => 3.0,
+            _ => 1.0,
         };
+        let excess = window_count * self.window.iter().map(get_excess).sum::<f64>();
+        let max_credit = self.policy.max_credit * usage.budget * WINDOW_CHUNK_COUNT as f64;
         self.debt = (self.debt + excess / WINDOW_CHUNK_COUNT as f64).max(-max_credit);
         self.chunk_count += 1;
         self.window[0] = usage;
@@ -204,7 +208,8 @@ impl RateControl {
     fn is_within_target(&self, context: &PictureContext, height: u32, quantizer: f64) -> bool {
         let ChunkUsage { budget, spent } = self.get_current_usage();
         let predicted: f64 = self.predict_chunk_bytes(context, height, quantizer).iter().sum();
-        self.debt + spent + predicted <= self.policy.target * budget * WINDOW_CHUNK_COUNT as f64
+        let repayment = self.debt.max(DEBT_GAIN * self.debt);
+        repayment + spent + predicted <= self.policy.target * budget * WINDOW_CHUNK_COUNT as f64
     }
 
     /// Checks each window that holds the current chunk.

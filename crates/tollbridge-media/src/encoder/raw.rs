@@ -5,6 +5,7 @@ use std::sync::Arc;
 use fast_image_resize::images::{Image, ImageRef};
 use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
 
+use crate::ingest_protocol::StereoSample;
 use crate::payload::{AUDIO_SAMPLE_RATE, CHUNK_MS};
 
 pub(super) const SAMPLES_PER_MS: usize = AUDIO_SAMPLE_RATE as usize / 1000;
@@ -39,8 +40,7 @@ impl Picture {
 
     /// Returns a copy with `height` rows, which must be a multiple of 18.
     pub fn scale_to_height(&self, height: u32) -> Self {
-        let options =
-            ResizeOptions::new().resize_alg(ResizeAlg::Convolution(FilterType::CatmullRom));
+        let options = ResizeOptions::new().resize_alg(ResizeAlg::Convolution(FilterType::Lanczos3));
         let mut resizer = Resizer::new();
         let mut data = Vec::with_capacity(Self::get_byte_count(height));
         let mut planes = self.data.as_slice();
@@ -66,10 +66,10 @@ pub(super) fn get_width(height: u32) -> u32 {
 /// The uncompressed media of one chunk.
 #[derive(Debug, Clone)]
 pub struct RawChunk {
-    /// The pictures, evenly spaced: 5 at 25 frames per second and 6 at 30.
+    /// The pictures, evenly spaced: 5, 6, 10 or 12 for 25, 30, 50 or 60 frames per second.
     pub pictures: Vec<Arc<Picture>>,
-    /// Mono audio at 48 kHz.
-    pub samples: Box<[i16; Self::SAMPLE_COUNT]>,
+    /// Audio at 48 kHz.
+    pub samples: Box<[StereoSample; Self::SAMPLE_COUNT]>,
 }
 
 impl RawChunk {

@@ -7,14 +7,22 @@ use std::time::{Duration, Instant};
 use tollbridge_proto::CHUNK_DURATION;
 
 use super::ingest::{FeedRead, Ingest};
-use super::load::LoadGovernor;
+use super::ladder::MAX_STANDARD_PICTURE_COUNT;
+use super::load::{LoadGovernor, OutputFormat};
 use super::{
     ChunkEncoder, ChunkPlan, Controls, EncodedChunk, EncoderConfig, EncoderError, Output, RawChunk,
     lock_mutex, sleep_until,
 };
 
-/// Encoding starts this many intervals before a chunk is due, which absorbs slow pictures.
-pub(super) const LEAD_CHUNK_COUNT: u32 = 3;
+/// Encoding starts this long before a chunk is due.
+const LEAD_TIME: Duration = Duration::from_millis(240);
+/// How much longer the worker waits for media that is late.
+const MEDIA_TIMEOUT: Duration = Duration::from_millis(160);
+/// A slow chunk is published up to this long after it is due, before any picture is repeated. The
+/// playout delay absorbs that.
+const MAX_LATENESS: Duration = Duration::from_millis(300);
+/// The outputs that may wait for their due time.
+pub(super) const QUEUE_LENGTH: usize = 3;
 const CHUNK_INTERVAL: Duration = Duration::from_micros(CHUNK_DURATION.as_micros());
 
 /// Maps chunk numbers to publication times by multiplication, so no error accumulates.
@@ -54,7 +62,7 @@ impl Worker {
             clock,
             ingest,
             encoder: ChunkEncoder::new(config.get_core_count(), config.keyframe_interval_chunks)?,
-            governor: LoadGovernor::new(config.get_max_height()),
+            governor: LoadGovernor::new(config.get_max_height(), config.is_high_frame_rate()),
             controls,
         })
     }
@@ -63,9 +71,9 @@ impl Worker {
     pub(super) fn run(mut self, outputs: &SyncSender<Result<(Instant, Output), EncoderError>>) {
         let mut chunk = self.clock.first_chunk;
         loop {
-            chunk = chunk.max(self.clock.get_due_chunk(Instant::now()));
+            chunk = chunk.max(self.clock.get_due_chunk(Instant::now() - MAX_LATENESS));
             let due_time = self.clock.get_due_time(chunk);
-            sleep_until(due_time - CHUNK_INTERVAL * LEAD_CHUNK_COUNT);
+            sleep_until(due_time - LEAD_TIME);
             let output = self.produce_output(chunk, due_time);
             let is_last = matches!(output, Ok(Output::End) | Err(_));
             if outputs.send(output.map(|output| (due_time, output))).is_err() || is_last {
@@ -79,7 +87,8 @@ impl Worker {
         if lock_mutex(&self.controls).is_end_requested {
             self.ingest.close_source();
         }
-        let read_time = due_time - CHUNK_INTERVAL * LEAD_CHUNK_COUNT;
+        let read_time = due_time - LEAD_TIME;
+        self.ingest.wait_for_chunk(read_time + MEDIA_TIMEOUT);
         let output = match self.ingest.read_chunk(read_time)? {
             FeedRead::Chunk(raw) => Output::Chunk(self.encode_chunk(&raw, chunk, due_time)?),
             FeedRead::Underrun => Output::NoFeed,
@@ -113,21 +122,24 @@ impl Worker {
                 chunk,
                 is_keyframe_forced: std::mem::take(&mut controls.is_keyframe_requested),
                 layer_kbps: controls.layer_kbps,
-                max_height: self.governor.get_height(),
-                deadline: Some(due_time),
+                max_height: self.governor.get_format().height,
+                is_high_frame_rate: self.governor.get_format().is_high_frame_rate,
+                speed_level: self.governor.get_speed_level(),
+                ingest_delay_ms: self.ingest.get_delay_ms(due_time),
+                deadline: Some(due_time + MAX_LATENESS),
             }
         };
         let start_time = Instant::now();
         let encoded = self.encoder.encode_chunk(raw, &plan)?;
         let report = self.encoder.get_report();
 
-        let picture_count = raw.pictures.len() as u32;
-        let encoding_time =
-            (start_time.elapsed() * picture_count).checked_div(report.encoded_picture_count);
-        self.governor.record_chunk(report.height, encoding_time.unwrap_or(Duration::MAX));
-        self.ingest.set_height_limit(self.governor.get_height());
+        let picture_count = report.picture_count as u32;
+        let encoded_count = picture_count - report.late_picture_count as u32;
+        let encoding_time = (start_time.elapsed() * picture_count).checked_div(encoded_count);
+        let is_high_frame_rate = report.picture_count > MAX_STANDARD_PICTURE_COUNT;
+        let format = OutputFormat { height: report.height, is_high_frame_rate };
+        self.governor.record_chunk(format, encoding_time.unwrap_or(Duration::MAX));
 
-        let delay_ms = self.ingest.get_delay_ms(due_time);
         let repeats = raw.pictures.windows(2).filter(|pair| Arc::ptr_eq(&pair[0], &pair[1]));
         self.ingest.update_status(|status| {
             status.output_height = report.height;
@@ -135,9 +147,9 @@ impl Worker {
             status.is_output_reduced = self.governor.is_reduced();
             status.encoder_load = self.governor.get_load();
             status.missing_picture_count += repeats.count() as u64;
-            status.late_picture_count += u64::from(report.late_picture_count);
-            status.rate_limited_picture_count += u64::from(report.rate_limited_picture_count);
-            status.delay_ms = delay_ms;
+            status.late_picture_count += report.late_picture_count as u64;
+            status.rate_limited_picture_count += report.rate_limited_picture_count as u64;
+            status.delay_ms = plan.ingest_delay_ms;
         });
         Ok(encoded)
     }

@@ -4,4 +4,5 @@
 
 mod muxing;
 mod rates;
+mod sound;
 mod support;

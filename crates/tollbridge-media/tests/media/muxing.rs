@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 use std::time::Instant;
 
 use proptest::prelude::*;
-use tollbridge_media::encoder::EncodedChunk;
-use tollbridge_media::payload::LayerPayload;
+use tollbridge_media::encoder::{EncodedChunk, RawChunk};
+use tollbridge_media::payload::{Dependency, LayerPayload};
 use tollbridge_media::{MuxError, WebmMuxer, is_video_payload};
 use tollbridge_proto::LAYER_COUNT;
 
@@ -16,28 +16,31 @@ const CLIP_GRAPH: &str = "testsrc2=640x360:25";
 /// Four seconds, with keyframes at chunks 0, 5, 10 and 15.
 static CHUNKS: LazyLock<Vec<EncodedChunk>> =
     LazyLock::new(|| encode_clip(&render_clip(CLIP_GRAPH, 20), |_| {}));
-static REFERENCE: LazyLock<Vec<String>> = LazyLock::new(|| hash_layer_frames(&CHUNKS));
+static REFERENCE: LazyLock<[Vec<String>; LAYER_COUNT]> =
+    LazyLock::new(|| std::array::from_fn(|layer| hash_layer_frames(&CHUNKS, layer)));
 
-/// Decodes the frame of every layer of every picture from an IVF file, without the muxer.
-fn hash_layer_frames(chunks: &[EncodedChunk]) -> Vec<String> {
+/// Decodes the frames of `layer` from an IVF file, without the muxer.
+fn hash_layer_frames(chunks: &[EncodedChunk], layer: usize) -> Vec<String> {
     let mut file =
         b"DKIF\0\0\x20\0VP90\x80\x02\x68\x01\x7d\0\0\0\x01\0\0\0\0\0\0\0\0\0\0\0".to_vec();
-    let frames = chunks.iter().flat_map(|encoded| {
+    let mut frames = Vec::new();
+    for encoded in chunks {
         let layers = encoded.payloads.each_ref().map(|bytes| LayerPayload::parse(bytes).unwrap());
-        (0..PICTURES_PER_CHUNK * LAYER_COUNT)
-            .map(move |index| layers[index % LAYER_COUNT].frames[index / LAYER_COUNT].data)
-    });
-    for (timestamp, data) in (0u64..).zip(frames) {
+        let root = (0..=layer).rfind(|&index| layers[index].dependency != Dependency::LowerLayer);
+        frames.extend(layers[root.unwrap()..layer].iter().map(|lower| (lower.frames[0], false)));
+        frames.extend(layers[layer].frames.iter().map(|&data| (data, true)));
+    }
+    for (timestamp, &(data, _)) in (0u64..).zip(&frames) {
         file.extend((data.len() as u32).to_le_bytes());
         file.extend(timestamp.to_le_bytes());
         file.extend(data);
     }
-    hash_pictures("vp9", &file)
+    let pictures = hash_pictures("vp9", &file).into_iter().zip(frames);
+    pictures.filter_map(|(hash, (_, is_shown))| is_shown.then_some(hash)).collect()
 }
 
 fn get_reference_pictures(chunk: usize, layer_count: usize) -> Vec<String> {
-    let first_index = chunk * PICTURES_PER_CHUNK * LAYER_COUNT + layer_count - 1;
-    REFERENCE[first_index..].iter().step_by(LAYER_COUNT).take(PICTURES_PER_CHUNK).cloned().collect()
+    REFERENCE[layer_count - 1][chunk * PICTURES_PER_CHUNK..][..PICTURES_PER_CHUNK].to_vec()
 }
 
 /// Checks the output for two strings with one character per chunk. In `received`, a digit is the
@@ -97,8 +100,7 @@ fn stream_continues_through_a_restart_at_another_resolution() {
         plan.chunk += 103;
     });
     let chunks = [&CHUNKS[..8], &restarted].concat();
-    let expected: Vec<_> =
-        hash_layer_frames(&chunks).into_iter().skip(LAYER_COUNT - 1).step_by(LAYER_COUNT).collect();
+    let expected = hash_layer_frames(&chunks, LAYER_COUNT - 1);
     assert_eq!(hash_pictures("vp9", &mux_chunks(&chunks, |_| LAYER_COUNT)), expected);
 }
 
@@ -127,6 +129,41 @@ fn late_pictures_repeat_the_previous_one() {
     assert_eq!(pictures.len(), 15);
     pictures.dedup();
     assert_eq!(pictures.len(), 10);
+}
+
+#[test]
+fn each_layer_is_closer_to_the_source_than_the_one_below() {
+    let source = run_ffmpeg(&format!("-f lavfi -i {CLIP_GRAPH} -t 4 -f rawvideo -"), &[]);
+    let errors = [1, 2, 3, 4, 5].map(|layer_count| {
+        let stream = mux_chunks(&CHUNKS, |_| layer_count);
+        let output = run_ffmpeg("-i - -fps_mode passthrough -f rawvideo -", &stream);
+        source.iter().zip(output).map(|(a, b)| u64::from(a.abs_diff(b)).pow(2)).sum::<u64>()
+    });
+    assert!(errors.is_sorted_by(|lower, upper| lower > upper), "{errors:?}");
+}
+
+#[test]
+fn only_the_top_layer_has_every_picture_of_a_high_frame_rate() {
+    let halves = render_clip("testsrc2=640x360:50", 10);
+    let join_halves = |pair: &[RawChunk]| RawChunk {
+        pictures: [&pair[0].pictures[..], &pair[1].pictures].concat(),
+        samples: pair[0].samples.clone(),
+    };
+    let clip: Vec<_> = halves.chunks(2).map(join_halves).collect();
+    for (is_high_frame_rate, expected_count) in [(true, 3 * 10 + 2 * 5), (false, 5 * 5)] {
+        let chunks = encode_clip(&clip, |plan| plan.is_high_frame_rate = is_high_frame_rate);
+        let stream = mux_chunks(&chunks, |chunk| if chunk < 3 { 5 } else { 4 });
+        let mut pictures = hash_pictures("vp9", &stream);
+        pictures.dedup();
+        assert_eq!(pictures.len(), expected_count);
+        assert!(pictures.ends_with(&hash_layer_frames(&chunks, 3)[15..]));
+    }
+}
+
+#[test]
+fn payload_of_another_version_is_refused_with_both_versions() {
+    let error = WebmMuxer::default().push_chunk(0, &[b"TBv1\0\0"]).unwrap_err().to_string();
+    assert!(error.contains("version 1") && error.contains("version 2"), "{error}");
 }
 
 #[test]

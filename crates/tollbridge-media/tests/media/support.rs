@@ -5,9 +5,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use tollbridge_media::WebmMuxer;
-use tollbridge_media::encoder::{
-    ChunkEncoder, ChunkPlan, DEFAULT_LAYER_KBPS, EncodedChunk, Picture, RawChunk,
-};
+use tollbridge_media::encoder::{ChunkEncoder, ChunkPlan, EncodedChunk, Picture, RawChunk};
 
 pub const HEIGHT: u32 = 360;
 pub const PICTURES_PER_CHUNK: usize = 5;
@@ -42,7 +40,7 @@ pub fn render_clip(graph: &str, chunk_count: usize) -> Vec<RawChunk> {
         .collect();
     let build_chunk = |pictures: &[Arc<Picture>]| RawChunk {
         pictures: pictures.to_vec(),
-        samples: Box::new([0; RawChunk::SAMPLE_COUNT]),
+        samples: Box::new([[0; 2]; RawChunk::SAMPLE_COUNT]),
     };
     pictures.chunks(PICTURES_PER_CHUNK).map(build_chunk).collect()
 }
@@ -59,13 +57,7 @@ pub fn scale_clip(clip: &[RawChunk], height: u32) -> Vec<RawChunk> {
 pub fn encode_clip(clip: &[RawChunk], adjust_plan: impl Fn(&mut ChunkPlan)) -> Vec<EncodedChunk> {
     let mut encoder = ChunkEncoder::new(2, 5).unwrap();
     let encode_chunk = |(chunk, raw)| {
-        let mut plan = ChunkPlan {
-            chunk,
-            is_keyframe_forced: false,
-            layer_kbps: DEFAULT_LAYER_KBPS,
-            max_height: HEIGHT,
-            deadline: None,
-        };
+        let mut plan = ChunkPlan::new(chunk, HEIGHT);
         adjust_plan(&mut plan);
         encoder.encode_chunk(raw, &plan).unwrap()
     };

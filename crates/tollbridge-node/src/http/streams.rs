@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::json;
 use sha2::{Digest, Sha256};
-use tollbridge_media::{WebmMuxer, is_video_payload};
+use tollbridge_media::{WebmMuxer, check_payload_version};
 use tollbridge_proto::PlayedChunk;
 use tollbridge_proto::stream::{iter_layer_parts, join_layer};
 
@@ -43,9 +43,9 @@ pub(super) async fn get_chunks(
 pub(super) async fn get_video(State(node): State<NodeHandle>) -> Response {
     let last_played = node.borrow_playout_log().find_last_played().cloned();
     let base_payload = last_played.map(|played| join_layer(&played.segments, 0));
-    if base_payload.is_some_and(|payload| !payload.is_empty() && !is_video_payload(&payload)) {
-        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, "the stream carries no video\n")
-            .into_response();
+    let base_payload = base_payload.filter(|payload| !payload.is_empty());
+    if let Some(Err(error)) = base_payload.map(|payload| check_payload_version(&payload)) {
+        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("{error}\n")).into_response();
     }
     let mut muxer = WebmMuxer::default();
     stream_reports(

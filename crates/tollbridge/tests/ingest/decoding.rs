@@ -1,6 +1,7 @@
 //! The ingest executable alone, which decodes each feed as fast as it can.
 
 use std::io::{BufReader, Write};
+use std::num::NonZero;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::{fs, iter, thread};
@@ -37,7 +38,7 @@ impl Decoded {
     fn measure_sound_ms(&self) -> usize {
         let lengths = self.0.iter().filter_map(|report| match report {
             Report::Sound { samples, .. }
-                if samples.iter().any(|sample| sample.unsigned_abs() > 200) =>
+                if samples.iter().flatten().any(|sample| sample.unsigned_abs() > 200) =>
             {
                 Some(samples.len())
             }
@@ -76,6 +77,15 @@ impl Decoded {
 }
 
 fn run_job(input: Input, program: Option<u16>, requests: Vec<Request>) -> Decoded {
+    run_process(&Job { program, ..build_job(input) }, requests)
+}
+
+fn build_job(input: Input) -> Job {
+    let heights = vec![360, 540, 720];
+    Job { input, heights, program: None, audio_track: None, is_high_frame_rate: false }
+}
+
+fn run_process(job: &Job, requests: Vec<Request>) -> Decoded {
     let mut command = Command::new(INGEST_PROGRAM);
     command
         .arg(VERSION_ARGUMENT)
@@ -85,8 +95,8 @@ fn run_job(input: Input, program: Option<u16>, requests: Vec<Request>) -> Decode
     let mut child = command.spawn().unwrap();
     let (mut stdin, mut stdout) =
         (child.stdin.take().unwrap(), BufReader::new(child.stdout.take().unwrap()));
-    let is_file = matches!(input, Input::File { .. });
-    let job = encode_message(&Job { input, heights: vec![360, 540, 720], program });
+    let is_file = matches!(job.input, Input::File { .. });
+    let job = encode_message(job);
     let writer = thread::spawn(move || {
         // A process that refuses its input does not read the rest.
         let _ = iter::once(job)
@@ -135,6 +145,42 @@ fn encode_file(arguments: &str) -> Vec<u8> {
 fn encode_feed(duration_s: usize, options: &str) -> Vec<u8> {
     let inputs = "-f lavfi -i testsrc2=320x180:25 -f lavfi -i sine=r=48000";
     encode_file(&format!("{inputs} -t {duration_s} {FEED_OPTIONS} {options}"))
+}
+
+#[test]
+fn chosen_audio_track_plays_with_its_channels_and_no_other_replaces_it() {
+    let data = encode_file(&format!(
+        "-f lavfi -i color=gray[out0];aevalsrc=0.25|0.25[out1];aevalsrc=0.5|-0.5[out2];aevalsrc=0.5[out3] \
+         -map 0 -t 3 {FEED_OPTIONS} -c:a mp2 -f mpegts"
+    ));
+    for (number, expected_quarters) in
+        [(1, Some([1, 1])), (2, Some([2, -2])), (3, Some([2, 2])), (4, None)]
+    {
+        let job = Job { audio_track: NonZero::new(number), ..build_job(Input::TransportStream) };
+        let decoded = run_process(&job, vec![Request::Bytes { arrival_ms: 0, data: data.clone() }]);
+        let mut samples = decoded.0.iter().flat_map(|report| match report {
+            Report::Sound { samples, .. } => samples.as_slice(),
+            _ => &[],
+        });
+        let count_quarters = |value| (f64::from(value) / 8192.0).round() as i32;
+        assert_eq!(samples.nth(48_000).map(|sample| sample.map(count_quarters)), expected_quarters);
+    }
+}
+
+#[test]
+fn high_frame_rate_keeps_each_picture_or_field_up_to_60_per_second() {
+    for (rate, options, expected_count) in
+        [(60, "", 60), (100, "", 50), (50, "-vf interlace -flags +ildct", 50)]
+    {
+        let data = encode_file(&format!(
+            "-f lavfi -i testsrc2=320x180:{rate} -t 1 {FEED_OPTIONS} {options} -f mpegts"
+        ));
+        let job = Job { is_high_frame_rate: true, ..build_job(Input::TransportStream) };
+        let decoded = run_process(&job, vec![Request::Bytes { arrival_ms: 0, data }]);
+        let times_ms: Vec<_> = decoded.list_pictures().iter().map(|picture| picture.0).collect();
+        assert_eq!(times_ms.len(), expected_count, "{rate} {options}");
+        assert!(times_ms.windows(2).all(|pair| (16..=20).contains(&(pair[1] - pair[0]))));
+    }
 }
 
 #[test]

@@ -35,6 +35,8 @@ fn build_config(source: &str) -> Result<EncoderConfig, EncoderError> {
         ingest_program: INGEST_PROGRAM.into(),
         max_height: Some(HEIGHT),
         max_cores: Some(2),
+        // A buffer that grows on a busy host would shift the pulses.
+        jitter_buffer_ms: 600,
         ..EncoderConfig::new(source.parse()?)
     })
 }
@@ -76,7 +78,7 @@ fn find_pulses(chunks: &[EncodedChunk]) -> (Vec<usize>, Vec<usize>) {
     let filter = "fps=100,crop=iw/4:ih/4,scale=1:1,format=gray";
     let pixels = run_ffmpeg(&format!("-i - -vf {filter} -f rawvideo -"), &stream);
     let flashes = find_onsets(&pixels.into_iter().map(f64::from).collect::<Vec<_>>(), 170.0, 10);
-    let samples = run_ffmpeg("-i - -ar 8000 -f u8 -", &stream);
+    let samples = run_ffmpeg("-i - -ac 1 -ar 8000 -f u8 -", &stream);
     let peaks = samples.chunks(80).map(|block| f64::from(*block.iter().max().unwrap()));
     (flashes, find_onsets(&peaks.collect::<Vec<_>>(), 135.0, 10))
 }

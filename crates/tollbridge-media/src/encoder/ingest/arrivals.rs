@@ -7,22 +7,18 @@ use std::collections::VecDeque;
 
 use crate::ingest_protocol::TrackKind;
 
-/// How long before its time a picture should arrive. It covers jitter and decoding.
-const TARGET_LEVEL_MS: i64 = 800;
-/// The same for sound that accompanies a picture. Multiplexers send it later, in batches.
-const AUDIO_TARGET_LEVEL_MS: i64 = 550;
-/// A track whose packets all arrive with less than this to spare is late.
-const MIN_LEVEL_MS: i64 = 250;
+/// Multiplexers send sound in batches, up to this long after the picture. That much of its lag does not
+/// count, so that the clock stays the same when the sound starts or pauses.
+pub(super) const MAX_AUDIO_BATCH_MS: i64 = 400;
 const WINDOW_MS: i64 = 2000;
 /// Bounds the memory of a burst.
 const MAX_ARRIVAL_COUNT: usize = 2048;
 
-/// The read position that the packets in the window call for.
+/// The time on the feed's timeline that the packets of every track have reached.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct TargetPosition {
+pub(super) struct FeedClock {
     /// By the packet with the longest delay.
     pub(super) earliest_ms: i64,
-    pub(super) mean_ms: i64,
     /// By the packet with the shortest delay.
     pub(super) latest_ms: i64,
 }
@@ -57,36 +53,16 @@ impl ArrivalWindow {
         self.0.iter().flatten().map(|arrival| now_ms + arrival.lead_ms).max()
     }
 
-    /// Returns the position at `now_ms` that gives every track its target level or more.
-    pub(super) fn get_target_position(&self, now_ms: i64) -> Option<TargetPosition> {
+    pub(super) fn read_clock(&self, now_ms: i64) -> Option<FeedClock> {
         let has_video = !self.0[TrackKind::Video as usize].is_empty();
-        let levels_ms =
-            [TARGET_LEVEL_MS, if has_video { AUDIO_TARGET_LEVEL_MS } else { TARGET_LEVEL_MS }];
-        let targets = self.0.iter().zip(levels_ms).filter_map(|(track, level_ms)| {
-            let positions = track.iter().map(|arrival| now_ms + arrival.lead_ms - level_ms);
-            Some(TargetPosition {
-                earliest_ms: positions.clone().min()?,
-                latest_ms: positions.clone().max()?,
-                mean_ms: positions.sum::<i64>() / track.len() as i64,
-            })
+        let offsets_ms = [0, if has_video { MAX_AUDIO_BATCH_MS } else { 0 }];
+        let clocks = self.0.iter().zip(offsets_ms).filter_map(|(track, offset_ms)| {
+            let times = track.iter().map(|arrival| now_ms + arrival.lead_ms + offset_ms);
+            Some(FeedClock { earliest_ms: times.clone().min()?, latest_ms: times.max()? })
         });
-        targets.reduce(|first, second| TargetPosition {
+        clocks.reduce(|first, second| FeedClock {
             earliest_ms: first.earliest_ms.min(second.earliest_ms),
-            mean_ms: first.mean_ms.min(second.mean_ms),
             latest_ms: first.latest_ms.min(second.latest_ms),
-        })
-    }
-
-    /// Returns whether, for half the window or more, every packet of one track was too late for a
-    /// reader that is at `position_ms` at `now_ms`.
-    pub(super) fn has_late_track(&self, position_ms: i64, now_ms: i64) -> bool {
-        self.0.iter().any(|track| {
-            let span_ms = track
-                .back()
-                .zip(track.front())
-                .map(|(last, first)| last.arrival_ms - first.arrival_ms);
-            span_ms >= Some(WINDOW_MS / 2)
-                && track.iter().all(|arrival| now_ms + arrival.lead_ms - position_ms < MIN_LEVEL_MS)
         })
     }
 }

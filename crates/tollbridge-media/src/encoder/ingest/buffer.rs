@@ -1,20 +1,25 @@
 //! The jitter buffer between the feed's clock and the publisher's.
 //!
 //! Pictures and sound share one timeline, in milliseconds, and one read position, so nothing here
-//! can shift one against the other. For a live feed, the position follows the arrival of packets.
+//! can shift one against the other. For a live feed, the position follows the arrival of packets,
+//! at a distance that covers one chunk and the measured lateness of the media.
 
 use std::mem;
 
 use super::FeedRead;
-use super::arrivals::ArrivalWindow;
+use super::arrivals::{ArrivalWindow, MAX_AUDIO_BATCH_MS};
+use super::lateness::{LatenessWindow, MAX_LATENESS_MS};
 use super::media_queue::MediaQueue;
 use super::monitor::ChunkSound;
-use crate::ingest_protocol::TrackKind;
+use crate::encoder::Picture;
+use crate::ingest_protocol::{StereoSample, TrackKind};
 use crate::payload;
 
 const CHUNK_MS: i64 = payload::CHUNK_MS as i64;
 /// The position may differ this much from its target before drift is corrected.
-const DRIFT_TOLERANCE_MS: i64 = 150;
+const DRIFT_TOLERANCE_MS: i64 = 40;
+/// Media that arrives up to this far behind the position has not been missed.
+const MISS_TOLERANCE_MS: i64 = 20;
 /// The position skips ahead if all recent packets, or any one, put its target this much later.
 const MAX_STEADY_LAG_MS: i64 = 600;
 const MAX_LAG_MS: i64 = 2000;
@@ -33,8 +38,12 @@ const MAX_FILE_PAUSE_MS: i64 = 60_000;
 
 pub(super) struct FeedBuffer {
     is_live: bool,
-    pub(super) media: MediaQueue,
+    media: MediaQueue,
     arrivals: ArrivalWindow,
+    lateness: LatenessWindow,
+    min_jitter_ms: i64,
+    /// Whether, since the last read, media has arrived that an earlier chunk lacked.
+    has_missed_media: bool,
     position_ms: i64,
     /// The time up to which input has reached the decoders.
     input_end_ms: i64,
@@ -51,11 +60,14 @@ pub(super) struct FeedBuffer {
 
 impl FeedBuffer {
     /// Creates a buffer. A feed that `is_live` has a clock of its own and cannot be paused.
-    pub(super) fn new(is_live: bool) -> Self {
+    pub(super) fn new(is_live: bool, min_jitter_ms: i64) -> Self {
         Self {
             is_live,
             media: MediaQueue::default(),
             arrivals: ArrivalWindow::default(),
+            lateness: LatenessWindow::default(),
+            min_jitter_ms: min_jitter_ms.min(MAX_LATENESS_MS),
+            has_missed_media: false,
             position_ms: 0,
             input_end_ms: 0,
             last_input_ms: 0,
@@ -108,6 +120,34 @@ impl FeedBuffer {
         }
     }
 
+    pub(super) fn push_picture(&mut self, time_ms: i64, picture: Picture, now_ms: i64) {
+        self.record_lateness(TrackKind::Video, time_ms, now_ms);
+        self.media.push_picture(time_ms, picture);
+    }
+
+    pub(super) fn push_audio(&mut self, time_ms: i64, samples: Vec<StereoSample>, now_ms: i64) {
+        self.record_lateness(TrackKind::Audio, time_ms, now_ms);
+        self.media.push_audio(time_ms, samples);
+    }
+
+    fn record_lateness(&mut self, kind: TrackKind, time_ms: i64, now_ms: i64) {
+        let Some(clock) = self.arrivals.read_clock(now_ms) else { return };
+        self.has_missed_media |= time_ms + MISS_TOLERANCE_MS < self.position_ms;
+        if self.is_filling {
+            // The first media has also waited for the decoder to start.
+            self.lateness.clear_track(kind);
+        }
+        self.lateness.record_sample(kind, clock.latest_ms - time_ms, now_ms);
+    }
+
+    /// Returns whether a track of a live feed has not paused, but lacks part of the next chunk.
+    pub(super) fn is_media_pending(&self) -> bool {
+        let pending_ms = (self.position_ms - CHUNK_MS).max(CHUNK_MS)..=self.position_ms + CHUNK_MS;
+        self.is_live
+            && !self.is_filling
+            && self.media.get_complete_times().iter().any(|time_ms| pending_ms.contains(time_ms))
+    }
+
     /// Returns the time up to which a file may be decoded.
     pub(super) fn get_read_limit(&self) -> i64 {
         self.position_ms + FILE_MAX_LEVEL_MS
@@ -143,7 +183,7 @@ impl FeedBuffer {
         });
         self.is_filling = read.is_none();
         self.last_sound = read.as_ref().map(|(span_ms, chunk)| {
-            let peak = chunk.samples.iter().map(|sample| sample.unsigned_abs()).max();
+            let peak = chunk.samples.iter().flatten().map(|sample| sample.unsigned_abs()).max();
             let has_sound = self.media.has_sound(self.position_ms, *span_ms);
             ChunkSound { time_ms: self.position_ms, peak: peak.filter(|_| has_sound) }
         });
@@ -158,26 +198,33 @@ impl FeedBuffer {
 
     /// Corrects the position, and returns the time to read, or `None` for an underrun.
     fn plan_live_read(&mut self, now_ms: i64) -> Option<i64> {
-        let target = self.arrivals.get_target_position(now_ms)?;
+        let clock = self.arrivals.read_clock(now_ms)?;
         let silence_ms = now_ms - self.arrivals.get_last_arrival()?.max(self.last_input_ms);
         let end_ms = self.media.get_end_time();
         let is_silent = !self.is_connected || silence_ms > STALL_TIMEOUT_MS;
         if is_silent && self.position_ms + CHUNK_MS / 2 > self.input_end_ms {
             // A sender that resumes may continue where it stopped.
             self.position_ms = self.position_ms.min(end_ms);
-            self.arrivals = ArrivalWindow::default();
+            (self.arrivals, self.lateness) = Default::default();
             return None;
         }
-        let lag_ms = target.latest_ms - self.position_ms;
+        let level_ms = CHUNK_MS + self.lateness.get_peak_ms().max(self.min_jitter_ms);
+        let target_ms = clock.latest_ms - level_ms;
+        let lag_ms = target_ms - self.position_ms;
+        let steady_lag_ms = clock.earliest_ms - level_ms - self.position_ms;
+        let has_missed_media = mem::take(&mut self.has_missed_media);
         if self.is_filling {
-            if lag_ms < -CHUNK_MS / 2 {
+            // The level is known only after the first batch of sound.
+            let is_sound_pending = !self.lateness.has_track(TrackKind::Audio)
+                && clock.latest_ms - self.position_ms < MAX_AUDIO_BATCH_MS;
+            if lag_ms <= -CHUNK_MS || is_sound_pending {
                 return None;
             }
-            self.position_ms += if lag_ms > DRIFT_TOLERANCE_MS { lag_ms } else { 0 };
-        } else if target.earliest_ms - self.position_ms > MAX_STEADY_LAG_MS || lag_ms > MAX_LAG_MS {
+            self.position_ms = target_ms;
+        } else if steady_lag_ms > MAX_STEADY_LAG_MS || lag_ms > MAX_LAG_MS {
             tracing::warn!("the feed is {lag_ms} ms ahead of its reader; skipping that time");
             self.position_ms += lag_ms;
-        } else if self.arrivals.has_late_track(self.position_ms, now_ms) {
+        } else if has_missed_media && lag_ms < -DRIFT_TOLERANCE_MS {
             tracing::warn!("the feed arrives late; delaying it by {} ms", -lag_ms);
             self.position_ms += lag_ms;
         }
@@ -186,7 +233,7 @@ impl FeedBuffer {
             self.media.discard_pictures();
         }
         // The feed is read 0.5 % faster or slower while the position is away from its target.
-        let error_ms = target.mean_ms - self.position_ms;
+        let error_ms = target_ms - self.position_ms;
         Some(CHUNK_MS + if error_ms.abs() > DRIFT_TOLERANCE_MS { error_ms.signum() } else { 0 })
     }
 

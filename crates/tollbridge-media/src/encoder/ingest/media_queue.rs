@@ -6,22 +6,21 @@ use std::sync::Arc;
 
 use crate::encoder::raw::SAMPLES_PER_MS;
 use crate::encoder::{Picture, RawChunk};
+use crate::ingest_protocol::StereoSample;
 use crate::payload::CHUNK_MS;
 
 /// Audio packets that are within this time of their predecessor's end are contiguous.
 const AUDIO_TOLERANCE_MS: i64 = 25;
 /// These two bound the memory of a feed that is not read, or whose timestamps do not advance.
-const MAX_PICTURE_COUNT: usize = 96;
+const MAX_CHUNK_COUNT: usize = 18;
 const MAX_SEGMENT_COUNT: usize = 2048;
 /// Contiguous sound is joined into segments of at least this length.
 const MIN_SEGMENT_MS: usize = 20;
-/// Pictures that are closer than this on average are output at 30 per second, others at 25.
-const FAST_PICTURE_INTERVAL_MS: i64 = 36;
 
 struct AudioSegment {
     /// The index on the timeline of the first sample.
     start_index: i64,
-    samples: Vec<i16>,
+    samples: Vec<StereoSample>,
 }
 
 impl AudioSegment {
@@ -53,13 +52,13 @@ impl MediaQueue {
             Ok(index) => self.pictures[index].1 = Arc::new(picture),
             Err(index) => self.pictures.insert(index, (time_ms, Arc::new(picture))),
         }
-        if self.pictures.len() > MAX_PICTURE_COUNT {
+        if self.pictures.len() > MAX_CHUNK_COUNT * self.get_chunk_picture_count() as usize {
             self.pictures.pop_front();
         }
         self.picture_end_ms = time_ms + 1;
     }
 
-    pub(super) fn push_audio(&mut self, time_ms: i64, samples: Vec<i16>) {
+    pub(super) fn push_audio(&mut self, time_ms: i64, samples: Vec<StereoSample>) {
         let index = get_sample_index(time_ms);
         self.sound_end_ms = time_ms + (samples.len() / SAMPLES_PER_MS) as i64;
         let previous = self.segments.back_mut().filter(|previous| {
@@ -83,6 +82,12 @@ impl MediaQueue {
     /// Returns the time at which the media that was last pushed ends.
     pub(super) fn get_end_time(&self) -> i64 {
         self.picture_end_ms.max(self.sound_end_ms)
+    }
+
+    /// Returns, for the pictures and for the sound, the time up to which a reader needs nothing more.
+    pub(super) fn get_complete_times(&self) -> [i64; 2] {
+        let interval_ms = i64::from(CHUNK_MS) / self.get_chunk_picture_count();
+        [self.picture_end_ms + interval_ms * 3 / 2 - 1, self.sound_end_ms - 1]
     }
 
     /// Returns whether `span_ms` from `position_ms` has any sample.
@@ -123,14 +128,31 @@ impl MediaQueue {
         self.pictures.clear();
     }
 
+    /// Returns the pictures in a chunk at the nearest of 25, 30, 50 and 60 frames/s.
+    fn get_chunk_picture_count(&self) -> i64 {
+        let times = self.pictures.iter().map(|(time_ms, _)| time_ms);
+        // Spans of two intervals halve the effect of rounded or jittery timestamps.
+        let mut spans_ms: Vec<_> =
+            times.clone().zip(times.skip(2)).map(|(earlier, later)| later - earlier).collect();
+        spans_ms.sort_unstable();
+        match spans_ms.get(spans_ms.len() / 2) {
+            Some(..37) => 12,
+            Some(37..56) => 10,
+            Some(56..72) => 6,
+            Some(72..) | None => 5,
+        }
+    }
+
     /// Returns the nearest picture for each output time.
     fn select_pictures(&self, position_ms: i64, span_ms: i64) -> Option<Vec<Arc<Picture>>> {
-        let times = self.pictures.iter().map(|(time_ms, _)| time_ms);
-        let intervals = times.clone().zip(times.skip(1)).map(|(earlier, later)| later - earlier);
-        let fast_count = intervals.filter(|&interval| interval < FAST_PICTURE_INTERVAL_MS).count();
-        let picture_count = if fast_count * 2 > self.pictures.len() { 6 } else { 5 };
+        let picture_count = self.get_chunk_picture_count();
+        // Output times halfway between pictures would alternate between repeating and dropping one.
+        let margin_ms = span_ms / (2 * picture_count) + 1;
+        let start_ms = (self.pictures.iter().map(|(time_ms, _)| *time_ms))
+            .find(|time_ms| (time_ms - position_ms).abs() < margin_ms)
+            .unwrap_or(position_ms);
         let select_picture = |index: i64| {
-            let cutoff_ms = position_ms + (2 * index + 1) * span_ms / (2 * picture_count);
+            let cutoff_ms = start_ms + (2 * index + 1) * span_ms / (2 * picture_count);
             let earlier = self.pictures.iter().take_while(|(time_ms, _)| *time_ms < cutoff_ms);
             Some(Arc::clone(&earlier.last().or(self.pictures.front())?.1))
         };
@@ -138,21 +160,28 @@ impl MediaQueue {
     }
 
     /// Stretches `span_ms` of sound to one chunk, by linear interpolation.
-    fn resample_audio(&self, position_ms: i64, span_ms: i64) -> Box<[i16; RawChunk::SAMPLE_COUNT]> {
+    fn resample_audio(
+        &self,
+        position_ms: i64,
+        span_ms: i64,
+    ) -> Box<[StereoSample; RawChunk::SAMPLE_COUNT]> {
         let first_index = get_sample_index(position_ms);
-        let mut input = vec![0; get_sample_index(span_ms) as usize + 2];
+        let mut input = vec![[0; 2]; get_sample_index(span_ms) as usize + 2];
         for segment in &self.segments {
             let offset = segment.start_index - first_index;
             let samples = segment.samples.iter().skip((-offset).max(0) as usize);
             for (target, &sample) in input.iter_mut().skip(offset.max(0) as usize).zip(samples) {
-                *target = i64::from(sample);
+                *target = sample.map(i64::from);
             }
         }
         let chunk_ms = i64::from(CHUNK_MS);
         Box::new(std::array::from_fn(|index| {
             let scaled_index = index as i64 * span_ms;
             let (whole, fraction) = ((scaled_index / chunk_ms) as usize, scaled_index % chunk_ms);
-            (input[whole] + (input[whole + 1] - input[whole]) * fraction / chunk_ms) as i16
+            [0, 1].map(|channel| {
+                let (earlier, later) = (input[whole][channel], input[whole + 1][channel]);
+                (earlier + (later - earlier) * fraction / chunk_ms) as i16
+            })
         }))
     }
 }
@@ -184,9 +213,9 @@ mod tests {
             for index in 0..10_000 {
                 let picture = Picture::new(18, vec![0; Picture::get_byte_count(18)]).unwrap();
                 queue.push_picture(index * step_ms, picture);
-                queue.push_audio(index * step_ms, vec![0; 1920]);
+                queue.push_audio(index * step_ms, vec![[0; 2]; 1920]);
             }
-            assert!(queue.pictures.len() <= MAX_PICTURE_COUNT);
+            assert!(queue.pictures.len() <= MAX_CHUNK_COUNT * 5);
             assert!(queue.segments.len() <= MAX_SEGMENT_COUNT);
         }
     }

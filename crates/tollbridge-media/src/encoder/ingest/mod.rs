@@ -9,6 +9,7 @@ mod arrivals;
 mod buffer;
 mod file;
 mod flv;
+mod lateness;
 mod media_queue;
 mod monitor;
 mod process;
@@ -21,9 +22,11 @@ mod udp;
 
 use std::fs::File;
 use std::io;
+use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use super::{
@@ -39,10 +42,13 @@ use srt::SrtSocket;
 
 /// How long a blocked ingest thread takes at most to notice a stop request.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MEDIA_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A sender that is silent for this long has disconnected.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least time between two starts of the ingest process, or two calls, after a failure.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+/// libsrt's default.
+const DEFAULT_SRT_LATENCY_MS: u32 = 120;
 /// A closed listener still reads for this long, because sent data may be in transit.
 const CLOSE_DELAY: Duration = Duration::from_millis(300);
 
@@ -63,8 +69,8 @@ struct Feed {
     /// The only MPEG-TS program to play.
     program: Option<u16>,
     max_height: u32,
-    /// Taller pictures are scaled to this height as they arrive.
-    height_limit: AtomicU32,
+    audio_track: Option<NonZero<u8>>,
+    is_high_frame_rate: bool,
     buffer: Mutex<FeedBuffer>,
     monitor: Mutex<FeedMonitor>,
     fatal_error: Mutex<Option<EncoderError>>,
@@ -128,9 +134,10 @@ impl Ingest {
             ingest_program: config.ingest_program.clone(),
             program: config.program,
             max_height: ladder::round_height_down(config.get_max_height()),
-            height_limit: AtomicU32::new(u32::MAX),
-            buffer: Mutex::new(FeedBuffer::new(is_live)),
-            monitor: Mutex::default(),
+            audio_track: config.audio_track,
+            is_high_frame_rate: config.is_high_frame_rate(),
+            buffer: Mutex::new(FeedBuffer::new(is_live, config.jitter_buffer_ms.into())),
+            monitor: Mutex::new(FeedMonitor::new(config.audio_track)),
             fatal_error: Mutex::default(),
             close_time: OnceLock::new(),
             is_aborted: AtomicBool::new(false),
@@ -147,9 +154,11 @@ impl Ingest {
         &self.feed.source
     }
 
-    /// Scales later pictures down on an ingest thread, so that an overloaded encoder need not.
-    pub(super) fn set_height_limit(&self, height: u32) {
-        self.feed.height_limit.store(height, Ordering::Relaxed);
+    /// Blocks while media of the next chunk is still to come, until `deadline` at most.
+    pub(super) fn wait_for_chunk(&self, deadline: Instant) {
+        while Instant::now() < deadline && lock_mutex(&self.feed.buffer).is_media_pending() {
+            thread::sleep(MEDIA_POLL_INTERVAL);
+        }
     }
 
     pub(super) fn is_picture_frozen(&self) -> bool {
@@ -168,7 +177,14 @@ impl Ingest {
     /// Returns how long before `due_time` the end of the last chunk arrived, or 0 for a file.
     pub(super) fn get_delay_ms(&self, due_time: Instant) -> u16 {
         let due_ms = self.feed.get_arrival_time(due_time);
-        lock_mutex(&self.feed.buffer).get_delay(due_ms).clamp(0, u16::MAX.into()) as u16
+        let latency_ms = match self.feed.source {
+            Source::Srt { latency_ms, .. } | Source::SrtCaller { latency_ms, .. } => {
+                latency_ms.unwrap_or(DEFAULT_SRT_LATENCY_MS)
+            }
+            _ => 0,
+        };
+        let delay_ms = lock_mutex(&self.feed.buffer).get_delay(due_ms) + i64::from(latency_ms);
+        delay_ms.clamp(0, u16::MAX.into()) as u16
     }
 
     /// Ends the feed after the input that has been sent so far.

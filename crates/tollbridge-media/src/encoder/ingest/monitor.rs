@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::num::NonZero;
 
 use crate::ingest_protocol::TrackKind;
 use crate::payload::CHUNK_MS;
@@ -49,6 +50,8 @@ struct Session {
 pub(super) struct FeedMonitor {
     status: IngestStatus,
     session: Session,
+    /// The audio track that the operator has chosen. A feed without it has lost its sound.
+    audio_track: Option<NonZero<u8>>,
     /// The bytes of input in each of the last seconds.
     second_byte_counts: VecDeque<(i64, u64)>,
     /// The peaks of the chunks of the last second.
@@ -58,6 +61,10 @@ pub(super) struct FeedMonitor {
 }
 
 impl FeedMonitor {
+    pub(super) fn new(audio_track: Option<NonZero<u8>>) -> Self {
+        Self { audio_track, ..Self::default() }
+    }
+
     pub(super) fn start_session(&mut self) {
         self.session = Session::default();
         let IngestStatus { container, program, video, audio, .. } = &mut self.status;
@@ -159,12 +166,17 @@ impl FeedMonitor {
             self.peaks.pop_front();
         }
         let session = &mut self.session;
-        let is_lost =
-            peak.is_none() && session.sound_start_ms.is_some_and(|start_ms| start_ms <= time_ms);
+        let absent_track = self.audio_track.filter(|_| session.sound_start_ms.is_none());
+        let has_started = session.sound_start_ms.is_some_and(|start_ms| start_ms <= time_ms);
+        let is_lost = peak.is_none() && (has_started || absent_track.is_some());
         let is_audible = peak > Some(MAX_SILENT_PEAK);
         session.lost_chunk_count = if is_lost { session.lost_chunk_count + 1 } else { 0 };
         session.silent_chunk_count = if is_audible { 0 } else { session.silent_chunk_count + 1 };
         session.has_been_audible |= is_audible;
+        if let Some(number) = absent_track.filter(|_| session.lost_chunk_count == LOST_CHUNK_COUNT)
+        {
+            tracing::warn!("audio track {number} is selected, but the feed has no data for it");
+        }
         if session.silent_chunk_count == SILENT_CHUNK_COUNT && !session.has_been_audible {
             let cause =
                 if session.sound_start_ms.is_some() { "a silent audio track" } else { "no audio" };
@@ -230,6 +242,15 @@ mod tests {
             AUDIBLE.filter(|_| time_ms >= 20_000)
         });
         assert_eq!(faults, [(14_800, Some(FeedFault::SoundLost)), (20_000, None)]);
+    }
+
+    #[test]
+    fn chosen_audio_track_that_is_absent_is_a_fault() {
+        let faults = list_faults(|monitor, _| {
+            monitor.audio_track = NonZero::new(3);
+            None
+        });
+        assert_eq!(faults, [(2800, Some(FeedFault::SoundLost))]);
     }
 
     #[test]

@@ -86,7 +86,13 @@ impl IngestProcess {
             thread::spawn(move || read_log(stderr, &messages)),
         ];
         let heights = ladder::HEIGHTS.into_iter().filter(|&height| height <= feed.max_height);
-        let job = Job { input, heights: heights.collect(), program: feed.program };
+        let job = Job {
+            input,
+            heights: heights.collect(),
+            program: feed.program,
+            audio_track: feed.audio_track,
+            is_high_frame_rate: feed.is_high_frame_rate,
+        };
         process.queue_bytes(encode_message(&job));
         Ok(process)
     }

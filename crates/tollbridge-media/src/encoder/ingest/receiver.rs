@@ -1,7 +1,6 @@
 //! Applies the reports of one ingest process to the feed's buffer and its monitor.
 
 use std::io::{BufReader, Read};
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use super::Feed;
@@ -74,16 +73,12 @@ impl ReportReceiver {
                 self.handle_packet(kind, decode_ms, arrival_ms)
             }
             Report::Picture { time_ms, height, data } => {
-                let Some(mut picture) = Picture::new(height, data) else { return };
-                let height_limit = feed.height_limit.load(Ordering::Relaxed);
-                if height > height_limit {
-                    picture = picture.scale_to_height(height_limit);
-                }
-                lock_mutex(&feed.buffer).media.push_picture(offset_ms + time_ms, picture);
+                let Some(picture) = Picture::new(height, data) else { return };
+                lock_mutex(&feed.buffer).push_picture(offset_ms + time_ms, picture, now_ms);
                 lock_mutex(&self.outcome).has_picture = true;
             }
             Report::Sound { time_ms, samples } => {
-                lock_mutex(&feed.buffer).media.push_audio(offset_ms + time_ms, samples);
+                lock_mutex(&feed.buffer).push_audio(offset_ms + time_ms, samples, now_ms);
             }
             Report::Progress { time_ms } => {
                 lock_mutex(&feed.buffer).record_input(TrackKind::Video, offset_ms + time_ms, 0);

@@ -1,7 +1,8 @@
 use super::*;
-use crate::encoder::Picture;
 
 const FRAME_MS: i64 = 40;
+/// It gives a level of 800 ms.
+const LARGE_JITTER_MS: i64 = 600;
 
 /// One output picture, as the indexes of the input frames that its pixels and its sound hold.
 #[derive(Debug, Clone, Copy)]
@@ -19,6 +20,14 @@ fn play_feed(
     duration_ms: i64,
     get_arrival: impl Fn(TrackKind, i64) -> Option<i64>,
 ) -> (Vec<OutputFrame>, usize) {
+    play_feed_with_buffer(LARGE_JITTER_MS, duration_ms, get_arrival)
+}
+
+fn play_feed_with_buffer(
+    min_jitter_ms: i64,
+    duration_ms: i64,
+    get_arrival: impl Fn(TrackKind, i64) -> Option<i64>,
+) -> (Vec<OutputFrame>, usize) {
     let frames = (0..duration_ms / FRAME_MS * 2)
         .flat_map(|index| [TrackKind::Video, TrackKind::Audio].map(|kind| (kind, index)));
     let mut arrivals: Vec<_> = frames
@@ -26,13 +35,16 @@ fn play_feed(
         .collect();
     arrivals.sort_by_key(|&(arrival_ms, ..)| arrival_ms);
     let mut arrivals = arrivals.into_iter().peekable();
-    let mut buffer = FeedBuffer::new(true);
+    let mut buffer = FeedBuffer::new(true, min_jitter_ms);
     buffer.start_session(0);
     let (mut output, mut underrun_count) = (Vec::new(), 0);
     for read_ms in (0..duration_ms).step_by(CHUNK_MS as usize) {
-        while let Some((arrival_ms, kind, index)) = arrivals.next_if(|next| next.0 <= read_ms) {
+        // The worker waits for pending media.
+        while let Some((arrival_ms, kind, index)) =
+            arrivals.next_if(|next| next.0 <= read_ms + 160 * i64::from(buffer.is_media_pending()))
+        {
             buffer.record_input(kind, index * FRAME_MS, arrival_ms);
-            push_frame(&mut buffer, kind, index);
+            push_frame(&mut buffer, kind, index, arrival_ms);
         }
         let FeedRead::Chunk(raw) = buffer.read_chunk(read_ms) else {
             underrun_count += usize::from(!output.is_empty());
@@ -40,8 +52,8 @@ fn play_feed(
         };
         for (picture, samples) in raw.pictures.iter().zip(raw.samples.chunks(1920)) {
             let picture_index = i64::from_le_bytes(*picture.get_data().first_chunk().unwrap());
-            let audio_index = (samples[960] != 0).then(|| i64::from(samples[960]) - 1);
-            let is_in_sync = samples.contains(&encode_index(picture_index));
+            let audio_index = (samples[960][0] != 0).then(|| i64::from(samples[960][0]) - 1);
+            let is_in_sync = samples.as_flattened().contains(&encode_index(picture_index));
             output.push(OutputFrame { read_ms, picture_index, audio_index, is_in_sync });
         }
     }
@@ -52,13 +64,13 @@ fn encode_index(index: i64) -> i16 {
     (index % 30_000 + 1) as i16
 }
 
-fn push_frame(buffer: &mut FeedBuffer, kind: TrackKind, index: i64) {
+fn push_frame(buffer: &mut FeedBuffer, kind: TrackKind, index: i64, now_ms: i64) {
     if kind == TrackKind::Audio {
-        return buffer.media.push_audio(index * FRAME_MS, vec![encode_index(index); 1920]);
+        return buffer.push_audio(index * FRAME_MS, vec![[encode_index(index); 2]; 1920], now_ms);
     }
     let mut data = index.to_le_bytes().to_vec();
     data.resize(Picture::get_byte_count(18), 0);
-    buffer.media.push_picture(index * FRAME_MS, Picture::new(18, data).unwrap());
+    buffer.push_picture(index * FRAME_MS, Picture::new(18, data).unwrap(), now_ms);
 }
 
 fn list_picture_steps(output: &[OutputFrame]) -> Vec<i64> {
@@ -85,6 +97,37 @@ fn clock_drift_causes_no_underrun_or_skip_in_an_hour() {
         assert_eq!((underrun_count, list_picture_steps(&output)), (0, expected_steps));
         assert!(output.iter().all(|frame| frame.is_in_sync), "{error_ppm} ppm");
     }
+}
+
+#[test]
+fn small_buffer_grows_to_the_lateness_of_the_feed_and_then_repeats_nothing() {
+    // The sound comes in batches, and the network stalls every 5 s.
+    for (batch_ms, stall_ms, expected_delay_ms) in [(1, 0, 220), (320, 0, 520), (1, 400, 600)] {
+        let (output, underrun_count) = play_feed_with_buffer(20, 90_000, |kind, time_ms| {
+            let batch_ms = if kind == TrackKind::Audio { batch_ms } else { 1 };
+            let stall_end_ms = if time_ms < 5000 { 0 } else { time_ms / 5000 * 5000 + stall_ms };
+            Some(((time_ms / batch_ms + 1) * batch_ms).max(stall_end_ms))
+        });
+        let settled = &output[250..];
+        let repeats =
+            settled.windows(2).filter(|pair| pair[0].picture_index + 1 != pair[1].picture_index);
+        assert_eq!((underrun_count, repeats.count()), (0, 0), "{batch_ms}, {stall_ms}");
+        assert!(settled.iter().all(|frame| frame.is_in_sync), "{batch_ms}, {stall_ms}");
+        let delay_ms = settled[0].read_ms - settled[0].picture_index * FRAME_MS;
+        assert!(
+            (delay_ms - expected_delay_ms).abs() <= 60,
+            "{batch_ms}, {stall_ms}: {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn small_buffer_shrinks_again_after_a_single_stall() {
+    let (output, _) = play_feed_with_buffer(20, 200_000, |_, time_ms| {
+        Some(if time_ms < 3000 { time_ms } else { time_ms.max(3500) })
+    });
+    assert_final_state(&output[..500], 700);
+    assert_final_state(&output, 220);
 }
 
 #[test]
@@ -115,14 +158,14 @@ fn sound_continues_while_the_picture_pauses() {
 
 #[test]
 fn picture_is_frozen_from_two_seconds_into_its_pause_until_the_next_one() {
-    let mut buffer = FeedBuffer::new(true);
+    let mut buffer = FeedBuffer::new(true, LARGE_JITTER_MS);
     buffer.start_session(0);
     let mut frozen_times_ms = Vec::new();
     for now_ms in (0..10_000).step_by(FRAME_MS as usize) {
         let has_video = !(3000..7000).contains(&now_ms);
         for kind in has_video.then_some(TrackKind::Video).into_iter().chain([TrackKind::Audio]) {
             buffer.record_input(kind, now_ms, now_ms);
-            push_frame(&mut buffer, kind, now_ms / FRAME_MS);
+            push_frame(&mut buffer, kind, now_ms / FRAME_MS, now_ms);
         }
         if now_ms % CHUNK_MS == 0 {
             buffer.read_chunk(now_ms);
@@ -181,9 +224,9 @@ fn sender_that_pauses_or_runs_ahead_is_followed() {
 
 #[test]
 fn packets_that_decode_to_nothing_are_an_underrun() {
-    let mut buffer = FeedBuffer::new(true);
+    let mut buffer = FeedBuffer::new(true, LARGE_JITTER_MS);
     buffer.start_session(0);
-    push_frame(&mut buffer, TrackKind::Video, 0);
+    push_frame(&mut buffer, TrackKind::Video, 0, 0);
     let chunk_times: Vec<_> = (0..50)
         .map(|index| index * CHUNK_MS)
         .filter(|&now_ms| {
@@ -197,17 +240,17 @@ fn packets_that_decode_to_nothing_are_an_underrun() {
 #[test]
 fn end_follows_the_buffered_media_but_not_a_stall() {
     for (end_ms, expected_count) in [(1000, 5), (4000, 0)] {
-        let mut buffer = FeedBuffer::new(true);
+        let mut buffer = FeedBuffer::new(true, LARGE_JITTER_MS);
         buffer.start_session(0);
         for index in 0..24 {
             buffer.record_input(TrackKind::Video, index * FRAME_MS, index * FRAME_MS);
-            push_frame(&mut buffer, TrackKind::Video, index);
+            push_frame(&mut buffer, TrackKind::Video, index, index * FRAME_MS);
         }
         for now_ms in (1000..end_ms).step_by(CHUNK_MS as usize) {
             buffer.read_chunk(now_ms);
         }
         // The decoder holds the last picture until its input is closed.
-        push_frame(&mut buffer, TrackKind::Video, 24);
+        push_frame(&mut buffer, TrackKind::Video, 24, end_ms);
         buffer.end_feed();
         let reads = std::iter::repeat_with(|| buffer.read_chunk(end_ms));
         assert_eq!(reads.take_while(|read| !matches!(read, FeedRead::End)).count(), expected_count);

@@ -6,6 +6,7 @@ mod codec;
 mod tag;
 
 use std::collections::HashMap;
+use std::num::NonZero;
 
 use crate::ingest_protocol::{Frame, Timestamps, TrackKind};
 use codec::Codec;
@@ -30,9 +31,16 @@ pub(super) struct FlvDemuxer {
     /// The last timestamp, unwrapped.
     time_ms: Option<i64>,
     track_sets: [TrackSet; 2],
+    /// The id of the only audio track that may play.
+    audio_track_id: Option<u8>,
 }
 
 impl FlvDemuxer {
+    /// `audio_track` counts from 1, and track ids from 0.
+    pub(super) fn new(audio_track: Option<NonZero<u8>>) -> Self {
+        Self { audio_track_id: audio_track.map(|number| number.get() - 1), ..Self::default() }
+    }
+
     /// Returns the frame of the selected track, if the tag `body` holds one.
     pub(super) fn read_tag(
         &mut self,
@@ -45,6 +53,9 @@ impl FlvDemuxer {
         });
         self.time_ms = Some(decode_ms);
         let mut tracks = parse_tag(kind, body).ok_or(FlvError::MalformedTag)?;
+        if let (TrackKind::Audio, Some(track_id)) = (kind, self.audio_track_id) {
+            tracks.retain(|track| track.track_id == track_id);
+        }
         tracks.sort_by_key(|track| track.track_id);
         let mut frame = None;
         for track in tracks {

@@ -85,6 +85,15 @@ fn lowest_track_that_is_being_sent_is_selected() {
 }
 
 #[test]
+fn chosen_audio_track_is_the_only_one_that_plays() {
+    let mut demuxer = FlvDemuxer::new(NonZero::new(2));
+    let tags: [(u32, &[u8]); 3] =
+        [(0, b"\x91Opusa"), (0, b"\x95\x01Opus\x01b"), (5000, b"\x91Opusc")];
+    let frames = tags.iter().filter_map(|(ms, body)| demuxer.read_tag(Audio, *ms, body).unwrap());
+    assert_eq!(frames.flat_map(|frame| frame.data).collect::<Vec<_>>(), b"b");
+}
+
+#[test]
 fn timestamps_continue_across_the_32_bit_limit() {
     let tags = [u32::MAX - 9, 10, u32::MAX, 30].map(|time_ms| (time_ms, &b"\x2fa"[..]));
     let times_ms: Vec<_> = (read_packets(Audio, &tags).iter())

@@ -159,7 +159,7 @@ impl Server<'_> {
         let _slot = slot.ok_or_else(|| io::Error::other("another encoder is publishing"))?;
         *lock_mutex(&self.publisher) = Some(address);
         let sink = FeedSink::new(self.feed, address, Input::Frames);
-        Ok(Publication { demuxer: FlvDemuxer::default(), sink, _slot })
+        Ok(Publication { demuxer: FlvDemuxer::new(self.feed.audio_track), sink, _slot })
     }
 
     /// Waits, because an encoder that reconnects may find its previous connection still open.

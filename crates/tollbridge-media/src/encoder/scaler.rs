@@ -1,0 +1,28 @@
+//! Scales each picture of a chunk once for all the layers that share a height.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use super::Picture;
+
+pub(super) struct ScaledPictures<'a> {
+    pictures: &'a [Arc<Picture>],
+    /// For each height, one cell per picture.
+    copies: BTreeMap<u32, Vec<OnceLock<Picture>>>,
+}
+
+impl<'a> ScaledPictures<'a> {
+    pub(super) fn new(pictures: &'a [Arc<Picture>], heights: &[u32]) -> Self {
+        let create_cells = |&height| (height, vec![OnceLock::new(); pictures.len()]);
+        Self { pictures, copies: heights.iter().map(create_cells).collect() }
+    }
+
+    /// Returns picture `index` at one of the constructor's heights. The first caller scales it.
+    pub(super) fn get_picture(&self, index: usize, height: u32) -> &Picture {
+        let picture = &self.pictures[index];
+        if picture.get_height() == height {
+            return picture;
+        }
+        self.copies[&height][index].get_or_init(|| picture.scale_to_height(height))
+    }
+}
