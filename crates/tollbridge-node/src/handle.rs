@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tollbridge_media::IngestStatus;
-use tollbridge_proto::session::Contact;
-use tollbridge_proto::stream::Segment;
+use tollbridge_proto::session::{Contact, PublicKey, SessionCrypto};
+use tollbridge_proto::stream::{Segment, VerifyingKey};
 use tollbridge_proto::{
     DEFAULT_PRIORITY, Duration, Instant, Peer, PeerConfig, Role, SigningState, StandardSuite,
     Status, ViewerLimits,
@@ -46,9 +46,19 @@ pub struct HlsStatus {
 #[derive(Debug, Clone)]
 pub struct NodeHandle(Arc<Shared>);
 
+/// The stream's public keys, and the node's own.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PublicKeys {
+    pub verifying_key: VerifyingKey,
+    pub feed_key: PublicKey,
+    pub token_key: Option<VerifyingKey>,
+    pub session_key: PublicKey,
+}
+
 #[derive(Debug)]
 struct Shared {
     role: Role,
+    public_keys: PublicKeys,
     playout_delay: Duration,
     token_verifier: Option<TokenVerifier>,
     revocation_store: OnceLock<RevocationStore>,
@@ -71,6 +81,12 @@ impl NodeHandle {
     ) -> Self {
         Self(Arc::new(Shared {
             role: config.role,
+            public_keys: PublicKeys {
+                verifying_key: config.descriptor.verifying_key,
+                feed_key: config.descriptor.feed_key,
+                token_key: config.descriptor.token_key,
+                session_key: StandardSuite::derive_public_key(&config.secret_key),
+            },
             playout_delay: config.descriptor.playout_delay,
             token_verifier: TokenVerifier::new(&config.descriptor),
             revocation_store: OnceLock::new(),
@@ -88,6 +104,10 @@ impl NodeHandle {
     /// Returns the part that the node plays.
     pub fn get_role(&self) -> Role {
         self.0.role
+    }
+
+    pub(crate) fn get_public_keys(&self) -> PublicKeys {
+        self.0.public_keys
     }
 
     /// Returns the time from the publication of a chunk to its playout.

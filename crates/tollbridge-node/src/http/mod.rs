@@ -48,7 +48,7 @@ const END_LINGER_TIME: Duration = Duration::from_secs(3);
 /// Time for clients to read the rest of their responses after the node has stopped.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SLOT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The other end of a connection. Every request has it as an extension.

@@ -1,0 +1,92 @@
+//! What applies to every request and response of the public listener.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::HttpBody;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+use super::admission::{Admission, CLIENT_REQUEST_RATE, Slot};
+
+/// A route may override them. Any site may embed the stream: no route reads a cookie.
+const RESPONSE_HEADERS: [(&str, &str); 4] = [
+    ("access-control-allow-origin", "*"),
+    ("cross-origin-resource-policy", "cross-origin"),
+    ("x-content-type-options", "nosniff"),
+    ("cache-control", "no-store"),
+];
+const PREFLIGHT_HEADERS: [(&str, &str); 2] =
+    [("access-control-allow-headers", "authorization, *"), ("access-control-max-age", "86400")];
+
+/// The other end of a request to the public listener. Every request has it as an extension.
+#[derive(Debug, Clone)]
+pub struct PublicClient {
+    /// The client's address, as the nearest untrusted entry of a proxy's `X-Forwarded-For`.
+    pub ip: IpAddr,
+    /// A clone keeps the connection counted, as a WebSocket must after the upgrade.
+    pub(super) _slot: Arc<Slot>,
+}
+
+/// Names the client, refuses requests beyond the limits, and adds the common headers.
+pub(super) async fn guard_request(
+    State(admission): State<Arc<Admission>>,
+    Extension(mut client): Extension<PublicClient>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    client.ip = find_client_ip(&admission, client.ip, request.headers());
+    let mut response = if !admission.admit_request(client.ip) {
+        let reason = format!("over {CLIENT_REQUEST_RATE} requests per second from one address\n");
+        (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")], reason).into_response()
+    } else if !request.body().is_end_stream() {
+        (StatusCode::PAYLOAD_TOO_LARGE, "a request must have no body\n").into_response()
+    } else if request.method() == Method::OPTIONS {
+        (StatusCode::NO_CONTENT, PREFLIGHT_HEADERS).into_response()
+    } else {
+        request.extensions_mut().insert(client);
+        next.run(request).await
+    };
+    for (name, value) in RESPONSE_HEADERS {
+        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    }
+    response
+}
+
+/// Each proxy appends the address that it sees, and the client can write any entry before those.
+fn find_client_ip(admission: &Admission, remote_ip: IpAddr, headers: &HeaderMap) -> IpAddr {
+    let lines = headers.get_all("x-forwarded-for").into_iter().rev();
+    let mut entries = (lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b',')))
+        .map_while(|entry| str::from_utf8(entry).ok()?.trim().parse::<IpAddr>().ok());
+    let mut ip = remote_ip;
+    while admission.is_proxy(ip)
+        && let Some(entry) = entries.next()
+    {
+        ip = entry.to_canonical();
+    }
+    ip
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_trusted_proxy_can_name_the_client() {
+        let admission = Admission::start(1, vec!["192.0.2.1".parse().unwrap()]);
+        for (remote_ip, header, expected) in [
+            ("203.0.113.5", "198.51.100.1", "203.0.113.5"),
+            ("127.0.0.1", "198.51.100.1, 203.0.113.5", "203.0.113.5"),
+            ("127.0.0.1", "198.51.100.1, 203.0.113.5, 192.0.2.1", "203.0.113.5"),
+            ("192.0.2.1", "198.51.100.1, unknown", "192.0.2.1"),
+        ] {
+            let mut headers = HeaderMap::new();
+            headers.insert("x-forwarded-for", HeaderValue::from_static(header));
+            let ip = find_client_ip(&admission, remote_ip.parse().unwrap(), &headers);
+            assert_eq!(ip.to_string(), expected, "{header}");
+        }
+    }
+}

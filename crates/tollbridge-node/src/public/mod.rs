@@ -1,0 +1,105 @@
+//! An origin's listener for fans. It shares no route, socket or thread with the dashboard.
+
+mod admission;
+mod guard;
+mod manifest;
+mod server;
+mod tls;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+pub use admission::ProxyNetwork;
+use axum::{Router, middleware};
+pub use guard::PublicClient;
+pub use manifest::ListenerUrl;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use tls::TlsFiles;
+
+use crate::{DatagramSocket, Node};
+use admission::Admission;
+
+/// Where and how a [`PublicListener`] serves.
+#[derive(Debug)]
+pub struct PublicConfig {
+    /// The TCP address. Port 0 selects a free port.
+    pub address: SocketAddr,
+    /// With them, the listener serves HTTPS only.
+    pub tls_files: Option<TlsFiles>,
+    /// The public listeners of the stream's origins, to which a page turns when this one fails.
+    pub listener_urls: Vec<ListenerUrl>,
+    /// The reverse proxies whose `X-Forwarded-For` names the client, besides those on loopback.
+    pub proxies: Vec<ProxyNetwork>,
+    /// The largest number of open connections.
+    pub max_connection_count: usize,
+    /// Further routes, which get the same limits and response headers.
+    pub routes: Router,
+}
+
+impl PublicConfig {
+    /// The default of `max_connection_count`.
+    pub const DEFAULT_CONNECTION_COUNT: usize = 8_192;
+
+    /// Returns the configuration for plain HTTP on `address`.
+    pub fn new(address: SocketAddr) -> Self {
+        Self {
+            address,
+            tls_files: None,
+            listener_urls: Vec::new(),
+            proxies: Vec::new(),
+            max_connection_count: Self::DEFAULT_CONNECTION_COUNT,
+            routes: Router::new(),
+        }
+    }
+}
+
+/// A background thread that serves fans' browsers until its origin has stopped.
+#[derive(Debug)]
+pub struct PublicListener {
+    address: SocketAddr,
+    has_tls: bool,
+}
+
+impl PublicListener {
+    /// Binds the listener for the origin `node` and starts the thread. It raises the process's soft
+    /// limit on open files to the hard limit.
+    pub fn start<S: DatagramSocket>(node: &mut Node<S>, config: PublicConfig) -> io::Result<Self> {
+        let file_limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let _context = runtime.enter();
+        let tls = config.tls_files.clone().map(tls::watch_files).transpose()?;
+        let listener = server::bind_listener(config.address)?;
+        let started = Self { address: listener.local_addr()?, has_tls: tls.is_some() };
+        let admission = Admission::start(config.max_connection_count, config.proxies.clone());
+        let router = build_router(node, config, admission.clone());
+        let handle = node.get_handle();
+        std::thread::Builder::new().name("public".into()).spawn(move || {
+            runtime.spawn(server::accept_connections(listener, tls, admission, router));
+            runtime.block_on(handle.wait_until_stopped());
+        })?;
+        Ok(started)
+    }
+
+    /// Returns the bound address.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns the base URL at the bound address. It ends with a slash.
+    pub fn get_url(&self) -> String {
+        format!("{}://{}/", if self.has_tls { "https" } else { "http" }, self.address)
+    }
+}
+
+fn build_router<S: DatagramSocket>(
+    node: &mut Node<S>,
+    config: PublicConfig,
+    admission: Arc<Admission>,
+) -> Router {
+    Router::new()
+        .merge(manifest::build_router(node.get_handle(), &config.listener_urls))
+        .merge(config.routes)
+        .layer(middleware::from_fn_with_state(admission, guard::guard_request))
+}

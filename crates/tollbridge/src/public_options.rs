@@ -1,0 +1,69 @@
+//! The flags of an origin's public listener.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use tollbridge_node::files::HostPort;
+use tollbridge_node::{ListenerUrl, Node, ProxyNetwork, PublicConfig, PublicListener, TlsFiles};
+
+use crate::output::print_line;
+
+/// Where and how an origin serves fans' browsers.
+#[derive(Debug, clap::Args)]
+pub struct PublicOptions {
+    /// Serve the /watch page to fans on this TCP address, such as 0.0.0.0:443 [default: off]
+    #[arg(long, env = "TOLLBRIDGE_PUBLIC", value_name = "HOST:PORT")]
+    public: Option<HostPort>,
+    /// A PEM certificate chain, with which --public serves HTTPS
+    #[arg(long, env = "TOLLBRIDGE_TLS_CERTIFICATE", value_name = "FILE")]
+    tls_certificate: Option<PathBuf>,
+    /// The PEM private key of --tls-certificate
+    #[arg(long, env = "TOLLBRIDGE_TLS_KEY", value_name = "FILE")]
+    tls_key: Option<PathBuf>,
+    /// The URL of each origin's public listener, for pages that lose this one
+    #[arg(long, env = "TOLLBRIDGE_PUBLIC_URL", value_name = "URL", value_delimiter = ',')]
+    public_url: Vec<ListenerUrl>,
+    /// A reverse proxy or CDN whose X-Forwarded-For names the client, besides those on loopback
+    #[arg(long, env = "TOLLBRIDGE_PUBLIC_PROXY", value_name = "CIDR", value_delimiter = ',')]
+    public_proxy: Vec<ProxyNetwork>,
+    /// The largest number of connections to --public
+    #[arg(long, env = "TOLLBRIDGE_PUBLIC_CONNECTIONS", value_name = "COUNT")]
+    #[arg(default_value_t = PublicConfig::DEFAULT_CONNECTION_COUNT as u32)]
+    #[arg(value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
+    public_connections: u32,
+}
+
+impl PublicOptions {
+    /// Returns the listener's configuration, or `None` without `--public`.
+    pub fn build_config(self) -> anyhow::Result<Option<PublicConfig>> {
+        let tls_files = match (self.tls_certificate, self.tls_key) {
+            (Some(certificate_path), Some(key_path)) => {
+                Some(TlsFiles { certificate_path, key_path })
+            }
+            (None, None) => None,
+            _ => anyhow::bail!("set both --tls-certificate and --tls-key, or neither"),
+        };
+        let Some(public) = self.public else {
+            anyhow::ensure!(tls_files.is_none(), "--tls-certificate needs --public");
+            return Ok(None);
+        };
+        let address = (public.find_local_address())
+            .with_context(|| format!("--public: cannot listen on {public}"))?;
+        Ok(Some(PublicConfig {
+            tls_files,
+            listener_urls: self.public_url,
+            proxies: self.public_proxy,
+            max_connection_count: self.public_connections as usize,
+            ..PublicConfig::new(address)
+        }))
+    }
+}
+
+/// Starts the public listener of the origin `node`, and prints the URL of its page.
+pub fn start_public_listener(node: &mut Node, config: PublicConfig) -> anyhow::Result<()> {
+    let address = config.address;
+    let listener = PublicListener::start(node, config)
+        .with_context(|| format!("--public: cannot serve on {address}"))?;
+    print_line(format_args!("{}watch", listener.get_url()))?;
+    Ok(())
+}
