@@ -14,6 +14,7 @@ mod event;
 mod feed;
 pub mod inbox;
 pub mod link;
+mod manifest;
 mod membership;
 mod parameters;
 mod role;
@@ -37,6 +38,7 @@ pub use feed::{
     DEFAULT_PRIORITY, EndReport, EndState, RequestError, SigningPermission, SigningState,
     SourceState,
 };
+pub use manifest::{ManifestOrigin, StreamManifest};
 pub use role::{MAX_SERVER_REPORTS_BYTES, Peer};
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};

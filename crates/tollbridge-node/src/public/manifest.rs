@@ -7,7 +7,7 @@ use axum::http::{StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router};
 use tollbridge_proto::session::Contact;
-use tollbridge_proto::transport::{ManifestOrigin, StreamManifest};
+use tollbridge_proto::{ManifestOrigin, StreamManifest};
 
 use crate::NodeHandle;
 use crate::transport::Certificate;

@@ -13,7 +13,6 @@
 
 mod address_policy;
 mod locator;
-mod manifest;
 mod properties;
 mod reachability;
 mod signal;
@@ -22,7 +21,6 @@ mod ticket;
 
 pub(crate) use address_policy::AddressPolicy;
 pub use locator::Locator;
-pub use manifest::{ManifestOrigin, StreamManifest};
 pub use properties::{TransportId, TransportProperties, TransportSet};
 pub use reachability::Reachability;
 pub(crate) use reachability::ReachabilityTester;

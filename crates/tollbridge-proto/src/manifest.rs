@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Locator, TransportId};
 use crate::session::{Contact, PublicKey};
 use crate::stream::VerifyingKey;
+use crate::transport::{Locator, TransportId};
 use crate::{Duration, StreamDescriptor};
 
 /// The body of `GET /stream.json`: the descriptor with resolved addresses, since a page has no DNS.
