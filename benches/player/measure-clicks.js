@@ -77,6 +77,14 @@ test("steps in the sound at layer changes", async (context) => {
   await page.goto(url);
   await waitForState(page, "live");
   const port = await page.locator("video").evaluateHandle(connectMeter, WORKLET);
+  const events = await page.locator("video").evaluateHandle((video) => {
+    /** @type {string[]} */
+    const eventTypes = [];
+    for (const type of ["waiting", "seeking", "ratechange"]) {
+      video.addEventListener(type, () => eventTypes.push(type));
+    }
+    return eventTypes;
+  });
   // The first interval includes the meter's start, and the second has no change.
   for (let index = -1; index <= CHANGE_COUNT; index++) {
     const maxLayer = index > 0 && index % 2 === 1 ? 0 : 4;
@@ -88,6 +96,7 @@ test("steps in the sound at layer changes", async (context) => {
     });
     const figures = `level ${level.toFixed(2)}, final right minus left ${side.toFixed(2)}, largest step ${step.toFixed(4)}`;
     const shown = await page.locator("#played-layer, #delay").allTextContents();
+    shown.push(...(await events.evaluate((eventTypes) => eventTypes.splice(0))));
     if (index >= 0) context.diagnostic(`${shown.join(", ")}: ${figures}`);
   }
   context.diagnostic(`errors: ${JSON.stringify(errors)}`);

@@ -15,9 +15,10 @@ const INITIAL_BURST_S = 1;
 const MIN_BURST_GAIN_S = 0.02;
 /** The playback rate changes once the smoothed buffer is this far from its target. */
 const TOLERANCE_S = 0.06;
-const RATE_CORRECTION = 0.04;
+/** The pitch changes with the rate, by a sixth of a semitone. */
+const RATE_CORRECTION = 0.01;
 /** Above the target by this much, playback seeks instead of catching up. */
-const MAX_EXCESS_S = 1;
+const MAX_EXCESS_S = 0.6;
 /** Below the target by this much, as after a skip, playback stops once instead of stuttering. */
 const MAX_DEFICIT_S = 0.15;
 

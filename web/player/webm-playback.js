@@ -30,6 +30,8 @@ export class WebmPlayback {
     this.#video = video;
     this.#source = source;
     this.#timeShift = timeShift;
+    // Chromium's pitch correction clicks at each change of the playback rate.
+    video.preservesPitch = false;
   }
 
   /**

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use tokio::sync::watch;
+use tollbridge_media::read_ingest_delay_ms;
 use tollbridge_proto::stream::join_layer;
 use tollbridge_proto::{Event, PlayedChunk, SkipReason};
 
@@ -98,6 +99,11 @@ impl PlayoutLog {
             ChunkReport::Skipped { reason, .. } => Some(*reason),
             _ => None,
         }
+    }
+
+    /// Returns the publisher's ingest delay, if the most recently played chunk carries video.
+    pub(crate) fn get_ingest_delay_ms(&self) -> Option<u16> {
+        read_ingest_delay_ms(&join_layer(&self.find_last_played()?.segments, 0))
     }
 
     /// Returns the most recently played chunk.

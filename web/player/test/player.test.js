@@ -36,6 +36,8 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
     assert.ok(await page.locator("#panel").isHidden(), "the details are open by default");
     await clickButton(page, "Details");
     await page.locator("#played-layer", { hasText: /^Layer [1-4] · \d+p$/ }).waitFor();
+    const status = await (await fetch(`${viewer.url}status`)).json();
+    assert.equal(typeof status.ingest_delay_ms, "number");
     await page.locator("#downlink", { hasText: "bit/s" }).waitFor();
     await page.locator("#parents td", { hasText: /^127\.0\.0\.1:\d+$/ }).waitFor();
   });

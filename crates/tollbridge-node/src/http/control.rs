@@ -19,6 +19,7 @@ pub(super) struct StatusBody {
     role: &'static str,
     version: &'static str,
     playout_delay_ms: u64,
+    ingest_delay_ms: Option<u16>,
     skip_reason: Option<SkipReason>,
     limits: LimitSet,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -33,6 +34,7 @@ pub(super) async fn get_status(State(node): State<NodeHandle>) -> Json<StatusBod
         role: get_role_name(node.get_role()),
         version: env!("CARGO_PKG_VERSION"),
         playout_delay_ms: node.get_playout_delay().as_millis(),
+        ingest_delay_ms: node.borrow_playout_log().get_ingest_delay_ms(),
         skip_reason: node.borrow_playout_log().get_skip_reason(),
         limits: limits.into(),
         ingest: node.get_ingest_status(),

@@ -1,0 +1,44 @@
+# The player
+
+Figures are from real processes and headless browsers without an audio device, on 32 cores at a load average of 33 to 70.
+
+## Where the history lives
+
+A rewind of 60 s needs 34 MB at 4.5 Mbit/s. The viewer's playout log could hold it, but every viewer would pay for it, and
+each source would need a seek request. The browser's own media buffer holds it instead, so a source only streams.
+A paused browser cannot evict by itself, because nothing has been played, so the player removes the oldest media, also at a
+`QuotaExceededError`. A reconnection continues the same buffer at a timestamp offset, which keeps the history.
+
+## The buffer
+
+The page showed 3.7 s while the screen was 4.8 s behind the encoder: it left out the ingest. Its buffer was a fixed 0.6 s
+with a tolerance of 0.2 s. A smaller fixed buffer would stall on any device that reads far ahead, so the target starts at
+0.42 s and grows with evidence: lateness, measured by the burst that follows it, and stalls before a chunk is due. A skip
+has no burst and adds no delay. Other minimums were not tried.
+
+| `benches/player/measure-delay.js 60` | Medians, s | Shown, s | Stalls |
+|---|---|---|---|
+| 74285ca | 4.79, 4.83, 4.89 | 3.7 | 0 |
+| The player's buffer alone | 4.62, 4.68, 4.72 | 3.4 to 3.5 | 0 |
+| With the shorter ingest, and its delay in the payload | 3.70, 3.76, 3.79 | 3.7 to 3.8 | 0 |
+| The same at a playout delay of 2 s | 2.71, 2.77, 3.02 | 2.7 to 2.9 | 0 |
+
+Firefox had no stall in 50 s with either buffer. The growth of the buffer is tested only in virtual time.
+
+## Clicks
+
+`benches/player/measure-clicks.js` plays a sine of amplitude 0.5, and changes between mono and stereo layers. The first
+run had one step of 0.06 at a change down, which looked like the change-over's fault. It was not: in the next 40 changes, all four steps
+coincided with a change of the playback rate, at which Chromium enters or leaves its pitch correction.
+
+| Correction of the buffer | Intervals with a rate change | Largest step in those | In the others |
+|---|---|---|---|
+| 4 %, pitch preserved | 4 | 0.50 | 0.0004 |
+| 1 %, resampled | 7 | 0.0004 | at most 0.0005 |
+
+The cost is a sixth of a semitone during a correction, and 20 s instead of 5 s to remove an excess of 0.2 s.
+
+## hls.js
+
+A default URL on a public CDN would send every fallback viewer's address to a third party, so the embedding page names its
+own copy. Chromium's native HLS reports no seekable range for a live playlist, so a named library takes precedence.
