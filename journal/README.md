@@ -39,6 +39,8 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Ingest timing](ingest-timing.md) | How does a feed change its streams, timing and colour without a reconnect? |
 | [Ingest on libav](libav-ingest.md) | Where is the boundary to the decoding process, and what must stay in front of libavformat? Supersedes the ffmpeg processes of "Ingest timing". |
 | [RTMP ingest](rtmp-ingest.md) | Why is the RTMP server written from the specification, and how does Enhanced RTMP reach ffmpeg 5.1? |
+| [The player](player.md) | Where does the rewind history live, how small can the buffer be, and what clicked? |
+| [Whom a fault hit](fault-report.md) | Which drops does the report attribute to a fault? |
 | [Viewer limits](viewer-limits.md) | How is typed text read, which limit and count apply after a restart, and how low may a limit be? |
 | [Reachability](reachability.md) | How does a node outlast moved origins, several addresses, stalled clients and failed writes? |
 | [Monitoring](monitoring.md) | How do the dashboard, the player and the report count what does not work? |
