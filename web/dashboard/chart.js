@@ -29,7 +29,9 @@ export function renderChart(svg, history, { key, formatValue, minStep }) {
     const endS = end_unix_ms === null ? history.end_unix_s : end_unix_ms / 1000;
     if (endS < startS || start_unix_ms / 1000 > history.end_unix_s) return [];
     const x = getX(start_unix_ms / 1000);
-    const size = { width: Math.max(getX(endS) - x, 2), height: Math.max(bottom - top, 0) };
+    // A warning may last a whole match, and would hide the critical incidents at full height.
+    const bandHeight = severity === "critical" ? Math.max(bottom - top, 0) : fontSize / 2;
+    const size = { width: Math.max(getX(endS) - x, 2), height: bandHeight };
     return createElement("rect", { x, y: top, ...size, "data-severity": severity });
   });
   const valueAxis = values.flatMap((value) => {

@@ -21,7 +21,9 @@ export const PHASES = {
 export function renderServers({ origins, publishers }) {
   const heading = createRow("th", ["Name", "State", "Viewers", "Uplink granted"]);
   updateChildren(getElement("origins"), [heading, ...origins.map(createOriginRow)]);
-  const cards = publishers.map(createPublisherCard);
+  const cards = publishers
+    .toSorted((first, second) => first.name.localeCompare(second.name))
+    .map(createPublisherCard);
   updateChildren(getElement("publishers"), cards.length > 0 ? cards : ["None reports."]);
 }
 
@@ -81,7 +83,7 @@ function describeIngest(ingest) {
     "Input loss": `${formatCount(ingest.lost_packet_count)} packets, ${errorCount} decode errors`,
     Output: ingest.is_output_reduced ? `${output}, reduced` : output,
     "Encoder load": formatPercent(ingest.encoder_load),
-    "Repeated pictures": Object.entries({
+    Repeats: Object.entries({
       missing: ingest.missing_picture_count,
       late: ingest.late_picture_count,
       "over the rate": ingest.rate_limited_picture_count,

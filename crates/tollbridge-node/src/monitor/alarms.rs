@@ -26,6 +26,7 @@ pub(crate) enum AlarmKind {
     OriginDown,
     OriginFault,
     PublisherDown,
+    NoInput,
     PublisherFault,
     NoCapacity,
     Skips,
@@ -91,7 +92,11 @@ fn check_publisher(publisher: &Server) -> Option<Alarm> {
     let report = publisher.get_current_report()?;
     let (severity, fault) = match (report.phase, report.health_error.as_deref()) {
         (Phase::Joining | Phase::Waiting | Phase::Draining | Phase::Ended, _) => return None,
-        (Phase::Stalled, _) => (Severity::Warning, "its feed has stopped"),
+        // The level is absent from the first missing chunk on, 3 s before the phase changes.
+        _ if report.ingest.as_ref().is_some_and(|ingest| ingest.audio_level_dbfs.is_none()) => {
+            let message = format!("Publisher {name} has no input");
+            return Some(Alarm::new(Severity::Warning, AlarmKind::NoInput, name, message));
+        }
         (Phase::Live, Some(error)) => (Severity::Critical, error),
         (_, Some(error)) => (Severity::Warning, error),
         (_, None) => {

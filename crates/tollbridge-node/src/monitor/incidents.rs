@@ -105,7 +105,7 @@ fn get_raise_delay(kind: AlarmKind) -> Duration {
     match kind {
         // The lifetime of a report has passed already.
         AlarmKind::OriginDown | AlarmKind::PublisherDown => Duration::from_millis(400),
-        AlarmKind::NoFeed => Duration::from_millis(400),
+        AlarmKind::NoFeed | AlarmKind::NoInput => Duration::from_millis(400),
         _ => Duration::from_millis(1_400),
     }
 }

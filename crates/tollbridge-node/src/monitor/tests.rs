@@ -1,5 +1,6 @@
 //! The monitors of two origins and two publishers, in virtual time.
 
+use tollbridge_media::IngestStatus;
 use tollbridge_proto::MAX_SERVER_REPORTS_BYTES;
 use tollbridge_proto::audience::ViewerCounts;
 use tollbridge_proto::session::PublicKey;
@@ -131,6 +132,18 @@ fn only_a_lasting_lack_of_parents_is_a_capacity_alarm() {
         deployment.servers[1].report.viewer_counts =
             ViewerCounts { native: 40, webrtc: 30, websocket: 20, unserved };
         deployment.assert_alarms_after(seconds, expected);
+    }
+}
+
+#[test]
+fn lost_input_is_an_alarm_before_the_phase_changes() {
+    let mut deployment = Deployment::start();
+    for (audio_level_dbfs, expected) in
+        [(Some(-96.0), &[][..]), (None, &["Publisher main has no input"])]
+    {
+        deployment.servers[2].report.ingest =
+            Some(IngestStatus { audio_level_dbfs, ..IngestStatus::default() });
+        deployment.assert_alarms_after(2, expected);
     }
 }
 
