@@ -33,12 +33,16 @@ Nothing is written to disk: every other server holds the same history. The page 
 `node --test web/dashboard/test/dashboard.test.js` prints the time from each fault to the changed title. Real processes and Chromium on a busy 32-core
 host: three origins of 1 Mbit/s, two publishers, and 20 viewers in trees of depth 4 or more.
 
-| Fault | Delay |
+| Fault | Delay in three runs |
 |---|---|
-| The live publisher is killed | 3.2 s |
-| All viewers stop relaying | 2.5 s |
-| An origin is killed | 3.2 s |
-| The last publisher is killed | 3.5 s |
+| The live publisher is killed | 3.0 to 3.4 s |
+| All viewers stop relaying | 2.5 to 3.0 s |
+| An origin is killed | 3.2 to 3.7 s |
+| The last publisher is killed | 3.2 to 3.5 s |
 | The page's own node is paused | 3.4 s |
+
+A rehearsal with SRT and a standby found a miss: a killed encoder took 6.6 s. The origins never stalled, and the publisher's phase went
+from live to standby, and to stalled only after 5 s. The alarm now starts at the first chunk that its input lacks, and took 3.2 s; the ingest buffer
+became shorter between the two runs too. A stall of the input's byte count would be earlier still, but a file is read in bursts.
 
 The charts exposed an old inaccuracy: after an origin was killed, the audience read 26 for 20 viewers, because its share lasts 3.5 s and its viewers move sooner. It remains.
