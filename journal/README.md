@@ -36,6 +36,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Publisher handover](publisher-handover.md) | Which clock, which end and which publisher win after faults? Revises "Several publishers". |
 | [The publisher's uplink](publisher-uplink.md) | How does a publisher notice a slow uplink, and what does it send then? |
 | [Video layers](video-layers.md) | Which layer structure, rate control and ingest? |
+| [Parallel layers](parallel-layers.md) | One encoder or five, and how small can the ingest buffer be? Revises "Video layers". |
 | [Ingest timing](ingest-timing.md) | How does a feed change its streams, timing and colour without a reconnect? |
 | [Ingest on libav](libav-ingest.md) | Where is the boundary to the decoding process, and what must stay in front of libavformat? Supersedes the ffmpeg processes of "Ingest timing". |
 | [RTMP ingest](rtmp-ingest.md) | Why is the RTMP server written from the specification, and how does Enhanced RTMP reach ffmpeg 5.1? |

@@ -2,7 +2,7 @@
 //!
 //! One decoder may change between the two at any chunk. Both use only Opus's transform codec, with
 //! the same framing, so the overlap of two packets cross-fades them. The first packet of a chunk does
-//! not predict from earlier ones.
+//! not predict from earlier ones. Nor does the last, since its pitch filter would act on the next one.
 
 use opusic_c::{Application, Bitrate, Channels, Encoder, ErrorCode, SampleRate};
 use tollbridge_proto::LAYER_COUNT;
@@ -87,8 +87,9 @@ impl PacketEncoder {
         // The binding takes the bits of signed samples as `u16`.
         let samples: Vec<_> = samples.iter().map(|sample| sample.cast_unsigned()).collect();
         let packet_length = usize::from(AUDIO_PACKET_MS) * SAMPLES_PER_MS * self.channel_count;
+        let last_index = samples.len() / packet_length - 1;
         let encode_packet = |(index, samples)| {
-            self.encoder.set_prediction_disabled(index == 0)?;
+            self.encoder.set_prediction_disabled(index == 0 || index == last_index)?;
             let mut packet = vec![0; self.packet_bytes];
             let length = self.encoder.encode_to_slice(samples, &mut packet)?;
             packet.truncate(length);

@@ -1,0 +1,73 @@
+# Parallel layers, stereo and a measured jitter buffer
+
+## Problem
+
+One libvpx instance encoded the five layers of a picture in series. It kept at most four cores busy, so 1080p fell to 720p
+within seconds on camera footage. Every picture had layers of two sizes, which Chromium's hardware decoder rejects by its
+source, and all layers had one frame rate. The sound was mono, and fixed buffers added 1.3 s.
+
+## Design
+
+Each layer has an encoder of its own. At a keyframe, a layer with the height of the one below takes that layer's decoded
+picture as its reference (`VP8_SET_REFERENCE`), which error-resilient frames permit. A viewer decodes only its highest
+layer. To drop one between keyframes, the muxer replays the lower layer as hidden frames. With a drop in every second
+from 720p50, Chromium and Firefox each decoded all 300 pictures of 8 s through Media Source Extensions, in software.
+
+## Each change by itself
+
+Single runs on 6 s of the generated clip, with VMAF on every eleventh frame, at heights 540, 540, 540, 1080, 1080 and speed 7.
+They rank options, and are not comparable with the result below.
+
+| Change | VMAF of layers 0 to 4 | Penalty | Cores |
+|---|---|---|---|
+| The serial encoder | 58.5 65.8 75.8 90.9 97.4 | 1.67 | 3.3 |
+| **A:** parallel | 55.0 66.2 74.0 85.0 95.1 | 1.96 | 3.2 |
+| A without the shared keyframe | 55.0 63.8 71.4 85.0 94.2 | 2.10 | 3.5 |
+| A at speed 5 | 56.5 67.4 75.2 85.6 95.3 | 1.86 | 5.3 |
+| A at speed 6 (never used) | 50.8 65.0 73.5 84.6 94.5 | 2.12 | 4.0 |
+| A at speed 8 | 53.6 65.8 74.2 84.2 95.3 | 2.01 | 3.1 |
+| A at speed 9 | 46.5 59.2 68.1 81.9 93.4 | 2.64 | 2.5 |
+| A with Lanczos scaling (adopted; a single layer would gain too) | 57.4 68.3 76.0 85.0 95.1 | 1.83 | 3.4 |
+| A with one reference frame (adopted) | 55.0 66.2 73.9 85.5 94.9 | 1.96 | 2.7 |
+| Both | 56.7 68.1 75.8 85.5 94.9 | 1.85 | 2.7 |
+| **B:** both, and keyframes 18 steps finer instead of 10 (rejected) | 56.5 67.2 74.9 85.3 94.9 | 1.89 | 2.6 |
+| B with keyframes of up to 40 % of a second (rejected: larger bursts) | 56.5 67.9 77.0 85.4 95.5 | 1.81 | 2.7 |
+| B with cyclic refresh | 55.9 67.2 73.8 84.4 94.8 | 1.95 | 3.0 |
+| B at speed 4 | 61.7 71.8 77.5 90.9 96.5 | 1.50 | 7.0 |
+| **C:** B with keyframes at speed 4 (adopted below the top layer) | 58.7 68.2 76.4 87.6 95.0 | 1.74 | 4.0 |
+| C at speed 5 (adopted below the top layer) | 62.5 71.7 79.0 90.4 96.1 | 1.48 | 5.0 |
+| C at 540, 720, 720, 720, 1080 (adopted for layer 3) | 58.7 67.7 77.4 89.7 95.2 | 1.69 | 4.5 |
+
+The wrong guess was that prediction between layers is worth one point everywhere. The step from 540 to 1080 rows
+loses six without it.
+
+## Result
+
+`benches/video/measure_quality.py CLIP --heights 1080 --cores 8`, single runs on a host with a load average above 40.
+
+| Clip | Encoder | 300 | 700 | 1400 | 2600 | 4500 kbit/s | Penalty | Cores |
+|---|---|---|---|---|---|---|---|---|
+| Pitch | `e71ec7e` | 53.5 | 61.6 | 71.8 | 88.4 | 96.2 | 1.64 | 3.2 |
+| Pitch | Speed level 0 | 58.7 | 69.1 | 76.1 | 87.7 | 91.2 | 1.50 | 4.1 |
+| Pitch | Speed level 2 | 54.2 | 62.7 | 71.4 | 82.4 | 89.1 | 1.91 | 2.5 |
+| Mosaic | `e71ec7e` | 36.7 | 49.6 | 64.7 | 83.6 | 92.4 | 1.44 | 2.7 |
+| Mosaic | Speed level 0 | 40.7 | 54.5 | 65.6 | 79.3 | 88.0 | 1.47 | 3.6 |
+| Mosaic | Speed level 2 | 38.0 | 50.5 | 62.3 | 77.0 | 86.3 | 1.63 | 2.4 |
+| Bird | `e71ec7e` | 49.4 | 63.3 | 78.3 | 89.9 | 96.9 | 1.90 | 3.1 |
+| Bird | Speed level 0 | 52.8 | 67.3 | 77.6 | 93.6 | 92.9 | 1.93 | 3.7 |
+
+The low layers gain and the top layer loses 4 to 7 points, so the aim of 1.4 is missed. On the bird, whose source has
+720 rows, layer 4 scores below layer 3. Speed 5 and thorough keyframes in the top layer are the next step. The serial
+encoder is in `74285ca`.
+
+## Sound
+
+Two Opus streams share one decoder, so both use only the transform codec, and a chunk's first packet has no prediction. That
+was not enough: with an inverted channel, the mono packet's pitch filter raised a tone of 0.5 to 0.96 at the change.
+The last packet of a chunk therefore has no prediction either.
+
+## Delay
+
+The buffer was 0.8 s and the encoder's lead 0.6 s. The buffer is now one chunk plus the worst lateness of the last minute,
+and the lead is 0.24 s, with late publication in place of the rest. The median to `/live.webm` over RTMP fell from about 4.35 s
+to 3.40 s. The cost is that the first network stall above 0.18 s holds the picture once, where 0.6 s was absorbed before.
