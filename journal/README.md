@@ -60,6 +60,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |
 | [The watchdog and the standby](host-watchdog.md) | How does a swarm record frozen hosts, and run a publisher takeover? |
 | [Test time](test-time.md) | How do the tests use all cores? |
+| [Varying and shared uplinks](varying-uplinks.md) | Why is cellular uplink idle, and how can a relay yield behind a short queue? |
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |
 | [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? |

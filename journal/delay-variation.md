@@ -96,4 +96,9 @@ rose to 59 Mbit/s while its budget fell to 2 kbit/s, which takes an error of ove
 Contradictory reports probably give the posterior two distant modes, and a budget of zero leaves no traffic that resolves them.
 
 `77a28c2` bounds the error at 1.1. One start of 288 was then still slow, with a budget of 500 kbit/s. But in the link test `fiber delayed`, the
-share of estimates within 15 % fell from 0.96 to 0.86, with a low tail at an eighth of the capacity. The bound was taken out, and the fault remains.
+share of estimates within 15 % fell from 0.96 to 0.86, with a low tail at an eighth of the capacity. The bound was taken out.
+
+A unit test with one child reproduces the low budget. Light traffic fits a deep bucket at any rate, so the error stayed near 1 for 20 s, and
+reached 2.2 with random delays. The budget now lets an error above 0.25 fade after 2 s of unmet demand, and the filter is unchanged. All 200 seeds
+of that test admit the whole stream within 6 s. Fading from the first update failed one seed each of three fault tests, which I did not trace.
+The real starts were not repeated.
