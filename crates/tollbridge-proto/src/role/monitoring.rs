@@ -33,16 +33,19 @@ impl<S: Suite> Peer<S> {
     /// Sends `payload`, unreliably, from a publisher to its origins or from an origin to its
     /// publishers. It is dropped at a viewer, and if it exceeds [`MAX_SERVER_REPORTS_BYTES`].
     pub fn send_server_reports(&mut self, now: Instant, payload: &[u8]) {
-        let kind = match self.role {
+        let connections = self.endpoint.get_connections();
+        let receivers: Vec<_> = match &self.role {
             _ if payload.len() > MAX_SERVER_REPORTS_BYTES => return,
-            RoleState::Publisher(_) => PeerKind::Origin,
-            RoleState::Origin(_) => PeerKind::Publisher,
+            RoleState::Publisher(_) => {
+                connections.iter().filter(|other| other.get_kind() == PeerKind::Origin).collect()
+            }
+            RoleState::Origin(origin) => {
+                origin.iter_publishers().filter_map(|id| connections.get(id)).collect()
+            }
             RoleState::Viewer(_) => return,
         };
-        let ids: Vec<_> = (self.endpoint.get_connections().iter())
-            .filter(|connection| connection.get_kind() == kind && connection.is_established())
-            .map(|connection| connection.get_id())
-            .collect();
+        let established = receivers.into_iter().filter(|other| other.is_established());
+        let ids: Vec<_> = established.map(|other| other.get_id()).collect();
         for id in ids {
             self.endpoint.send_message(now, id, &Message::ServerReports(payload));
         }
