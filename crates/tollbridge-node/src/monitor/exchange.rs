@@ -65,8 +65,8 @@ async fn exchange_reports(
     mut origin_names: Vec<(PublicKey, String)>,
     monitor: watch::Sender<Monitor>,
 ) -> Result<(), NodeStopped> {
-    let (key, origins) =
-        node.access_peer(|peer, _| (peer.get_public_key(), peer.get_origins().to_vec())).await?;
+    let key = node.get_public_keys().session_key;
+    let origins = node.access_peer(|peer, _| peer.get_origins().to_vec()).await?;
     origin_names.extend(origins.iter().map(|o| (o.key, o.locator.get_address().to_string())));
     let own_id = if node.get_role() == Role::Origin { ServerId::Origin(key) } else { publisher_id };
     let mut builder = ReportBuilder { started_at: read_clock(), hls_samples: VecDeque::new() };

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use super::{Peer, RoleState};
 use crate::audience::ViewerCounts;
 use crate::connection::PeerKind;
-use crate::session::PublicKey;
 use crate::wire::Message;
 use crate::{Instant, Suite};
 
@@ -62,11 +61,6 @@ impl<S: Suite> Peer<S> {
             RoleState::Origin(origin) => origin.count_viewers(&self.endpoint, now),
             RoleState::Publisher(_) | RoleState::Viewer(_) => ViewerCounts::default(),
         }
-    }
-
-    /// Returns the peer's public session key.
-    pub fn get_public_key(&self) -> PublicKey {
-        self.endpoint.get_local_key()
     }
 }
 
