@@ -2,7 +2,7 @@
 
 use tollbridge_media::IngestStatus;
 use tollbridge_proto::MAX_SERVER_REPORTS_BYTES;
-use tollbridge_proto::audience::ViewerCounts;
+use tollbridge_proto::audience::{AudienceSummary, ViewerCounts};
 use tollbridge_proto::session::PublicKey;
 
 use super::history::{Figures, MAX_INTERVAL_COUNT};
@@ -184,4 +184,31 @@ fn incident_log_keeps_the_newest() {
     (0..=600).for_each(|start_ms| log.add_incident(alarm.clone(), start_ms, TICK));
     let incidents = log.list_incidents();
     assert_eq!((incidents.len(), incidents[0].start_unix_ms), (MAX_ENDED_COUNT, 600));
+}
+
+#[test]
+fn figures_follow_from_the_audience_summary() {
+    let audience = AudienceSummary {
+        layer_counts: [200, 1_800, 0, 8_000, 10_000, 20_000],
+        recent_skip_count: 10_000,
+        viewer_budget_kbps: 200_000_000,
+        viewer_granted_kbps: 136_000_000,
+        origin_budget_kbps: 9_500_000,
+        origin_granted_kbps: 4_000_000,
+        viewer_media_kbps: 117_000_000,
+        origin_media_kbps: 3_000_000,
+        origin_sent_kbps: 3_200_000,
+        origin_count: 10,
+        ..AudienceSummary::default()
+    };
+    let expected = Figures {
+        viewer_count: 40_000,
+        no_picture_count: 200,
+        skip_ratio: 0.005,
+        origin_kbps: 3_200_000,
+        offload_ratio: 0.975,
+        spare_kbps: 69_500_000,
+    };
+    let status = Status { audience, ..Status::default() };
+    assert_eq!(Overview::new(0, &status, Vec::new(), Vec::new()).figures, Some(expected));
 }
