@@ -58,7 +58,9 @@ fn forwarded_request_can_read_but_not_control_a_node() {
 fn each_role_serves_its_page_and_only_its_own_routes() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let (viewer, origin) = (stream.start_viewer(""), stream.start_origin(0, ""));
-    assert!(viewer.get_text("/").1.contains("<video"));
+    let page = viewer.get_text("/").1;
+    assert!(page.contains("<tollbridge-player") && page.contains("viewer-page.js"));
+    assert!(viewer.get_text("/template.js").1.contains("<video"));
     assert!(origin.get_text("/").1.contains("dashboard.js"));
     let script = origin.send_request("GET", "/dashboard.js", &[], "");
     assert_eq!(script.headers()["content-type"], "text/javascript; charset=utf-8");
