@@ -48,10 +48,14 @@ pub struct NodeHandle(Arc<Shared>);
 
 /// The stream's public keys, and the node's own.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct PublicKeys {
+pub struct PublicKeys {
+    /// Verifies chunk signatures.
     pub verifying_key: VerifyingKey,
+    /// The publishers' session key.
     pub feed_key: PublicKey,
+    /// Verifies viewer tokens, if the stream requires them.
     pub token_key: Option<VerifyingKey>,
+    /// This node's session key.
     pub session_key: PublicKey,
 }
 
@@ -106,7 +110,8 @@ impl NodeHandle {
         self.0.role
     }
 
-    pub(crate) fn get_public_keys(&self) -> PublicKeys {
+    /// Returns the keys that the node was created with.
+    pub fn get_public_keys(&self) -> PublicKeys {
         self.0.public_keys
     }
 

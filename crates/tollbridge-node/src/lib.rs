@@ -24,6 +24,7 @@ pub mod limits;
 mod monitor;
 mod node;
 mod playout;
+#[cfg(feature = "public")]
 mod public;
 pub mod publisher;
 pub mod quantity;
@@ -32,14 +33,16 @@ mod revocations;
 mod service;
 mod socket;
 mod token_verifier;
+#[cfg(feature = "public")]
 mod transport;
 mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};
-pub use handle::{HlsStatus, NodeHandle, NodeStopped};
+pub use handle::{HlsStatus, NodeHandle, NodeStopped, PublicKeys};
 pub use monitor::ServerNames;
 pub use node::{Node, READ_INTERVAL};
 pub use playout::{ChunkReader, ChunkReport};
+#[cfg(feature = "public")]
 pub use public::{ListenerUrl, ProxyNetwork, PublicClient, PublicConfig, PublicListener, TlsFiles};
 pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};

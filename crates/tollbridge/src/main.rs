@@ -5,6 +5,7 @@ mod config;
 mod logging;
 mod node_options;
 mod output;
+#[cfg(feature = "public")]
 mod public_options;
 mod state_directory;
 mod stream_files;

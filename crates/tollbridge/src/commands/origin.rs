@@ -12,6 +12,7 @@ use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::{Bitrate, Mechanisms, PeerConfig, Role, ViewerLimits};
 
 use crate::node_options::{NodeOptions, run_node};
+#[cfg(feature = "public")]
 use crate::public_options::{PublicOptions, start_public_listener};
 use crate::state_directory::{format_key_prefix, get_state_directory};
 use crate::stream_files::derive_session_key;
@@ -34,6 +35,7 @@ pub struct Arguments {
     #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE")]
     #[arg(value_parser = parse_rate_setting)]
     max_upload: Option<Bitrate>,
+    #[cfg(feature = "public")]
     #[command(flatten)]
     public: PublicOptions,
 }
@@ -46,6 +48,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let origin = descriptor.origins.iter().find(|origin| origin.key == key).with_context(|| {
         format!("{}: does not match any origin's key in the descriptor", arguments.key.display())
     })?;
+    #[cfg(feature = "public")]
     let public_config = arguments.public.build_config()?;
     let resolver = OriginResolver::start(&descriptor);
     let config = PeerConfig {
@@ -64,6 +67,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let [stream_id, origin_id] = [descriptor.verifying_key.0, key.0].map(format_key_prefix);
     let end_path = get_state_directory().join(format!("end-{stream_id}-{origin_id}.toml"));
     node.set_end_store(EndStore::open(end_path));
+    #[cfg(feature = "public")]
     if let Some(config) = public_config {
         start_public_listener(&mut node, config)?;
     }
