@@ -67,6 +67,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Benchmarks of the second core](second-core-benchmarks.md) | What did release `d4570e1` measure? |
 | [Scale](scale.md) | What happens with the full audience? |
 | [Browser transports](browser-transports.md) | How does a page learn the origins' DTLS fingerprint? |
+| [HLS](hls.md) | Where is H.264 encoded, and what does it cost the overlay? |
 | [One device per token](single-use-tokens.md) | How do origins without a database admit one viewer per ticket? |
 | [The full-size run](full-size-run.md) | What happens with the full audience on real processes? |
 | [Side by side with mesh-pull](side-by-side-mesh-pull.md) | How does a tuned pull scheduler compare on the same links? |

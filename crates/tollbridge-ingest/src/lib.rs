@@ -4,6 +4,8 @@
 //! It is a process of its own so that viewers do not load those libraries, and so that a decoder's
 //! crash costs the publisher neither its life nor its connection to the encoder.
 //! [`tollbridge_media::ingest_protocol`] defines its input and output.
+//!
+//! An origin runs the same executable for each job of [`tollbridge_media::transcode_protocol`].
 
 mod decode;
 mod demux;
@@ -12,6 +14,7 @@ mod output;
 mod router;
 mod test_pattern;
 mod timeline;
+mod transcode;
 
 use std::io::{self, BufReader};
 use std::path::Path;
@@ -22,11 +25,15 @@ use std::{env, iter, panic, thread};
 use tollbridge_media::ingest_protocol::{
     Input, Job, PROGRAM_NAME, Request, VERSION_ARGUMENT, read_message,
 };
+use tollbridge_media::transcode_protocol::TRANSCODE_ARGUMENT;
 
 use output::Output;
 
 /// The body of the ingest executable: runs the job on standard input, if there is one.
 pub fn run_process() -> ExitCode {
+    if env::args_os().skip(1).eq([TRANSCODE_ARGUMENT]) {
+        return transcode::run_process();
+    }
     if !env::args_os().skip(1).eq([VERSION_ARGUMENT]) {
         let version = env!("CARGO_PKG_VERSION");
         eprintln!("{PROGRAM_NAME} {version} is only run by `tollbridge publish` of that version");

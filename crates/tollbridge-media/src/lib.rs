@@ -11,6 +11,7 @@ mod ingest_status;
 mod layer_switch;
 mod muxer;
 pub mod payload;
+pub mod transcode_protocol;
 mod vp9;
 mod webm;
 

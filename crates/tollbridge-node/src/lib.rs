@@ -19,6 +19,8 @@ mod batcher;
 mod clock;
 pub mod files;
 mod handle;
+#[cfg(feature = "public")]
+mod hls;
 mod http;
 pub mod limits;
 mod monitor;

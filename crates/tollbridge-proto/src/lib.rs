@@ -39,7 +39,7 @@ pub use feed::{
     SourceState,
 };
 pub use manifest::{ManifestOrigin, StreamManifest};
-pub use role::{MAX_SERVER_REPORTS_BYTES, Peer};
+pub use role::{Egress, MAX_SERVER_REPORTS_BYTES, Peer};
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};
 pub use transport::Locator;

@@ -100,6 +100,7 @@ fn build_router<S: DatagramSocket>(
 ) -> Router {
     Router::new()
         .merge(manifest::build_router(node.get_handle(), &config.listener_urls))
+        .merge(crate::hls::build_router(node.get_handle()))
         .merge(config.routes)
         .layer(middleware::from_fn_with_state(admission, guard::guard_request))
 }

@@ -74,6 +74,13 @@ impl UplinkAllocator {
         self.children.get_session_count()
     }
 
+    pub fn count_base_children(&self) -> u32 {
+        self.children
+            .iter_child_counts()
+            .find(|(stripe, _)| *stripe == 0)
+            .map_or(0, |(_, count)| count)
+    }
+
     pub fn iter_children(&self, stripe: usize) -> impl Iterator<Item = &Child> {
         self.children.iter_children(stripe)
     }

@@ -1,5 +1,6 @@
 //! The peer state machine: three roles, which own their components and wire them together.
 
+mod egress;
 mod load;
 mod monitoring;
 mod origin;
@@ -12,6 +13,7 @@ mod viewer;
 
 use std::sync::Arc;
 
+pub use self::egress::Egress;
 pub use self::monitoring::MAX_SERVER_REPORTS_BYTES;
 use self::monitoring::ServerReportQueue;
 use self::origin::Origin;

@@ -44,6 +44,10 @@ impl OriginFeed {
         self.selector.get_latest_end(now)
     }
 
+    pub fn has_ended(&self, now: Instant) -> bool {
+        self.selector.has_ended(now)
+    }
+
     pub fn restore_end(&mut self, now: Instant, end: EndReport) {
         self.selector.restore_end(now, end);
     }

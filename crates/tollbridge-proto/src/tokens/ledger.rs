@@ -94,6 +94,11 @@ impl TokenLedger {
         }
     }
 
+    /// Returns an error if `token` is revoked.
+    pub fn check_revocation(&self, token: TokenId) -> Result<(), Refusal> {
+        if self.revoked.contains(&token) { Err(Refusal::Revoked) } else { Ok(()) }
+    }
+
     /// Returns the revoked tokens. The list only grows, at its end.
     pub fn list_revocations(&self) -> &[TokenId] {
         &self.revocation_log

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::process::{Child, ChildStdout, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -23,6 +23,8 @@ pub struct Stream {
 /// A running node, which is killed when this value is dropped.
 pub struct NodeProcess {
     child: Child,
+    /// The output after the first line.
+    pub stdout: BufReader<ChildStdout>,
     /// `IP:PORT` of the HTTP interface.
     pub http_address: String,
 }
@@ -81,9 +83,10 @@ impl NodeProcess {
     pub fn start(mut command: Command) -> Self {
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut url = String::new();
-        BufReader::new(child.stdout.take().unwrap()).read_line(&mut url).unwrap();
+        let mut stdout = BufReader::new(child.stdout.take().unwrap());
+        stdout.read_line(&mut url).unwrap();
         let http_address = url.trim().trim_start_matches("http://").trim_end_matches('/').into();
-        let node = Self { child, http_address };
+        let node = Self { child, stdout, http_address };
         assert!(url.starts_with("http://"), "{command:?} printed {url:?}");
         node
     }
@@ -104,11 +107,7 @@ impl NodeProcess {
         headers: &[(&str, &str)],
         body: &str,
     ) -> ureq::http::Response<ureq::Body> {
-        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-        let agent = config.timeout_global(Some(TIMEOUT * 3)).build().new_agent();
-        let request = ureq::http::Request::builder().method(method).uri(self.get_url(path));
-        let request = headers.iter().fold(request, |request, (k, v)| request.header(*k, *v));
-        agent.run(request.body(body).unwrap()).unwrap()
+        send_request(method, &self.get_url(path), headers, body)
     }
 
     /// Returns the status code and the body of a GET request.
@@ -141,6 +140,20 @@ impl Drop for NodeProcess {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// Like [`NodeProcess::send_request`], for any `url`.
+pub fn send_request(
+    method: &str,
+    url: &str,
+    headers: &[(&str, &str)],
+    body: &str,
+) -> ureq::http::Response<ureq::Body> {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let agent = config.timeout_global(Some(TIMEOUT * 3)).build().new_agent();
+    let request = ureq::http::Request::builder().method(method).uri(url);
+    let request = headers.iter().fold(request, |request, (k, v)| request.header(*k, *v));
+    agent.run(request.body(body).unwrap()).unwrap()
 }
 
 /// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].

@@ -5,6 +5,8 @@ mod broadcast;
 mod faults;
 mod files;
 mod harness;
+#[cfg(all(feature = "encoder", feature = "public"))]
+mod hls;
 mod http;
 #[cfg(feature = "encoder")]
 mod ingest;

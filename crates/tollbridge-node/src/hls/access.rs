@@ -1,0 +1,79 @@
+//! Admits HLS players by their tokens.
+//!
+//! The multivariant playlist gives each player a claim in the query of its media playlists. Each
+//! request for one of those repeats the claim, so an origin keeps no session and any other can take over.
+
+use axum::http::StatusCode;
+use serde::Deserialize;
+use tollbridge_proto::StandardSuite;
+use tollbridge_proto::session::ViewerToken;
+use tollbridge_proto::tokens::{Claim, DeviceId, Refusal, TokenLedger};
+
+use super::routes::Rejection;
+use crate::{NodeHandle, generate_random_bytes, read_unix_time};
+
+/// The query of a playlist's URL. A stream without tokens ignores it.
+#[derive(Deserialize)]
+pub(super) struct AccessQuery {
+    token: Option<String>,
+    claim: Option<String>,
+}
+
+impl AccessQuery {
+    /// Returns the query for the media playlists of a player, or `None` on an open stream. It
+    /// displaces no device, since link previews and probes also load the multivariant playlist.
+    pub async fn create_player_query(
+        &self,
+        node: &NodeHandle,
+    ) -> Result<Option<String>, Rejection> {
+        let Some(token) = self.verify_token(node)? else { return Ok(None) };
+        let id = token.get_id::<StandardSuite>();
+        access_ledger(node, move |ledger| ledger.check_revocation(id)).await?;
+        let random = generate_random_bytes().map_err(Rejection::from_unavailable)?;
+        let device = DeviceId(std::array::from_fn(|index| random[index]));
+        let new_claim = Claim { time_ms: read_unix_time().as_millis(), device };
+        let Claim { time_ms, device } = self.claim.as_deref().map_or(Ok(new_claim), parse_claim)?;
+        Ok(Some(format!("?token={token}&claim={time_ms}-{}", hex::encode(device.0))))
+    }
+
+    /// Claims the token, and returns the device that holds it, or `None` on an open stream.
+    pub async fn admit_player(&self, node: &NodeHandle) -> Result<Option<DeviceId>, Rejection> {
+        let Some(token) = self.verify_token(node)? else { return Ok(None) };
+        let claim = parse_claim(self.claim.as_deref().unwrap_or_default())?;
+        let id = token.get_id::<StandardSuite>();
+        access_ledger(node, move |ledger| ledger.claim_token(read_unix_time(), id, claim)).await?;
+        Ok(Some(claim.device))
+    }
+
+    fn verify_token(&self, node: &NodeHandle) -> Result<Option<ViewerToken>, Rejection> {
+        let Some(verifier) = node.get_token_verifier() else { return Ok(None) };
+        let reject = |cause: &str| Rejection::new(StatusCode::UNAUTHORIZED, cause);
+        let text = self.token.as_ref().ok_or_else(|| reject("the stream requires ?token=TOKEN"))?;
+        let token = verifier.parse_token(text).map_err(|cause| reject(&cause))?;
+        match read_unix_time() < token.get_expiry() {
+            true => Ok(Some(token)),
+            false => Err(reject("the viewer token has expired")),
+        }
+    }
+}
+
+async fn access_ledger(
+    node: &NodeHandle,
+    access: impl FnOnce(&mut TokenLedger) -> Result<(), Refusal> + Send + 'static,
+) -> Result<(), Rejection> {
+    let result = node.access_peer(|peer, _| peer.get_token_ledger_mut().map_or(Ok(()), access));
+    result.await.map_err(Rejection::from_unavailable)?.map_err(|refusal| match refusal {
+        Refusal::Displaced => Rejection::new(StatusCode::CONFLICT, refusal),
+        Refusal::Revoked => Rejection::new(StatusCode::FORBIDDEN, refusal),
+    })
+}
+
+fn parse_claim(text: &str) -> Result<Claim, Rejection> {
+    let claim = text.split_once('-').and_then(|(time_ms, device)| {
+        let device = DeviceId(hex::FromHex::from_hex(device).ok()?);
+        Some(Claim { time_ms: time_ms.parse().ok()?, device })
+    });
+    claim.ok_or_else(|| {
+        Rejection::new(StatusCode::BAD_REQUEST, "claim: expected the value in /hls/live.m3u8")
+    })
+}

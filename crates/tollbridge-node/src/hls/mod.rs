@@ -1,0 +1,73 @@
+//! The stream as H.264 and AAC over HLS, at an origin. `docs/hls.md` specifies it.
+
+mod access;
+mod audience;
+mod collector;
+mod pacer;
+mod playlist;
+mod routes;
+#[cfg(test)]
+mod tests;
+mod transcoder;
+mod window;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use axum::Router;
+use axum::routing::get;
+use tollbridge_media::transcode_protocol::VideoFormat;
+
+use crate::NodeHandle;
+
+/// One variant stream.
+struct Rendition {
+    name: &'static str,
+    /// The layers that it is made from.
+    layer_count: usize,
+    format: VideoFormat,
+}
+
+const RENDITIONS: [Rendition; 2] = [
+    Rendition {
+        name: "720p",
+        layer_count: 5,
+        format: VideoFormat { width: 1280, height: 720, max_kbps: 3_500 },
+    },
+    Rendition {
+        name: "360p",
+        layer_count: 3,
+        format: VideoFormat { width: 640, height: 360, max_kbps: 700 },
+    },
+];
+
+/// What the collector and the request handlers share.
+struct Hls {
+    node: NodeHandle,
+    transcoder: transcoder::Transcoder,
+    state: Mutex<HlsState>,
+}
+
+#[derive(Default)]
+struct HlsState {
+    window: window::SegmentWindow,
+    pacer: pacer::Pacer,
+    audience: audience::Audience,
+}
+
+impl Hls {
+    fn lock_state(&self) -> MutexGuard<'_, HlsState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Returns the routes under `/hls/`, and starts to collect chunks in the current runtime.
+pub(crate) fn build_router(node: NodeHandle) -> Router {
+    let transcoder = transcoder::Transcoder::new();
+    let hls = Arc::new(Hls { node, transcoder, state: Mutex::default() });
+    tokio::spawn(collector::collect_chunks(hls.clone()));
+    Router::new()
+        .route("/hls/live.m3u8", get(routes::get_multivariant_playlist))
+        .route("/hls/{rendition}/index.m3u8", get(routes::get_media_playlist))
+        .route("/hls/{rendition}/{name}", get(routes::get_segment))
+        .with_state(hls)
+}

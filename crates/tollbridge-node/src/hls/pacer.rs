@@ -1,0 +1,80 @@
+//! Holds all HLS responses together to the rate that the overlay leaves.
+
+use tollbridge_proto::{Bitrate, Duration, Egress, Instant};
+
+/// A segment is refused if it would wait longer than it plays.
+pub(super) const MAX_SEGMENT_DELAY: Duration = Duration::from_secs(2);
+/// Below this allowance no rendition plays, and one segment would occupy the queue for long.
+const MIN_ALLOWANCE: Bitrate = Bitrate::from_kbps(1_000);
+/// An origin measures its uplink only as far as there is demand. It does so up to this allowance
+/// before the first request, which would otherwise be refused.
+const STANDBY_ALLOWANCE: Bitrate = Bitrate::from_kbps(20_000);
+/// The time constant of the measured rate.
+const SMOOTHING_TIME: Duration = Duration::from_secs(4);
+
+/// Admits responses and times their parts, each by the time at which its bytes are paid for.
+#[derive(Default)]
+pub(super) struct Pacer {
+    allowance: Bitrate,
+    admitted_until: Instant,
+    sent_until: Instant,
+    refused_at: Option<Instant>,
+    sent_byte_count: u64,
+    /// The time and `sent_byte_count` at the last measurement.
+    measurement: (Instant, u64),
+    rate: Bitrate,
+}
+
+impl Pacer {
+    pub fn set_allowance(&mut self, allowance: Bitrate) {
+        self.allowance = allowance;
+    }
+
+    pub fn get_sent_byte_count(&self) -> u64 {
+        self.sent_byte_count
+    }
+
+    /// Returns whether a response of `byte_count` can start within `max_delay`, and reserves its time.
+    pub fn admit_response(&mut self, now: Instant, byte_count: usize, max_delay: Duration) -> bool {
+        let starts_at = self.admitted_until.max(self.sent_until).max(now);
+        let is_admitted = self.allowance >= MIN_ALLOWANCE && starts_at - now <= max_delay;
+        match is_admitted {
+            true => self.admitted_until = starts_at + self.get_transfer_time(byte_count),
+            false => self.refused_at = Some(now),
+        }
+        is_admitted
+    }
+
+    /// Returns the delay before the next `byte_count` bytes of an admitted response, or `None` if the
+    /// overlay has taken the uplink back and the response must end.
+    pub fn schedule_part(&mut self, now: Instant, byte_count: usize) -> Option<Duration> {
+        (self.allowance >= MIN_ALLOWANCE).then(|| {
+            let send_at = self.sent_until.max(now);
+            self.sent_until = send_at + self.get_transfer_time(byte_count);
+            self.sent_byte_count += byte_count as u64;
+            send_at - now
+        })
+    }
+
+    pub fn measure_egress(&mut self, now: Instant) -> Egress {
+        let (measured_at, byte_count) =
+            std::mem::replace(&mut self.measurement, (now, self.sent_byte_count));
+        let retained_bytes = self.rate.get_transfer_bytes(SMOOTHING_TIME - (now - measured_at));
+        let new_bytes = add_packet_headers(self.sent_byte_count - byte_count);
+        self.rate = Bitrate::from_transfer(retained_bytes + new_bytes, SMOOTHING_TIME);
+        let has_refused = self.refused_at.is_some_and(|time| now - time < SMOOTHING_TIME);
+        Egress {
+            rate: self.rate.min(self.allowance),
+            is_in_demand: has_refused || self.allowance < (self.rate * 2).max(STANDBY_ALLOWANCE),
+        }
+    }
+
+    fn get_transfer_time(&self, byte_count: usize) -> Duration {
+        self.allowance.get_transfer_time(add_packet_headers(byte_count as u64))
+    }
+}
+
+/// IPv6 and TCP with timestamps add 72 bytes to each 1,428.
+fn add_packet_headers(byte_count: u64) -> u64 {
+    byte_count + byte_count / 20
+}

@@ -1,0 +1,155 @@
+//! The request handlers, with their cache headers.
+
+use std::io;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::{Body, Bytes};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use tollbridge_media::is_video_payload;
+use tollbridge_proto::Duration;
+
+use super::access::AccessQuery;
+use super::pacer::MAX_SEGMENT_DELAY;
+use super::playlist::{format_media_playlist, format_multivariant_playlist};
+use super::{Hls, RENDITIONS};
+use crate::public::PublicClient;
+use crate::read_clock;
+
+const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
+/// For a playlist that belongs to one token.
+const PRIVATE_CACHING: &str = "private, no-store";
+/// A player starts this many segments before the end of a live playlist.
+const START_SEGMENT_COUNT: usize = 3;
+/// The unit in which a segment is paced.
+const PART_BYTES: usize = 16 << 10;
+/// A part may leave this early, which covers the resolution of the timer.
+const MAX_BURST: Duration = Duration::from_millis(2);
+
+/// An error response, which no cache stores.
+pub(super) struct Rejection(StatusCode, String);
+
+impl Rejection {
+    pub fn new(status: StatusCode, cause: impl ToString) -> Self {
+        Self(status, cause.to_string())
+    }
+
+    pub fn from_unavailable(cause: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, cause)
+    }
+}
+
+impl IntoResponse for Rejection {
+    fn into_response(self) -> Response {
+        let retry_header = self.0.is_server_error().then_some([(header::RETRY_AFTER, "2")]);
+        (self.0, retry_header, self.1 + "\n").into_response()
+    }
+}
+
+pub(super) async fn get_multivariant_playlist(
+    State(hls): State<Arc<Hls>>,
+    Query(query): Query<AccessQuery>,
+) -> Result<Response, Rejection> {
+    let player_query = query.create_player_query(&hls.node).await?;
+    check_availability(&hls)?;
+    let caching = if player_query.is_some() { PRIVATE_CACHING } else { "public, max-age=60" };
+    let text = format_multivariant_playlist(&player_query.unwrap_or_default());
+    Ok(build_response(PLAYLIST_TYPE, caching, text))
+}
+
+pub(super) async fn get_media_playlist(
+    State(hls): State<Arc<Hls>>,
+    Path(rendition): Path<String>,
+    Query(query): Query<AccessQuery>,
+    Extension(client): Extension<PublicClient>,
+    headers: HeaderMap,
+) -> Result<Response, Rejection> {
+    let rendition = find_rendition(&rendition)?;
+    let device = query.admit_player(&hls.node).await?;
+    check_availability(&hls)?;
+    let (segments, is_ended) = {
+        let window = &hls.lock_state().window;
+        (window.list_segments(), window.is_ended())
+    };
+    let text = format_media_playlist(&segments, is_ended);
+    // A playlist does not wait behind segments, but its bytes delay later ones.
+    admit_response(&hls, text.len(), MAX_SEGMENT_DELAY * 5)?;
+    hls.lock_state().pacer.schedule_part(read_clock(), text.len());
+
+    let viewer = device.map(|device| device.0).ok_or((client.ip, headers.get(header::USER_AGENT)));
+    if hls.lock_state().audience.record_request(read_clock(), viewer, rendition) {
+        for segment in hls.lock_state().window.iter_newest_segments(START_SEGMENT_COUNT + 1) {
+            drop(hls.transcoder.start_job(segment, rendition, true));
+        }
+    }
+    let caching = if device.is_some() { PRIVATE_CACHING } else { "public, max-age=1" };
+    Ok(build_response(PLAYLIST_TYPE, caching, text))
+}
+
+pub(super) async fn get_segment(
+    State(hls): State<Arc<Hls>>,
+    Path((rendition, name)): Path<(String, String)>,
+) -> Result<Response, Rejection> {
+    let rendition = find_rendition(&rendition)?;
+    let segment = hls.lock_state().window.find_segment(&name).ok_or_else(|| {
+        Rejection::new(StatusCode::NOT_FOUND, "the segment is a gap, or is not in the playlist")
+    })?;
+    let bytes = (hls.transcoder.start_job(segment, rendition, false).await.ok().flatten())
+        .ok_or_else(|| {
+            Rejection::from_unavailable("encoding failed; the origin's log has the cause")
+        })?;
+    admit_response(&hls, bytes.len(), MAX_SEGMENT_DELAY)?;
+    let body = ([(header::CONTENT_LENGTH, bytes.len())], pace_body(hls, bytes));
+    Ok(build_response("video/mp2t", "public, max-age=600, immutable", body))
+}
+
+fn find_rendition(name: &str) -> Result<usize, Rejection> {
+    (RENDITIONS.iter().position(|rendition| rendition.name == name)).ok_or_else(|| {
+        Rejection::new(StatusCode::NOT_FOUND, "/hls/live.m3u8 lists no such rendition")
+    })
+}
+
+fn check_availability(hls: &Hls) -> Result<(), Rejection> {
+    let segments = hls.lock_state().window.list_segments();
+    let min_count = if hls.lock_state().window.is_ended() { 1 } else { START_SEGMENT_COUNT };
+    match segments.iter().rev().find_map(|segment| segment.input.first()) {
+        _ if segments.len() < min_count => {
+            Err(Rejection::from_unavailable("the broadcast has not started yet"))
+        }
+        Some(keyframe) if !is_video_payload(keyframe[0].get_payload()) => {
+            Err(Rejection::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "the stream carries no video"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn admit_response(hls: &Hls, byte_count: usize, max_delay: Duration) -> Result<(), Rejection> {
+    match hls.lock_state().pacer.admit_response(read_clock(), byte_count, max_delay) {
+        true => Ok(()),
+        false => Err(Rejection::from_unavailable("the origin has no uplink to spare for HLS")),
+    }
+}
+
+fn pace_body(hls: Arc<Hls>, bytes: Bytes) -> Body {
+    Body::from_stream(stream::iter((0..bytes.len()).step_by(PART_BYTES)).then(move |offset| {
+        let part = bytes.slice(offset..bytes.len().min(offset + PART_BYTES));
+        let delay = hls.lock_state().pacer.schedule_part(read_clock(), part.len());
+        async move {
+            let delay = delay.ok_or_else(|| io::Error::other("the overlay needs the uplink"))?;
+            if delay > MAX_BURST {
+                tokio::time::sleep(std::time::Duration::from_micros(
+                    (delay - MAX_BURST).as_micros(),
+                ))
+                .await;
+            }
+            Ok::<_, io::Error>(part)
+        }
+    }))
+}
+
+fn build_response(content_type: &str, caching: &str, body: impl IntoResponse) -> Response {
+    ([(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, caching)], body).into_response()
+}

@@ -1,0 +1,150 @@
+//! Groups an origin's verified chunks into media segments, and keeps the recent ones.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use sha2::{Digest, Sha256};
+use tokio::sync::OnceCell;
+use tollbridge_proto::Duration;
+use tollbridge_proto::stream::{Epoch, Segment, get_chunk_time};
+
+use super::RENDITIONS;
+
+/// Media segment `n` starts at chunk `n` times this.
+pub(super) const SEGMENT_CHUNK_COUNT: u32 = 10;
+/// The segments in a playlist: 90 s.
+pub(super) const LISTED_SEGMENT_COUNT: usize = 45;
+/// Further segments stay available to players whose playlist is out of date.
+const RETAINED_SEGMENT_COUNT: usize = 2 * LISTED_SEGMENT_COUNT + 2;
+/// Bounds the chunks that wait for the next keyframe.
+const MAX_RUN_CHUNK_COUNT: usize = 64;
+
+/// The segments of a chunk's complete layers, in stripe order. A lost chunk has none.
+pub(super) type Chunk = Vec<Arc<Segment>>;
+
+/// One entry of the media playlists.
+pub(super) struct MediaSegment {
+    pub chunks: Range<u32>,
+    /// The publication time of the first chunk.
+    pub unix_time: Duration,
+    pub discontinuity_sequence: u64,
+    /// The file name. Its digest is the same at every origin, and unknown without the stream.
+    pub name: String,
+    /// Consecutive chunks from a keyframe, which include `chunks`. A gap has none.
+    pub input: Vec<Chunk>,
+    /// The MPEG-TS of each rendition.
+    pub outputs: [OnceCell<Bytes>; RENDITIONS.len()],
+}
+
+#[derive(Default)]
+pub(super) struct SegmentWindow {
+    segments: VecDeque<Arc<MediaSegment>>,
+    /// The latest consecutive chunks, from a keyframe.
+    run: Vec<Chunk>,
+    next_chunk: Option<u32>,
+    /// The epoch at the end of the last segment that is no gap.
+    epoch: Option<Epoch>,
+    discontinuity_sequence: u64,
+    /// The Unix time of chunk 0.
+    unix_offset: Duration,
+    is_ended: bool,
+}
+
+impl SegmentWindow {
+    pub fn get_next_chunk(&self) -> Option<u32> {
+        self.next_chunk
+    }
+
+    pub fn is_ended(&self) -> bool {
+        self.is_ended
+    }
+
+    pub fn set_unix_offset(&mut self, unix_offset: Duration) {
+        self.unix_offset = unix_offset;
+    }
+
+    /// Adds the chunk `number`, and returns the segment that it completes. A jump of the numbers, or
+    /// a chunk after the end, starts a new playlist.
+    pub fn push_chunk(&mut self, number: u32, chunk: Chunk) -> Option<Arc<MediaSegment>> {
+        if self.next_chunk != Some(number) || (self.is_ended && !chunk.is_empty()) {
+            *self = Self { unix_offset: self.unix_offset, ..Self::default() };
+        }
+        self.next_chunk = number.checked_add(1);
+        let is_last = chunk.first().is_some_and(|base| base.get_header().is_last);
+        // A chunk that only marks the end has no payload.
+        let is_decodable = (chunk.first().filter(|base| !base.get_payload().is_empty()))
+            .is_some_and(|base| !self.run.is_empty() || base.get_header().is_keyframe());
+        self.run.extend(is_decodable.then_some(chunk));
+        // A segment waits for the next one's first chunk, which its last audio frame overlaps.
+        let segment = (number.checked_sub(SEGMENT_CHUNK_COUNT))
+            .filter(|start| start.is_multiple_of(SEGMENT_CHUNK_COUNT))
+            .and_then(|start| self.append_segment(start..number));
+        if is_last {
+            self.end_playlist();
+        }
+        if !is_decodable || self.run.len() > MAX_RUN_CHUNK_COUNT {
+            self.run.clear();
+        }
+        segment
+    }
+
+    /// Ends the playlist after the last pushed chunk.
+    pub fn end_playlist(&mut self) {
+        if let Some(last) = self.run.last().map(|chunk| chunk[0].get_chunk())
+            && self.segments.back().is_none_or(|segment| segment.chunks.end <= last)
+        {
+            self.append_segment(last - last % SEGMENT_CHUNK_COUNT..last + 1);
+        }
+        self.is_ended = true;
+    }
+
+    /// Returns the playlist's entries. A live one omits the newest segment, which is being encoded.
+    pub fn list_segments(&self) -> Vec<Arc<MediaSegment>> {
+        let end = self.segments.len().saturating_sub(usize::from(!self.is_ended));
+        self.segments.range(end.saturating_sub(LISTED_SEGMENT_COUNT)..end).cloned().collect()
+    }
+
+    /// Returns those of the last `count` segments that are no gaps.
+    pub fn iter_newest_segments(&self, count: usize) -> impl Iterator<Item = Arc<MediaSegment>> {
+        let newest = self.segments.range(self.segments.len().saturating_sub(count)..);
+        newest.filter(|segment| !segment.input.is_empty()).cloned()
+    }
+
+    pub fn find_segment(&self, name: &str) -> Option<Arc<MediaSegment>> {
+        let mut segments = self.segments.iter().rev();
+        segments.find(|segment| segment.name == name && !segment.input.is_empty()).cloned()
+    }
+
+    fn append_segment(&mut self, chunks: Range<u32>) -> Option<Arc<MediaSegment>> {
+        let earlier_keyframe = (self.run.iter().map(|chunk| chunk[0].get_header()))
+            .rposition(|header| header.is_keyframe() && header.chunk < chunks.start);
+        self.run.drain(..earlier_keyframe.unwrap_or(0));
+        let is_complete =
+            self.run.first().is_some_and(|chunk| chunk[0].get_chunk() <= chunks.start);
+        if self.is_ended || (!is_complete && self.segments.is_empty()) {
+            return None;
+        }
+        let input = if is_complete { self.run.clone() } else { Vec::new() };
+        let (mut digest, previous_epoch) = (Sha256::new(), self.epoch);
+        for chunk in input.iter().filter(|chunk| chunks.contains(&chunk[0].get_chunk())) {
+            // Block 0 has the publisher's signature.
+            digest.update(chunk[0].get_block(0));
+            self.epoch = Some(chunk[0].get_header().epoch);
+        }
+        self.discontinuity_sequence +=
+            u64::from(previous_epoch.is_some() && previous_epoch != self.epoch);
+        let suffix = if is_complete { hex::encode(&digest.finalize()[..16]) } else { "gap".into() };
+        self.segments.push_back(Arc::new(MediaSegment {
+            unix_time: self.unix_offset + get_chunk_time(chunks.start),
+            discontinuity_sequence: self.discontinuity_sequence,
+            name: format!("{}-{suffix}.ts", chunks.start / SEGMENT_CHUNK_COUNT),
+            chunks,
+            input,
+            outputs: Default::default(),
+        }));
+        self.segments.drain(..self.segments.len().saturating_sub(RETAINED_SEGMENT_COUNT));
+        self.segments.back().cloned()
+    }
+}

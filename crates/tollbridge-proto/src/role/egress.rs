@@ -1,0 +1,91 @@
+//! What an origin's driver needs to serve the stream outside the overlay, as over HLS.
+
+use std::sync::Arc;
+
+use super::{Peer, RoleState};
+use crate::link::LinkLoad;
+use crate::parameters::get_layers_wire_rate;
+use crate::stream::{ChunkHeader, Layout, Segment};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
+
+const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(20);
+
+/// The traffic that an origin sends outside the overlay.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Egress {
+    /// The recent send rate.
+    pub rate: Bitrate,
+    /// Whether its clients need more than the allowance.
+    pub is_in_demand: bool,
+}
+
+impl Egress {
+    /// Takes the rate from the user's limit. The measured uplink shows it as cross traffic.
+    pub(super) fn adjust_load(self, load: LinkLoad) -> LinkLoad {
+        LinkLoad {
+            is_in_demand: load.is_in_demand || self.is_in_demand,
+            max_upload: load.max_upload.map(|limit| limit - self.rate),
+            ..load
+        }
+    }
+}
+
+impl<S: Suite> Peer<S> {
+    /// Returns the header of the newest verified chunk.
+    pub fn get_newest_header(&self) -> Option<ChunkHeader> {
+        self.stream.get_store().get_newest_header().copied()
+    }
+
+    /// At an origin, returns whether the broadcast has ended.
+    pub fn has_feed_ended(&self, now: Instant) -> bool {
+        matches!(&self.role, RoleState::Origin(origin) if origin.has_feed_ended(now))
+    }
+
+    /// Returns the verified segments of the complete layers of `chunk`, in stripe order.
+    pub fn list_complete_segments(&self, chunk: u32) -> Vec<Arc<Segment>> {
+        let store = self.stream.get_store();
+        let Some(base) = store.get_segment(chunk, 0) else { return Vec::new() };
+        let layout = base.get_header().layout;
+        let layer_count = layout.count_complete_layers(store.get_playable_mask(chunk));
+        let stripes = 0..layout.get_cumulative_stripe_count(layer_count);
+        stripes.filter_map(|stripe| store.get_segment(chunk, stripe).cloned()).collect()
+    }
+
+    /// At an origin, records `egress`, and returns the rate that it may have from now on.
+    pub fn update_egress(&mut self, egress: Egress) -> Bitrate {
+        let RoleState::Origin(origin) = &mut self.role else { return Bitrate::ZERO };
+        let previous = std::mem::replace(&mut origin.egress, egress);
+        let budget = self.endpoint.get_uplink_budget().admission_limit;
+        // The overlay measures little more than it sends, so a half-used budget is a lower bound.
+        let is_lower_bound = origin.get_granted() * 2 < budget
+            && self.endpoint.get_link().get_uplink_queue_delay() < MAX_IDLE_QUEUE_DELAY;
+        let capacity = match self.endpoint.get_max_upload() {
+            Some(limit) if is_lower_bound => limit,
+            limit => (budget + previous.rate).min(limit.unwrap_or(Bitrate::MAX)),
+        };
+        compute_allowance(capacity, &self.stream.get_layout(), origin.count_base_children())
+    }
+}
+
+/// Returns half of what the base children and one copy of every stripe leave of `capacity`. New base
+/// bids find room in the other half, and each grant lowers the allowance.
+fn compute_allowance(capacity: Bitrate, layout: &Layout, base_child_count: u32) -> Bitrate {
+    let base_rate = get_layers_wire_rate(layout, 1).scale_by(base_child_count.into());
+    (capacity - base_rate - get_layers_wire_rate(layout, LAYER_COUNT)) / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allowance_ends_before_the_base_children_fill_the_uplink() {
+        let (capacity, layout) = (Bitrate::from_kbps(100_000), Layout::default());
+        assert!(compute_allowance(capacity, &layout, 0) > Bitrate::from_kbps(45_000));
+        for child_count in 0..400 {
+            let allowance = compute_allowance(capacity, &layout, child_count);
+            let needed = get_layers_wire_rate(&layout, 1).scale_by(f64::from(child_count + 10));
+            assert!(allowance == Bitrate::ZERO || needed + allowance <= capacity, "{child_count}");
+        }
+    }
+}
