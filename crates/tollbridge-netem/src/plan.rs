@@ -40,6 +40,8 @@ pub enum SeedPurpose {
     Timestamps,
     /// A link's trace and its offset.
     Trace,
+    /// The identifiers of a peer's WebRTC connections.
+    Connections,
 }
 
 /// Returns a seed that depends on `seed`, `purpose` and `index`.
@@ -57,6 +59,8 @@ pub struct LinkProfile {
     pub nat_kind: NatKind,
     /// Whether the peer relays.
     pub relay: bool,
+    /// Whether the peer runs in a browser.
+    pub is_browser: bool,
     /// The direction from the peer.
     pub uplink: LinkSettings,
     /// The direction to the peer.
@@ -104,6 +108,7 @@ impl LinkProfile {
             class_index: Some(class_index),
             nat_kind: [NatKind::Open, NatKind::Cone, NatKind::Symmetric][nat_index],
             relay: class.relay,
+            is_browser: rng.f64() < class.client.browser,
             uplink,
             downlink: LinkSettings { nominal_rate, ..uplink },
         }
@@ -124,7 +129,8 @@ impl LinkProfile {
             ..LinkSettings::default()
         };
         let downlink = LinkSettings { nominal_rate: UNLIMITED_RATE, ..uplink };
-        Self { class_index: None, nat_kind: NatKind::Open, relay: true, uplink, downlink }
+        let nat_kind = NatKind::Open;
+        Self { class_index: None, nat_kind, relay: true, is_browser: false, uplink, downlink }
     }
 }
 

@@ -12,12 +12,14 @@ use tollbridge_proto::stream::{
     ALL_SWITCH_POINTS, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource,
     get_chunk_time, sign_chunk,
 };
+use tollbridge_proto::transport::TransportId;
 use tollbridge_proto::{
-    Duration, Instant, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits,
+    Duration, Instant, Locator, Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits,
 };
 
 use crate::cpu::OriginCpu;
 use crate::engine::RuntimeSetup;
+use crate::webrtc::{EndpointKind, TIMESTAMP_NOISE};
 use crate::{Options, ReadTiming, SimulatedSuite, SimulationError};
 
 /// What a process gets at its start.
@@ -26,6 +28,8 @@ pub struct PeerSetup {
     pub seed: [u8; 32],
     pub clock_seed: u64,
     pub runtime: RuntimeSetup,
+    /// The kind and the seed of the WebRTC transport, which only a run with browsers needs.
+    pub webrtc: Option<(EndpointKind, u64)>,
 }
 
 pub struct Broadcast {
@@ -33,6 +37,8 @@ pub struct Broadcast {
     mechanisms: Mechanisms,
     origin_cpu: Option<OriginCpu>,
     read_timing: ReadTiming,
+    /// `None` in a run without browsers.
+    origin_endpoint: Option<EndpointKind>,
     descriptor: StreamDescriptor,
     signing_key: SigningKey,
     source: SyntheticSource<SimulatedSuite>,
@@ -84,6 +90,8 @@ impl Broadcast {
                 worker_count: scenario.origins.handshake_workers,
             }),
             read_timing: options.read_timing,
+            origin_endpoint: (scenario.find_browser_class())
+                .map(|_| EndpointKind::Origin { cpu_factor: scenario.origins.cpu_factor }),
             descriptor,
             signing_key,
             source: SyntheticSource::new(seed, keyframe_interval, scenario.keyframe_factor)
@@ -104,6 +112,25 @@ impl Broadcast {
         };
         let mut setup = self.build_setup(role, key_number, action.state.peer);
         setup.config.limits.relay = profile.relay;
+        let derive_peer_seed = |purpose| derive_seed(self.seed, purpose, action.state.peer.into());
+        setup.webrtc = self.origin_endpoint.map(|origin_kind| {
+            let kind = match role {
+                Role::Viewer if profile.is_browser => EndpointKind::Browser,
+                Role::Viewer => EndpointKind::NativeViewer,
+                _ => origin_kind,
+            };
+            (kind, derive_peer_seed(SeedPurpose::Connections))
+        });
+        if profile.is_browser {
+            for Contact { locator, .. } in &mut setup.config.descriptor.origins {
+                *locator = Locator::new(TransportId::WEBRTC, locator.get_address());
+            }
+            let timestamp_noise = self.read_timing.timestamp_noise.max(TIMESTAMP_NOISE);
+            setup.runtime = RuntimeSetup::LateReader {
+                timing: ReadTiming { timestamp_noise, ..ReadTiming::default() },
+                seed: derive_peer_seed(SeedPurpose::Timestamps),
+            };
+        }
         setup
     }
 
@@ -199,6 +226,7 @@ impl Broadcast {
                 }
                 _ => RuntimeSetup::Immediate,
             },
+            webrtc: None,
         }
     }
 }

@@ -28,6 +28,7 @@ mod peer;
 pub mod search;
 mod simulation;
 mod suite;
+mod webrtc;
 
 pub use cpu::CpuCosts;
 pub use engine::ReadTiming;

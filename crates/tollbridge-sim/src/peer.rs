@@ -1,12 +1,11 @@
 //! The interface between the engine and a peer implementation.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
-    Bitrate, Event, Instant, PacketBuffer, Peer, PeerConfig, SigningState, SourceState, Status,
-    Transmit, ViewerLimits,
+    Bitrate, Event, Instant, Locator, PacketBuffer, Peer, PeerConfig, SigningState, SourceState,
+    Status, Transmit, ViewerLimits,
 };
 
 use crate::SimulatedSuite;
@@ -16,7 +15,7 @@ use crate::SimulatedSuite;
 #[expect(missing_docs, reason = "`Peer` documents each method")]
 pub trait SimulatedPeer: Send + 'static {
     fn new(config: PeerConfig, seed: [u8; 32], now: Instant) -> Self;
-    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]);
+    fn handle_datagram(&mut self, now: Instant, source: Locator, datagram: &mut [u8]);
     fn handle_timeout(&mut self, now: Instant);
     fn poll_transmit(&mut self, now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit>;
     fn poll_event(&mut self) -> Option<Event>;
@@ -45,7 +44,7 @@ impl SimulatedPeer for Peer<SimulatedSuite> {
         Self::new(config, seed, now)
     }
 
-    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
+    fn handle_datagram(&mut self, now: Instant, source: Locator, datagram: &mut [u8]) {
         self.handle_datagram(now, source, datagram);
     }
 

@@ -1,5 +1,6 @@
 //! Runs a scenario on the engine, and lets a test look and intervene between steps.
 
+use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::num::NonZero;
 
@@ -65,6 +66,9 @@ pub enum SimulationError {
     /// An event found no peer to act on.
     #[error(transparent)]
     Selection(#[from] EmptySelectionError),
+    /// A class has browsers, and the peer type is not Tollbridge's own.
+    #[error("the class `{0}` has browsers, which run only Tollbridge's own peer")]
+    Browsers(String),
     /// The operating system refused a thread.
     #[error("cannot start threads: {0}")]
     Threads(#[from] rayon_core::ThreadPoolBuildError),
@@ -112,6 +116,11 @@ impl<P: SimulatedPeer> Simulation<P> {
     /// Prepares a run in which the publisher, the origins and the viewers are of type `P`.
     pub fn with_peer_type(scenario: &Scenario, options: Options) -> Result<Self, SimulationError> {
         scenario.validate_values()?;
+        if let Some(class) = scenario.find_browser_class()
+            && TypeId::of::<P>() != TypeId::of::<Peer<SimulatedSuite>>()
+        {
+            return Err(SimulationError::Browsers(class.name.clone()));
+        }
         let run = scenario.build_run_info(Runner::Simulator, 1);
         let driver = Driver::new(scenario, Host::SINGLE);
         let sent_bytes_snapshots = (driver.list_rankings())

@@ -8,7 +8,7 @@ use tollbridge_netem::scenario::Operation;
 use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Scenario, convert_seconds};
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
-    Duration, Event, Instant, PacketBuffer, PeerConfig, Role, Status, Transmit,
+    Duration, Event, Instant, Locator, PacketBuffer, PeerConfig, Role, Status, Transmit,
 };
 use tollbridge_sim::{Options, SimulatedPeer, Simulation};
 
@@ -43,7 +43,7 @@ impl SimulatedPeer for EchoPeer {
         }
     }
 
-    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
+    fn handle_datagram(&mut self, now: Instant, source: Locator, datagram: &mut [u8]) {
         assert!(now >= self.last_input, "time ran backward");
         self.last_input = now;
         self.received_count += 1;
@@ -51,7 +51,7 @@ impl SimulatedPeer for EchoPeer {
         self.rng = Rng::with_seed(self.rng.u64(..) ^ micros ^ now.as_micros());
         let sent_at = Instant::from_micros(micros);
         if datagram[0] == REQUEST {
-            self.pending.push((source, REPLY, sent_at));
+            self.pending.push((source.get_address(), REPLY, sent_at));
         } else {
             self.min_round_trip = self.min_round_trip.min(now - sent_at);
         }

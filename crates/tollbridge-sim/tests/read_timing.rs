@@ -1,12 +1,11 @@
 //! What a viewer sees of its datagrams' arrival times under each [`ReadTiming`].
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{
-    Duration, Event, Instant, PacketBuffer, PeerConfig, Role, Status, Transmit,
+    Duration, Event, Instant, Locator, PacketBuffer, PeerConfig, Role, Status, Transmit,
 };
 use tollbridge_sim::{Options, ReadTiming, SimulatedPeer, Simulation};
 
@@ -28,7 +27,7 @@ impl SimulatedPeer for RecordingPeer {
         Self { next_send, has_datagram: false, timestamps: Vec::new(), read_times: Vec::new() }
     }
 
-    fn handle_datagram(&mut self, now: Instant, _source: SocketAddr, _datagram: &mut [u8]) {
+    fn handle_datagram(&mut self, now: Instant, _source: Locator, _datagram: &mut [u8]) {
         assert!(self.timestamps.last().max(self.read_times.last()) <= Some(&now));
         self.timestamps.push(now);
     }

@@ -6,7 +6,6 @@ mod scheduler;
 mod upload;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -16,7 +15,7 @@ use tollbridge_proto::stream::{
     Block, Layout, MAX_STRIPE_COUNT, Playout, Segment, SegmentStore, get_chunk_at, get_chunk_time,
 };
 use tollbridge_proto::{
-    Bitrate, Duration, Event, Instant, LAYER_COUNT, PacketBuffer, PeerConfig, Phase, Role,
+    Bitrate, Duration, Event, Instant, LAYER_COUNT, Locator, PacketBuffer, PeerConfig, Phase, Role,
     SkipReason, Status, StreamClock, Transmit,
 };
 use tollbridge_sim::{SimulatedPeer, SimulatedSuite};
@@ -100,7 +99,7 @@ impl SimulatedPeer for MeshPeer {
         }
     }
 
-    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
+    fn handle_datagram(&mut self, now: Instant, source: Locator, datagram: &mut [u8]) {
         let datagram_bytes = datagram.len();
         let result = self.transport.sessions.handle_datagram(now, source, datagram);
         self.process_session_events(now);

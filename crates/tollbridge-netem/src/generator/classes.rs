@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use super::random::{Random, round_decimals};
-use crate::scenario::{LinkClass, NatShares};
+use crate::scenario::{ClientShares, LinkClass, NatShares};
 
 /// The first classes of an audience are one per access technology.
 pub const TECHNOLOGY_COUNT: usize = 4;
@@ -142,6 +142,7 @@ impl Technology {
             ),
             nat: NatShares { open, cone: round_decimals(1.0 - open - symmetric, 2), symmetric },
             relay: true,
+            client: ClientShares::default(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
+use super::client::{ClientShares, deserialize_client};
 use super::validation::{
     FACTOR_BOUNDS, KeyError, MAX_KBPS, MAX_SECONDS, check_between, check_condition, check_unit_sum,
 };
@@ -55,6 +56,9 @@ pub struct LinkClass {
     /// Whether the viewers relay.
     #[serde(default = "get_true")]
     pub relay: bool,
+    /// The programs that the viewers run. Only the simulator runs browsers.
+    #[serde(default, deserialize_with = "deserialize_client", skip_serializing_if = "is_default")]
+    pub client: ClientShares,
 }
 
 /// The shares of the NAT types in a class.
@@ -156,6 +160,7 @@ impl LinkClass {
         if let Some(factor) = self.change_factor {
             factor.check_bounds("change_factor", FACTOR_BOUNDS.0, FACTOR_BOUNDS.1)?;
         }
+        self.client.validate_values()?;
         let NatShares { open, cone, symmetric } = self.nat;
         check_between("nat.open", open, 0.0, 1.0)?;
         check_between("nat.cone", cone, 0.0, 1.0)?;

@@ -1,6 +1,7 @@
 //! The scenario file: an audience, its access links and what happens to them.
 
 mod class;
+mod client;
 mod delay_episode;
 mod event;
 mod run_info;
@@ -20,6 +21,7 @@ use tollbridge_proto::{Instant, LAYER_COUNT};
 use crate::chunk_sizes::ChunkSizes;
 
 pub use class::{LinkClass, NatShares, Range};
+pub use client::ClientShares;
 pub use delay_episode::{DelayEpisode, EpisodeScope};
 pub use event::{
     Amount, Direction, Event, EventKind, MISBEHAVIOUR_MODES, Operation, Select, Selector,
@@ -183,6 +185,19 @@ impl Scenario {
     /// Returns the TOML that [`parse_text`](Self::parse_text) reads as this scenario.
     pub fn format_text(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
+    }
+
+    /// Makes `share` of each class browsers. Every viewer keeps its link.
+    pub fn set_browser_share(&mut self, share: f64) -> Result<(), KeyError> {
+        let client = ClientShares::with_browser_share(share);
+        client.validate_values()?;
+        self.classes.iter_mut().for_each(|class| class.client = client);
+        Ok(())
+    }
+
+    /// Returns the first class that has browsers.
+    pub fn find_browser_class(&self) -> Option<&LinkClass> {
+        self.classes.iter().find(|class| class.client.browser > 0.0)
     }
 
     /// Changes the audience to `viewer_count`, with event counts and origin uplinks in proportion.

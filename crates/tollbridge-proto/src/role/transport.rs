@@ -20,6 +20,17 @@ impl<S: Suite> Peer<S> {
         self.endpoint.set_buffered_bytes(destination, buffered_bytes);
     }
 
+    /// Ends the sessions whose locator satisfies `predicate`, because their connection has closed.
+    pub fn remove_sessions(&mut self, now: Instant, predicate: impl Fn(Locator) -> bool) {
+        let ids: Vec<_> = self.endpoint.get_connections().iter().map(|own| own.get_id()).collect();
+        for id in ids {
+            if self.endpoint.get_contact(id).is_some_and(|contact| predicate(contact.locator)) {
+                self.endpoint.remove_connection(id);
+            }
+        }
+        self.process_connection_events(now);
+    }
+
     /// Sends `payload` to the transport of a viewer that this one has dialled, or has had a signal
     /// from. It may be lost.
     pub fn send_signal(

@@ -21,6 +21,8 @@ pub struct CpuCosts {
     pub send_datagram_us: f64,
     /// Building, sealing and queueing one datagram.
     pub seal_us: f64,
+    /// Added on the event loop for each datagram over WebRTC: DTLS, SCTP and its acknowledgements.
+    pub data_channel_us: f64,
     /// The public-key operations of one handshake, on a worker.
     pub key_exchange_us: f64,
     /// The rest of a handshake, on the event loop.
@@ -47,6 +49,7 @@ impl Default for CpuCosts {
             send_call_us: 6.0,
             send_datagram_us: 1.9,
             seal_us: 1.0,
+            data_channel_us: 0.0,
             key_exchange_us: 295.0,
             handshake_us: 40.0,
             message_us: 0.7,

@@ -11,7 +11,8 @@ use tollbridge_proto::inbox::{
 };
 use tollbridge_proto::link::Link;
 use tollbridge_proto::session::MAX_INITIATION_AGE;
-use tollbridge_proto::{Duration, Instant, PacketBuffer, Peer, Transmit};
+use tollbridge_proto::transport::TransportId;
+use tollbridge_proto::{Duration, Instant, Locator, PacketBuffer, Peer, Transmit};
 
 use super::OriginCpu;
 use super::costs::{CpuCosts, OriginSize};
@@ -88,10 +89,10 @@ impl EventLoop {
     }
 
     /// Queues a datagram in the socket, or drops it if the socket is full.
-    pub fn push_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) {
+    pub fn push_datagram(&mut self, now: Instant, source: Locator, datagram: &[u8]) {
         let arrival = self.clock.convert_to_local(now);
-        let input = QueuedInput { arrival, source: source.into(), datagram: datagram.to_vec() };
-        let is_queued = self.socket.push_datagram(input, self.cpu.get_weight(source));
+        let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
+        let is_queued = self.socket.push_datagram(input, self.cpu.get_weight(source.get_address()));
         self.load.datagram_count += 1;
         self.load.socket_drop_count += u64::from(!is_queued);
     }
@@ -124,9 +125,7 @@ impl EventLoop {
                 Stage::Send { end } if self.get_elapsed() < end => {
                     let transmit = peer.poll_transmit(self.advance_peer_time(now), buffer);
                     match &transmit {
-                        Some(transmit) => {
-                            self.charge_transmit(now, transmit.destination.get_address())
-                        }
+                        Some(transmit) => self.charge_transmit(now, transmit.destination),
                         None => self.stage = Stage::Wake,
                     }
                     if transmit.is_some() || (self.socket.is_empty() && self.inbox.is_empty()) {
@@ -233,7 +232,10 @@ impl EventLoop {
     }
 
     fn handle_datagram(&mut self, now: Instant, peer: &mut Origin, mut input: QueuedInput) {
-        let cost_us = self.cpu.costs.compute_datagram_cost(&input.datagram, self.size);
+        let mut cost_us = self.cpu.costs.compute_datagram_cost(&input.datagram, self.size);
+        if input.source.get_transport() == TransportId::WEBRTC {
+            cost_us += self.cpu.costs.data_channel_us;
+        }
         self.charge_work(now, cost_us * self.cpu.get_weight(input.source.get_address()));
         let wait = self.clock.convert_to_local(now) - input.arrival;
         self.load.max_wait_ms = self.load.max_wait_ms.max(wait.as_millis());
@@ -265,13 +267,16 @@ impl EventLoop {
         self.charge_work(now, self.cpu.costs.tick_per_entry_us * entry_count);
     }
 
-    fn charge_transmit(&mut self, now: Instant, destination: SocketAddr) {
-        let CpuCosts { send_call_us, send_datagram_us, seal_us, .. } = self.cpu.costs;
+    fn charge_transmit(&mut self, now: Instant, locator: Locator) {
+        let CpuCosts { send_call_us, send_datagram_us, seal_us, data_channel_us, .. } =
+            self.cpu.costs;
+        let destination = locator.get_address();
+        let is_data_channel = locator.get_transport() == TransportId::WEBRTC;
         let is_new_call = self.destination.replace(destination) != Some(destination);
         let cost_us = send_datagram_us + send_call_us * f64::from(is_new_call);
         let weight = self.cpu.get_weight(destination);
         let sender_count = f64::from(self.cpu.worker_count.min(MAX_SEND_THREAD_COUNT));
         self.senders.charge_work(now, cost_us * weight / sender_count);
-        self.charge_work(now, seal_us * weight);
+        self.charge_work(now, (seal_us + data_channel_us * f64::from(is_data_channel)) * weight);
     }
 }

@@ -1,10 +1,9 @@
 //! A viewer that reads its socket late, and does not know exactly when a datagram arrived.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 
 use fastrand::Rng;
-use tollbridge_proto::{Duration, Instant, PacketBuffer, Transmit};
+use tollbridge_proto::{Duration, Instant, Locator, PacketBuffer, Transmit};
 
 use super::Clock;
 use crate::SimulatedPeer;
@@ -26,7 +25,7 @@ pub struct LateReader {
     clock: Clock,
     rng: Rng,
     /// Each datagram, with its timestamp. The timestamps do not decrease.
-    socket: VecDeque<(Instant, SocketAddr, Vec<u8>)>,
+    socket: VecDeque<(Instant, Locator, Vec<u8>)>,
     /// The latest time passed to the peer.
     peer_time: Instant,
     peer_timeout: Instant,
@@ -49,7 +48,7 @@ impl LateReader {
         }
     }
 
-    pub fn push_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &[u8]) {
+    pub fn push_datagram(&mut self, now: Instant, source: Locator, datagram: &[u8]) {
         let noise = Duration::from_micros(self.rng.u64(..=self.timing.timestamp_noise.as_micros()));
         let timestamp = (now + noise).max(self.socket.back().map_or(now, |(time, ..)| *time));
         self.socket.push_back((timestamp, source, datagram.to_vec()));

@@ -1,13 +1,12 @@
 //! One peer from its start to its exit: its clock, its timer, its socket buffer and its records.
 
-use std::net::SocketAddr;
-
 use smallvec::SmallVec;
 use tollbridge_netem::records::{
     LayerDigest, PeerRole, PlayerRecorder, RunRecords, StatusSampler, TimelineRow, TrafficRow,
 };
 use tollbridge_netem::{Fault, PlaintextHook};
 use tollbridge_proto::stream::join_layer;
+use tollbridge_proto::transport::TransportId;
 use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, PacketBuffer, Status, Transmit};
 
 use super::clock::Clock;
@@ -15,6 +14,7 @@ use super::packet::Packet;
 use super::runtime::{Runtime, downcast_peer};
 use crate::SimulatedPeer;
 use crate::broadcast::{PeerSetup, compute_digest};
+use crate::webrtc::{Arrival, WebRtcTransport};
 
 /// The socket buffer of a paused process holds this many bytes of IP packets.
 const SOCKET_BUFFER_BYTES: usize = 256 * 1024;
@@ -34,6 +34,7 @@ pub struct Process<P> {
     /// `Some` while the process is paused.
     pub socket_buffer: Option<SocketBuffer>,
     runtime: Runtime,
+    webrtc: Option<Box<WebRtcTransport>>,
     /// `None` for the publisher, which is in no record.
     observer: Option<Box<Observer>>,
     hook: Option<PlaintextHook>,
@@ -86,6 +87,8 @@ impl<P: SimulatedPeer> Process<P> {
             expired_deadline_count: 0,
             socket_buffer: None,
             runtime: Runtime::new(now, setup.runtime, clock, &mut peer),
+            webrtc: (setup.webrtc.zip(downcast_peer(&mut peer)))
+                .map(|((kind, seed), peer)| Box::new(WebRtcTransport::new(kind, seed, peer))),
             observer: observer.map(Box::new),
             hook: None,
             peer,
@@ -95,26 +98,34 @@ impl<P: SimulatedPeer> Process<P> {
     /// Passes `packet` to the peer, or to a socket buffer.
     #[inline]
     pub fn receive_packet(&mut self, now: Instant, packet: &mut Packet) {
-        let source = SocketAddr::V4(packet.header.source);
-        match (&mut self.runtime, &mut self.socket_buffer) {
-            (Runtime::Immediate, None) => {
-                let local_time = self.clock.convert_to_local(now);
-                self.peer.handle_datagram(local_time, source, packet.get_bytes());
+        // An event loop's own socket buffer also serves during a pause, for plain UDP.
+        let has_own_buffer = matches!(self.runtime, Runtime::EventLoop(_)) && self.webrtc.is_none();
+        if let Some(buffer) = self.socket_buffer.as_mut().filter(|_| !has_own_buffer) {
+            return buffer.push_packet(packet);
+        }
+        let (address, bytes) = (packet.header.source, packet.get_bytes());
+        let arrival = self.webrtc.as_mut().map(|webrtc| webrtc.handle_packet(now, address, bytes));
+        let (source, start) = match arrival {
+            None | Some(Arrival::Udp) => (address.into(), 0),
+            Some(Arrival::Message { source, byte_count }) => (source, bytes.len() - byte_count),
+            Some(Arrival::Nothing) => return,
+        };
+        let datagram = &mut bytes[start..];
+        match &mut self.runtime {
+            Runtime::Immediate => {
+                self.peer.handle_datagram(self.clock.convert_to_local(now), source, datagram);
             }
-            (Runtime::LateReader(reader), None) => {
-                reader.push_datagram(now, source, packet.get_bytes());
-            }
-            // Its own socket buffer also serves during a pause.
-            (Runtime::EventLoop(event_loop), _) => {
-                event_loop.push_datagram(now, source, packet.get_bytes());
-            }
-            (_, Some(buffer)) => buffer.push_packet(packet),
+            Runtime::LateReader(reader) => reader.push_datagram(now, source, datagram),
+            Runtime::EventLoop(event_loop) => event_loop.push_datagram(now, source, datagram),
         }
     }
 
     /// Runs the peer's timers, unless its runtime decides when to.
     #[inline]
     pub fn handle_timeout(&mut self, now: Instant) {
+        if let Some(webrtc) = &mut self.webrtc {
+            webrtc.handle_timeout(now);
+        }
         if let Runtime::Immediate = self.runtime {
             self.peer.handle_timeout(self.clock.convert_to_local(now));
         }
@@ -126,9 +137,40 @@ impl<P: SimulatedPeer> Process<P> {
         self.peer.set_fixed_budget(fault.and_then(Fault::get_false_budget));
     }
 
-    /// Appends the next datagram to `buffer`.
+    /// Writes the next packet to `buffer`, which is empty.
     #[inline]
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let transmit = match self.webrtc {
+            Some(_) => self.poll_transports(now, buffer),
+            None => self.poll_peer(now, buffer),
+        };
+        transmit.inspect(|transmit| self.sent_bytes += transmit.wire_bytes as u64)
+    }
+
+    fn poll_transports(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let mut is_peer_idle = false;
+        loop {
+            let (webrtc, runtime, clock) = (self.webrtc.as_mut()?, &mut self.runtime, self.clock);
+            let peer = downcast_peer(&mut self.peer)?;
+            is_peer_idle &=
+                !webrtc.update_peer(now, peer, || runtime.advance_peer_time(now, clock));
+            let transmit = webrtc.poll_transmit(buffer);
+            if transmit.is_some() || is_peer_idle {
+                return transmit;
+            }
+            match self.poll_peer(now, buffer) {
+                Some(transmit) if transmit.destination.get_transport() == TransportId::WEBRTC => {
+                    self.webrtc.as_mut()?.send_datagram(now, transmit, buffer.clone());
+                    buffer.clear();
+                }
+                Some(transmit) => return Some(transmit),
+                None => is_peer_idle = true,
+            }
+        }
+    }
+
+    #[inline]
+    fn poll_peer(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let Some(mut hook) = self.hook.take() else { return self.poll_runtime(now, buffer) };
         let transmit = self.poll_runtime(now, &mut hook.wrap_buffer(buffer));
         self.hook = Some(hook);
@@ -137,23 +179,18 @@ impl<P: SimulatedPeer> Process<P> {
 
     #[inline]
     fn poll_runtime(&mut self, now: Instant, buffer: &mut impl PacketBuffer) -> Option<Transmit> {
-        let transmit = match &mut self.runtime {
+        match &mut self.runtime {
             Runtime::Immediate => self.peer.poll_transmit(self.clock.convert_to_local(now), buffer),
             Runtime::EventLoop(event_loop) => {
                 event_loop.poll_transmit(now, downcast_peer(&mut self.peer)?, buffer)
             }
             Runtime::LateReader(reader) => reader.poll_transmit(now, &mut self.peer, buffer),
-        };
-        transmit.inspect(|transmit| self.sent_bytes += transmit.wire_bytes as u64)
+        }
     }
 
     /// Returns the local time for a call of the peer at `now` that its runtime does not make.
     pub fn advance_peer_time(&mut self, now: Instant) -> Instant {
-        match &mut self.runtime {
-            Runtime::Immediate => self.clock.convert_to_local(now),
-            Runtime::EventLoop(event_loop) => event_loop.advance_peer_time(now),
-            Runtime::LateReader(reader) => reader.advance_peer_time(now),
-        }
+        self.runtime.advance_peer_time(now, self.clock)
     }
 
     /// Records the player's events and arms the timer, after the peer has handled input.
@@ -171,6 +208,9 @@ impl<P: SimulatedPeer> Process<P> {
                 reader.arm_timer(timeout, urgent_timeout.max(now))
             }
         };
+        if let Some(webrtc) = &self.webrtc {
+            self.timeout = self.timeout.min(webrtc.poll_timeout().max(now));
+        }
         self.expired_deadline_count =
             if self.timeout == now { self.expired_deadline_count + 1 } else { 0 };
         assert!(

@@ -42,6 +42,15 @@ impl Runtime {
             (RuntimeSetup::Immediate | RuntimeSetup::EventLoop(_), _) => Self::Immediate,
         }
     }
+
+    /// Returns the local time for a call of the peer at `now` that this runtime does not make.
+    pub fn advance_peer_time(&mut self, now: Instant, clock: Clock) -> Instant {
+        match self {
+            Self::Immediate => clock.convert_to_local(now),
+            Self::EventLoop(event_loop) => event_loop.advance_peer_time(now),
+            Self::LateReader(reader) => reader.advance_peer_time(now),
+        }
+    }
 }
 
 /// Returns `peer` if it runs Tollbridge's protocol.

@@ -11,8 +11,8 @@ use tollbridge_proto::link::Stamp;
 use tollbridge_proto::stream::{Segment, get_chunk_time};
 use tollbridge_proto::wire::Message;
 use tollbridge_proto::{
-    Bitrate, Duration, Event, Instant, PacketBuffer, Peer, PeerConfig, SigningState, SkipReason,
-    SourceState, Status, Transmit, ViewerLimits,
+    Bitrate, Duration, Event, Instant, Locator, PacketBuffer, Peer, PeerConfig, SigningState,
+    SkipReason, SourceState, Status, Transmit, ViewerLimits,
 };
 use tollbridge_sim::{SimulatedPeer, SimulatedSuite};
 
@@ -120,13 +120,13 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
         Self { peer, hook, started_at: now, now, log, blocked_sources, is_parent_pinned }
     }
 
-    fn handle_datagram(&mut self, now: Instant, source: SocketAddr, datagram: &mut [u8]) {
+    fn handle_datagram(&mut self, now: Instant, source: Locator, datagram: &mut [u8]) {
         self.now = now;
         let is_blocked = match self.blocked_sources.get() {
             BlockedSources::None => false,
-            BlockedSources::Only(link) => get_link(source) == link,
-            BlockedSources::ViewersAfter(link) => get_link(source) > link,
-            BlockedSources::AllExcept(link) => get_link(source) != link,
+            BlockedSources::Only(link) => get_link(source.get_address()) == link,
+            BlockedSources::ViewersAfter(link) => get_link(source.get_address()) > link,
+            BlockedSources::AllExcept(link) => get_link(source.get_address()) != link,
         };
         if !is_blocked {
             self.peer.handle_datagram(now, source, datagram);

@@ -46,8 +46,14 @@ impl Network {
         let endpoints =
             [(links[0], NatKind::Open), (links[1], nat_kind)].map(|(link, nat_kind)| {
                 let (uplink, downlink) = (settings, settings);
-                let profile =
-                    LinkProfile { class_index: None, nat_kind, relay: true, uplink, downlink };
+                let profile = LinkProfile {
+                    class_index: None,
+                    nat_kind,
+                    relay: true,
+                    is_browser: false,
+                    uplink,
+                    downlink,
+                };
                 let (core, directory) = (CoreNetwork::new(&scenario), directory.clone());
                 let config = EmulatorConfig {
                     link,

@@ -102,11 +102,17 @@ impl HostSet {
 }
 
 impl SwarmConfig {
-    /// Checks the hosts and ports, and returns the real address of every link.
+    /// Checks the clients, hosts and ports, and returns the real address of every link.
     pub(super) fn build_directory(&self) -> Result<HostDirectory, SwarmError> {
         let HostSet { addresses, own_index, origin_host_count, .. } = &self.hosts;
         let host_count = addresses.len();
         let reject = |cause| Err(SwarmError::InvalidSettings(cause));
+        if let Some(class) = self.scenario.find_browser_class() {
+            return reject(format!(
+                "the class `{}` has browsers, which only `simulate` and `evaluate` run",
+                class.name
+            ));
+        }
         if host_count > SharedMemory::MAX_HOST_COUNT {
             return reject(format!("{host_count} hosts exceed {}", SharedMemory::MAX_HOST_COUNT));
         }

@@ -65,6 +65,9 @@ pub struct ScenarioOverrides {
     /// keyframe interval replaces the scenario's
     #[arg(long, value_name = "SOURCE")]
     chunk_sizes: Option<PathBuf>,
+    /// Make this share of each class, from 0 to 1, browsers; a swarm cannot run them
+    #[arg(long, value_name = "SHARE")]
+    browser_share: Option<f64>,
 }
 
 impl ScenarioArguments {
@@ -84,6 +87,9 @@ impl ScenarioOverrides {
             .context("invalid --playout-delay-ms")?;
         if let Some(source) = &self.chunk_sizes {
             scenario.set_chunk_sizes(source.clone()).context("invalid --chunk-sizes")?;
+        }
+        if let Some(share) = self.browser_share {
+            scenario.set_browser_share(share).context("invalid --browser-share")?;
         }
         let result = match self.viewers {
             Some(count) if self.no_origin_floor => scenario.rescale_without_origin_floor(count),

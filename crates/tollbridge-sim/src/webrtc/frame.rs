@@ -1,0 +1,98 @@
+//! The packets of the WebRTC model, and their sizes on the link.
+
+use std::net::SocketAddrV4;
+
+use serde::{Deserialize, Serialize};
+
+/// The first byte of a DTLS record, with which no datagram of the peer starts.
+const FIRST_BYTE: u8 = 23;
+/// The IP and UDP headers, the DTLS 1.3 record and SCTP's common header.
+const HEADER_BYTES: usize = 62;
+const DATA_HEADER_BYTES: usize = 16;
+/// A SACK chunk with one gap.
+const ACKNOWLEDGEMENT_BYTES: usize = 20;
+/// The IP bytes of the request and the response of each round trip of the set-up: the connectivity
+/// check, two of DTLS with the start of SCTP, and SCTP's cookie.
+pub const SETUP_BYTES: [[usize; 2]; 4] = [[128, 92], [1280, 1280], [1280, 500], [500, 100]];
+
+/// Names a connection at one of its ends, as an ICE username fragment does.
+pub type ConnectionId = u64;
+
+/// What a receiver has of the transmission sequence numbers (TSNs), which start at 1.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    /// Every TSN up to this one has arrived or was abandoned.
+    pub cumulative_tsn: u32,
+    pub highest_tsn: u32,
+    /// Bit `n` is set if TSN `highest_tsn - n` is missing.
+    pub missing_mask: u128,
+}
+
+/// The part of a message that one packet holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fragment {
+    Whole,
+    First,
+    /// Carries the stored bytes of the whole message.
+    Last,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame {
+    /// Opens the sender's NAT, and is not answered.
+    Indication,
+    /// `step` is an index of [`SETUP_BYTES`].
+    Request {
+        step: usize,
+    },
+    Response {
+        step: usize,
+        observed_address: SocketAddrV4,
+    },
+    Data {
+        tsn: u32,
+        fragment: Fragment,
+        payload_bytes: usize,
+        acknowledgement: Option<Acknowledgement>,
+    },
+    Acknowledgement(Acknowledgement),
+    /// Abandons the TSNs up to this one.
+    ForwardTsn(u32),
+    Close,
+}
+
+impl Acknowledgement {
+    pub fn is_missing(&self, tsn: u32) -> bool {
+        let Some(distance) = self.highest_tsn.checked_sub(tsn) else { return true };
+        self.missing_mask.checked_shr(distance).is_some_and(|mask| mask & 1 == 1)
+    }
+}
+
+impl Frame {
+    /// Returns the size of the IP packet.
+    pub fn get_wire_bytes(&self) -> usize {
+        match *self {
+            Self::Indication => 48,
+            Self::Request { step } => SETUP_BYTES[step][0],
+            Self::Response { step, .. } => SETUP_BYTES[step][1],
+            Self::Data { payload_bytes, acknowledgement, .. } => {
+                let bundled_bytes = acknowledgement.map_or(0, |_| ACKNOWLEDGEMENT_BYTES);
+                HEADER_BYTES + bundled_bytes + DATA_HEADER_BYTES + payload_bytes
+            }
+            Self::Acknowledgement(_) => HEADER_BYTES + ACKNOWLEDGEMENT_BYTES,
+            Self::ForwardTsn(_) | Self::Close => HEADER_BYTES + 8,
+        }
+    }
+
+    /// Appends this frame for the remote connection `id` to `buffer`. A message follows it.
+    pub fn encode(self, id: ConnectionId, buffer: &mut Vec<u8>) {
+        postcard::to_io(&(FIRST_BYTE, id, self), buffer).expect("a vector has no size limit");
+    }
+
+    /// Returns the connection, the frame and the message of `packet`, unless it is plain UDP.
+    pub fn decode(packet: &[u8]) -> Option<(ConnectionId, Self, &[u8])> {
+        let ((id, frame), message) =
+            postcard::take_from_bytes(packet.strip_prefix(&[FIRST_BYTE])?).ok()?;
+        Some((id, frame, message))
+    }
+}

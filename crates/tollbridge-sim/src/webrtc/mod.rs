@@ -1,0 +1,317 @@
+//! A packet-level model of the WebRTC transport of a browser and of a native node.
+//!
+//! Its packets cross the same links and NATs as the peer's own, so the set-up time, the reachable
+//! pairs and the rate of a lossy connection follow from the path. `docs/simulator.md` lists what
+//! it omits.
+
+mod association;
+mod connection;
+mod frame;
+
+use std::collections::VecDeque;
+use std::net::{SocketAddr, SocketAddrV4};
+
+use connection::{Connection, Outgoing, Ticket};
+use fastrand::Rng;
+use frame::{ConnectionId, Frame};
+use rustc_hash::FxHashMap;
+use tollbridge_proto::transport::{Signal, TransportId, TransportProperties};
+use tollbridge_proto::{Duration, Instant, Locator, Peer, Transmit};
+
+use crate::SimulatedSuite;
+
+/// A browser's Worker reads its clock when a message's task runs, up to this long after the arrival.
+pub const TIMESTAMP_NOISE: Duration = Duration::from_millis(2);
+/// The resolution of the connections' timers.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const UDP_HEADER_BYTES: usize = 28;
+const MAX_VIEWER_CONNECTION_COUNT: usize = 100;
+const MAX_ORIGIN_CONNECTION_COUNT: f64 = 8192.0;
+/// A full-size origin accepts 200 connections per second, and 16 at once.
+const ACCEPT_INTERVAL_S: f64 = 0.005;
+const ACCEPT_BURST: Duration = Duration::from_millis(80);
+
+/// The program at one end of the connections.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum EndpointKind {
+    Browser,
+    NativeViewer,
+    /// Its limits shrink by the scenario's `origins.cpu_factor`.
+    Origin {
+        cpu_factor: f64,
+    },
+}
+
+/// A call that the transport owes the peer.
+enum PeerCall {
+    SendSignal(Locator, Ticket),
+    SetBufferedBytes(Locator, usize),
+    RemoveSessions(Locator),
+}
+
+/// What a packet from the link holds for the peer.
+pub enum Arrival {
+    Udp,
+    /// The packet's last `byte_count` bytes are a datagram of `source`.
+    Message {
+        source: Locator,
+        byte_count: usize,
+    },
+    Nothing,
+}
+
+/// The connections of one process. Its arguments are true times.
+pub struct WebRtcTransport {
+    kind: EndpointKind,
+    rng: Rng,
+    origins: Vec<Locator>,
+    connections: FxHashMap<ConnectionId, Connection>,
+    ids: FxHashMap<Locator, ConnectionId>,
+    /// A browser's address, as an origin has last reported it.
+    candidate: Option<SocketAddrV4>,
+    outgoing: VecDeque<Outgoing>,
+    peer_calls: Vec<PeerCall>,
+    tick_at: Instant,
+    next_accept_at: Instant,
+}
+
+impl WebRtcTransport {
+    /// Creates the transport, and announces it to `peer`.
+    pub fn new(kind: EndpointKind, seed: u64, peer: &mut Peer<SimulatedSuite>) -> Self {
+        let channel = TransportProperties::WEBRTC;
+        match kind {
+            EndpointKind::Browser => peer.set_transports(&[TransportProperties {
+                timestamp_precision: TIMESTAMP_NOISE,
+                ..channel
+            }]),
+            _ => peer.set_transports(&[TransportProperties::UDP, channel]),
+        }
+        Self {
+            kind,
+            rng: Rng::with_seed(seed),
+            origins: peer.get_origins().iter().map(|origin| origin.locator).collect(),
+            connections: FxHashMap::default(),
+            ids: FxHashMap::default(),
+            candidate: None,
+            outgoing: VecDeque::new(),
+            peer_calls: Vec::new(),
+            tick_at: Instant::ZERO,
+            next_accept_at: Instant::ZERO,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.tick_at
+    }
+
+    /// Runs the timers of all connections, if they are due.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if now < self.tick_at {
+            return;
+        }
+        self.tick_at = now + TICK_INTERVAL;
+        for id in self.connections.keys().copied().collect::<Vec<_>>() {
+            match self.connections[&id].is_idle(now) {
+                true => self.close_connection(id),
+                false => self.poll_connection(now, id),
+            }
+        }
+    }
+
+    pub fn handle_packet(&mut self, now: Instant, source: SocketAddrV4, packet: &[u8]) -> Arrival {
+        let Some((id, frame, message)) = Frame::decode(packet) else {
+            return if self.kind == EndpointKind::Browser {
+                Arrival::Nothing
+            } else {
+                Arrival::Udp
+            };
+        };
+        if frame == (Frame::Request { step: 0 }) && !self.connections.contains_key(&id) {
+            self.accept_connection(now, source, id);
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return Arrival::Nothing };
+        let locator = connection.locator;
+        match frame {
+            Frame::Close => {
+                self.close_connection(id);
+                return Arrival::Nothing;
+            }
+            Frame::Response { observed_address, .. } if self.origins.contains(&locator) => {
+                self.candidate = Some(observed_address);
+            }
+            _ => {}
+        }
+        let (is_complete, answer) = connection.handle_frame(now, source, frame);
+        self.outgoing.extend(answer);
+        self.poll_connection(now, id);
+        match is_complete {
+            true => Arrival::Message { source: locator, byte_count: message.len() },
+            false => Arrival::Nothing,
+        }
+    }
+
+    /// Queues the peer's `datagram`, and dials its destination if necessary.
+    pub fn send_datagram(&mut self, now: Instant, transmit: Transmit, datagram: Vec<u8>) {
+        let Some(id) = self.find_or_dial(now, transmit.destination) else { return };
+        let overhead_bytes = UDP_HEADER_BYTES + TransportProperties::WEBRTC.overhead_bytes;
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.push_message(datagram, transmit.wire_bytes - overhead_bytes);
+        }
+        self.poll_connection(now, id);
+    }
+
+    /// Appends the next packet to `buffer`.
+    pub fn poll_transmit(&mut self, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let Outgoing { destination, id, frame, message } = self.outgoing.pop_front()?;
+        frame.encode(id, buffer);
+        buffer.extend(message);
+        Some(Transmit { destination: destination.into(), wire_bytes: frame.get_wire_bytes() })
+    }
+
+    /// Exchanges signals and buffer sizes with `peer`, and returns whether anything was passed.
+    /// `get_local_time` advances the peer's clock.
+    pub fn update_peer(
+        &mut self,
+        now: Instant,
+        peer: &mut Peer<SimulatedSuite>,
+        mut get_local_time: impl FnMut() -> Instant,
+    ) -> bool {
+        while let Some(signal) = peer.poll_signal() {
+            self.handle_signal(now, &signal);
+        }
+        let has_calls = !self.peer_calls.is_empty();
+        for call in self.peer_calls.drain(..) {
+            match call {
+                PeerCall::SendSignal(locator, ticket) => {
+                    let payload = postcard::to_stdvec(&ticket).expect("every field has a size");
+                    // Without an introducer, the signal counts as lost.
+                    let _ = peer.send_signal(get_local_time(), locator, &payload);
+                }
+                PeerCall::SetBufferedBytes(locator, bytes) => {
+                    peer.set_buffered_bytes(locator, bytes)
+                }
+                PeerCall::RemoveSessions(locator) => {
+                    peer.remove_sessions(get_local_time(), |own| own == locator);
+                }
+            }
+        }
+        has_calls
+    }
+
+    fn handle_signal(&mut self, now: Instant, Signal { source, payload }: &Signal) {
+        let Ok(ticket) = postcard::from_bytes::<Ticket>(payload) else { return };
+        let existing_id = self.ids.get(source).copied();
+        if ticket.answered_id.is_some_and(|id| Some(id) != existing_id) {
+            return;
+        }
+        if let Some(id) = existing_id
+            && self.connections[&id].get_remote_id().is_some_and(|known| known != ticket.id)
+        {
+            self.remove_connection(id);
+        }
+        let Some(id) = self.find_or_dial(now, *source) else { return };
+        let is_browser = self.kind == EndpointKind::Browser;
+        if let Some(connection) = self.connections.get_mut(&id)
+            && connection.get_remote_id().is_none()
+        {
+            let address = ticket.candidate.unwrap_or(get_address(*source));
+            let is_client = is_browser && (ticket.candidate.is_none() || id < ticket.id);
+            connection.set_remote(ticket.id, address, is_client);
+            self.outgoing
+                .extend(connection.build_packet(Frame::Indication).filter(|_| !is_browser));
+        }
+        if ticket.answered_id.is_none() {
+            self.send_ticket(id);
+        }
+        self.poll_connection(now, id);
+    }
+
+    fn find_or_dial(&mut self, now: Instant, locator: Locator) -> Option<ConnectionId> {
+        if let Some(&id) = self.ids.get(&locator) {
+            return Some(id);
+        }
+        let is_origin = self.origins.contains(&locator);
+        if matches!(self.kind, EndpointKind::Origin { .. })
+            || !is_origin && self.connections.len() >= MAX_VIEWER_CONNECTION_COUNT
+        {
+            return None;
+        }
+        let id = self.rng.u64(..);
+        let connection = self.insert_connection(now, id, locator);
+        if is_origin {
+            connection.set_remote(id, get_address(locator), true);
+        }
+        Some(id)
+    }
+
+    /// An origin takes the connection's identifier from the first connectivity check.
+    fn accept_connection(&mut self, now: Instant, source: SocketAddrV4, id: ConnectionId) {
+        let EndpointKind::Origin { cpu_factor } = self.kind else { return };
+        let interval = Duration::from_secs_f64(ACCEPT_INTERVAL_S / cpu_factor);
+        if self.connections.len() as f64 >= MAX_ORIGIN_CONNECTION_COUNT * cpu_factor
+            || self.next_accept_at >= now + ACCEPT_BURST
+        {
+            return;
+        }
+        self.next_accept_at = self.next_accept_at.max(now) + interval;
+        let locator = Locator::new(TransportId::WEBRTC, source.into());
+        // A real browser's new connection has another port.
+        if let Some(&old_id) = self.ids.get(&locator) {
+            self.remove_connection(old_id);
+        }
+        self.insert_connection(now, id, locator).set_remote(id, source, false);
+    }
+
+    fn insert_connection(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        locator: Locator,
+    ) -> &mut Connection {
+        self.ids.insert(locator, id);
+        let connection = Connection::new(now, locator, self.kind == EndpointKind::Browser);
+        self.connections.entry(id).or_insert(connection)
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
+        let connection = self.connections.remove(&id)?;
+        self.ids.remove(&connection.locator);
+        self.peer_calls.push(PeerCall::SetBufferedBytes(connection.locator, 0));
+        Some(connection)
+    }
+
+    /// Only a browser tells the remote end, and ends the connection's session.
+    fn close_connection(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.remove_connection(id)
+            && self.kind == EndpointKind::Browser
+        {
+            self.outgoing.extend(connection.build_packet(Frame::Close));
+            self.peer_calls.push(PeerCall::RemoveSessions(connection.locator));
+        }
+    }
+
+    fn poll_connection(&mut self, now: Instant, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        self.outgoing.extend(std::iter::from_fn(|| connection.poll_packet(now)));
+        if let Some(buffered_bytes) = connection.poll_buffered_bytes() {
+            self.peer_calls.push(PeerCall::SetBufferedBytes(connection.locator, buffered_bytes));
+        }
+        if connection.poll_signal(now) {
+            self.send_ticket(id);
+        }
+    }
+
+    fn send_ticket(&mut self, id: ConnectionId) {
+        let connection = &self.connections[&id];
+        let (candidate, answered_id) = (self.candidate, connection.get_remote_id());
+        let ticket = Ticket { id, candidate, answered_id, credentials: Default::default() };
+        self.peer_calls.push(PeerCall::SendSignal(connection.locator, ticket));
+    }
+}
+
+fn get_address(locator: Locator) -> SocketAddrV4 {
+    match locator.get_address() {
+        SocketAddr::V4(address) => address,
+        SocketAddr::V6(_) => SocketAddrV4::new(0.into(), 0),
+    }
+}
