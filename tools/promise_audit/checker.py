@@ -60,11 +60,13 @@ class Checker:
         self._stream_start_s = -PLAYOUT_DELAY_S + statistics.median(
             line.arrival_s - line.chunk * CHUNK_S for line in self._reference.lines
         )
-        # The reference comes last, so its digest wins wherever it played the layer.
+        # The reference comes last, so its digest wins wherever it played the layer. A browser's
+        # digests cannot be checked against the payload, so only native viewers count.
         self._digests = {
             (line.chunk, layer): digest
             for playback in [*record.playbacks, self._reference]
             for line in playback.lines
+            if line.prefixes
             for layer, digest in enumerate(line.digests)
         }
 
@@ -87,9 +89,15 @@ class Checker:
         missed = [flag for interval in intervals for _, flag in self._list_skip_flags(*interval)]
         deficits = Counter(d for p in playbacks for d in self._list_layer_deficits(p))
         deficit_shares = {d: f"{n / deficits.total():.1%}" for d, n in sorted(deficits.items())}
+        unverified_count = sum(
+            (line.chunk, layer) not in self._digests
+            for line in lines
+            for layer in range(len(line.digests))
+        )
         return [
             f"{len(playbacks)} viewer processes, {len(lines)} lines,"
-            f" {sum(len(line.digests) for line in lines)} layers; skips {dict(skip_counts)}",
+            f" {sum(len(line.digests) for line in lines)} layers, of which no native viewer"
+            f" played {unverified_count}; skips {dict(skip_counts)}",
             f"origin share {self.record.origin_share:.3f};"
             f" worst harness scheduling delay {self.record.max_harness_lateness_s:.3f} s",
             f"longest base gap {gap_s:.2f} s, at {gap_host} from"
@@ -117,13 +125,18 @@ class Checker:
 
     def _check_bytes(self, playback: Playback) -> Iterator[Violation]:
         for line in playback.lines:
-            for layer, (digest, prefix) in enumerate(zip(line.digests, line.prefixes, strict=True)):
+            for layer, digest in enumerate(line.digests):
+                prefix = line.prefixes[layer] if line.prefixes else None
                 is_end_marker = not prefix and line is playback.lines[-1]
                 seeds = self.record.payload_seeds
-                if digest != self._digests[line.chunk, layer]:
+                if digest != self._digests.get((line.chunk, layer), digest):
                     problem = "differs between viewers"
-                elif not is_end_marker and all(
-                    prefix != compute_payload_prefix(seed, line.chunk, layer) for seed in seeds
+                elif (
+                    prefix is not None
+                    and not is_end_marker
+                    and all(
+                        prefix != compute_payload_prefix(seed, line.chunk, layer) for seed in seeds
+                    )
                 ):
                     problem = "is not the publisher's payload for that chunk and layer"
                 else:

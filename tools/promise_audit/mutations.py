@@ -17,7 +17,9 @@ def replace_first(lines: list[Line], line: Line) -> list[Line]:
 
 
 def keep_layers(line: Line, layers: slice) -> Line:
-    return replace(line, digests=line.digests[layers], prefixes=line.prefixes[layers])
+    return replace(
+        line, digests=line.digests[layers], prefixes=line.prefixes and line.prefixes[layers]
+    )
 
 
 def change_digest(lines: list[Line]) -> list[Line]:

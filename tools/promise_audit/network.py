@@ -1,15 +1,17 @@
 """Network namespaces with kernel rate limits, around a router in the current namespace.
 
-    host --- modem (tc tbf in both directions) --- router (nftables partitions)
+    host --- modem (tc tbf in both directions, NAT) --- router (delay, loss, nftables partitions)
 
 The modem is a separate namespace, so that a full queue drops packets without blocking the sender.
 """
 
 import subprocess
+import sys
 from pathlib import Path
 
 from .record import HostState, has_path
 
+SHARED_DIRECTORY = Path(__file__).resolve().parents[2] / "benches/shared"
 QUEUE_MS = 200
 UNLIMITED_KBPS = 10_000_000
 MIN_BURST_BYTES = 1600
@@ -24,20 +26,30 @@ def build_host_command(host: str, *command: str) -> list[str]:
     return ["ip", "netns", "exec", host, *command]
 
 
+def list_process_ids(host: str) -> list[int]:
+    return list(map(int, subprocess.check_output(["ip", "netns", "pids", host]).split()))
+
+
 class Network:
     """Must be created in private network and mount namespaces."""
 
     def __init__(self, hosts: dict[str, HostState]) -> None:
         # 198.18.0.0/15 is reserved for benchmarks (RFC 2544).
         self._subnets = {host: f"198.18.{index}" for index, host in enumerate(hosts)}
+        self._translated_hosts = {host for host, state in hosts.items() if state.nat != "open"}
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for host, state in hosts.items():
             self._connect_host(host)
             self.set_rates(host, state)
+            if state.nat != "open":
+                self._add_nat(host, state)
+            if state.delay_ms or state.loss:
+                self._start_delay_line(host, state)
 
     def get_address(self, host: str) -> str:
-        return f"{self._subnets[host]}.3"
+        """Returns the public address."""
+        return f"{self._subnets[host]}.{1 if host in self._translated_hosts else 3}"
 
     def set_rates(self, host: str, state: HostState) -> None:
         """Limits both directions. The rates count IP packets without the Ethernet header."""
@@ -64,9 +76,29 @@ class Network:
 
     def read_sent_bytes(self) -> dict[str, int]:
         """Returns the bytes that the router has received from each host."""
+        return self._read_counters(0)
+
+    def read_received_bytes(self) -> dict[str, int]:
+        """Returns the bytes that the router has sent to each host's modem."""
+        return self._read_counters(8)
+
+    def _read_counters(self, column: int) -> dict[str, int]:
         rows = (line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
-        counters = {device.strip(): int(values.split()[0]) for device, values in rows}
+        counters = {device.strip(): int(values.split()[column]) for device, values in rows}
         return {host: counters[host] for host in self._subnets}
+
+    def _add_nat(self, host: str, state: HostState) -> None:
+        lines = [(SHARED_DIRECTORY / "home-router.nft").read_text()]
+        if state.nat == "symmetric":
+            lines.append("insert rule ip home postrouting oifname wan masquerade fully-random")
+        run_batch(*build_host_command(f"{host}-modem", "nft", "-f"), lines=lines)
+
+    def _start_delay_line(self, host: str, state: HostState) -> None:
+        command = [sys.executable, str(SHARED_DIRECTORY / "delay_line.py"), host]
+        command += [str(state.delay_ms), str(state.loss)]
+        output = subprocess.Popen(command, stdout=subprocess.PIPE).stdout
+        if not (output and output.readline()):
+            raise RuntimeError(f"the delay line of {host} did not start")
 
     def _connect_host(self, host: str) -> None:
         subnet, modem = self._subnets[host], f"{host}-modem"

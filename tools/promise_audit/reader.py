@@ -5,6 +5,7 @@ import hashlib
 import json
 import subprocess
 import time
+from typing import Any
 
 from .network import build_host_command
 from .record import Line, Playback
@@ -31,11 +32,13 @@ def record_playback(viewer: subprocess.Popen[bytes], playback: Playback) -> None
 def parse_line(text: bytes, arrival_s: float) -> Line:
     fields = json.loads(text)
     layers = [base64.b64decode(layer, validate=True) for layer in fields.get("layers", [])]
-    return Line(
-        arrival_s=arrival_s,
-        chunk=int(fields["chunk"]),
-        digests=[hashlib.sha256(layer).hexdigest() for layer in layers],
-        prefixes=[layer[:8].hex() for layer in layers],
-        base_received_ms=int(fields["base_received_ms"]) if layers else None,
-        skip=fields.get("skip"),
-    )
+    digests = [hashlib.sha256(layer).hexdigest() for layer in layers]
+    return build_line(fields, arrival_s, digests, [layer[:8].hex() for layer in layers])
+
+
+def build_line(
+    fields: dict[str, Any], arrival_s: float, digests: list[str], prefixes: list[str] | None
+) -> Line:
+    base_received_ms = int(fields["base_received_ms"]) if digests else None
+    chunk = int(fields["chunk"])
+    return Line(arrival_s, chunk, digests, prefixes, base_received_ms, fields.get("skip"))

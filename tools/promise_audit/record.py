@@ -13,11 +13,16 @@ REFERENCE_HOST = "reference"
 PUBLISHER_HOST = "publisher"
 
 Role = Literal["publisher", "origin", "viewer"]
+Client = Literal["native", "chromium", "firefox"]
+NatKind = Literal["open", "cone", "symmetric"]
 
 
 @dataclass(frozen=True)
 class HostState:
-    """The conditions that the harness imposes on one host. A rate of None is unlimited."""
+    """The conditions that the harness imposes on one host. A rate of None is unlimited.
+
+    `delay_ms` and `loss` apply to the packets that the host sends.
+    """
 
     role: Role
     uplink_kbps: int | None = None
@@ -26,6 +31,10 @@ class HostState:
     is_running: bool = False
     partition_side: int = 0
     is_feed_blocked: bool = False
+    client: Client = "native"
+    nat: NatKind = "open"
+    delay_ms: int = 0
+    loss: float = 0.0
 
 
 def has_path(first: HostState, second: HostState) -> bool:
@@ -46,12 +55,15 @@ class Phase:
 
 @dataclass(frozen=True)
 class Line:
-    """One line of `GET /chunks`, with the SHA-256 digest and first 8 bytes of each layer."""
+    """One line of `GET /chunks`, with the SHA-256 digest and first 8 bytes of each layer.
+
+    A browser's event has only the digests, so its `prefixes` are None.
+    """
 
     arrival_s: float
     chunk: int
     digests: list[str]
-    prefixes: list[str]
+    prefixes: list[str] | None
     base_received_ms: int | None
     skip: str | None
 
@@ -65,6 +77,7 @@ class Playback:
     end_s: float = 0.0
     exit_code: int | None = None
     is_response_complete: bool = False
+    page_load_s: float | None = None
     lines: list[Line] = field(default_factory=list)
     malformed_lines: list[str] = field(default_factory=list)
 

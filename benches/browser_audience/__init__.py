@@ -1,0 +1,1 @@
+"""Real browser peers among native viewers, behind kernel shapers, NATs, delay and loss."""
