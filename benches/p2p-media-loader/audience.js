@@ -7,12 +7,12 @@ import { parse } from "smol-toml";
 /**
  * @typedef {[number, number]} Range
  * @typedef {{name: string, share: number, uplink_kbps: Range, downlink_kbps: Range,
- *   queue_ms: number, burst_bytes?: number, change_interval_s?: Range, change_factor?: Range}} LinkClass
+ *   delay_ms: Range, queue_ms: number, burst_bytes?: number, change_interval_s?: Range, change_factor?: Range}} LinkClass
  * @typedef {{layer_kbps: number[], class: LinkClass[]}} Scenario
  * @typedef {{timeS: number, kbps: number}} RateChange
  * @typedef {{queueBytes: number, burstBytes: number, changes: RateChange[]}} Direction
  *   The first change is at time 0.
- * @typedef {{className: string, uplink: Direction, downlink: Direction}} Link
+ * @typedef {{className: string, delayMs: number, uplink: Direction, downlink: Direction}} Link
  */
 
 /** @param {string} path */
@@ -50,7 +50,10 @@ export function drawLinks(scenario, { viewerCount, durationS, seed }) {
       scenario.class.find(({ share }) => (quantile -= share) < 0) ?? scenario.class[0];
     const uplink = drawDirection(linkClass, linkClass.uplink_kbps);
     const downlink = drawDirection(linkClass, linkClass.downlink_kbps);
-    return { link: { className: linkClass.name, uplink, downlink }, order: random() };
+    const link = { className: linkClass.name, uplink, downlink };
+    return { link, delayRange: linkClass.delay_ms, order: random() };
   });
-  return links.sort((a, b) => a.order - b.order).map(({ link }) => link);
+  return links
+    .sort((a, b) => a.order - b.order)
+    .map(({ link, delayRange }) => ({ ...link, delayMs: drawUniform(delayRange) }));
 }

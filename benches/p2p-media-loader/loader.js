@@ -2,8 +2,6 @@
 
 import { execFileSync } from "node:child_process";
 import { createSocket } from "node:dgram";
-import { mkdtempSync } from "node:fs";
-import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 // @ts-expect-error: the package has no type declarations.
 import Tracker from "bittorrent-tracker/server";
@@ -18,18 +16,8 @@ import { CORE_ADDRESS } from "./network.js";
 const [HTTP_PORT, TRACKER_PORT, STUN_PORT] = [8080, 8000, 3478];
 /** The tracker asks WebSocket clients to announce five times per interval, so every 20 s. */
 const TRACKER_INTERVAL_MS = 100_000;
-const CHROMIUM_FLAGS = [
-  ...["--headless", "--disable-gpu", "--window-size=160,90", "--no-first-run", "--no-proxy-server"],
-  ...["--disable-background-networking", "--disable-component-update", "--disable-sync"],
-  ...["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 10.*"],
-  // The process is root in its namespace, where the sandbox refuses to start.
-  "--no-sandbox",
-  // The page and the libraries load from disk, so they take nothing from the capped links.
-  ...["--allow-file-access-from-files", "--autoplay-policy=no-user-gesture-required"],
-  // Multicast DNS does not cross routers, so host candidates must be addresses.
-  "--disable-features=WebRtcHideLocalIpsWithMdns",
-  "--enable-logging=stderr",
-];
+/** Multicast DNS does not cross routers, so host candidates must be addresses. */
+const CHROMIUM_FLAG = "--disable-features=WebRtcHideLocalIpsWithMdns";
 
 /**
  * @param {import("./main.js").Setup} setup
@@ -52,13 +40,13 @@ export async function startLoader({ origin, directory, layerKbps, durationS, log
     announceTrackers: [`ws://${CORE_ADDRESS}:${TRACKER_PORT}`],
     rtcConfig: { iceServers: [{ urls: `stun:${CORE_ADDRESS}:${STUN_PORT}` }] },
   };
+  // The page and the libraries load from disk, so they take nothing from the capped links.
   const page = new URL("page.html", import.meta.url);
   const source = `http://${origin.address}:${HTTP_PORT}/master.m3u8`;
   page.searchParams.set("options", JSON.stringify({ source, hls: profile.hls, core }));
   return {
     startViewer(host, recordPlayback) {
-      const profileFlag = `--user-data-dir=${mkdtempSync(join(directory, "chromium-"))}`;
-      host.startProcess(["chromium", ...CHROMIUM_FLAGS, profileFlag, page.href], (line) => {
+      host.startChromium([page.href, CHROMIUM_FLAG], (line) => {
         const [, sample] = /"playback (\{.*\})", source:/.exec(line) ?? [];
         if (sample) recordPlayback(JSON.parse(sample));
         else log(`${host.address}: ${line}`);

@@ -26,6 +26,8 @@ import { startTollbridge } from "./tollbridge.js";
 const [JOIN_S, WARM_UP_S] = [20, 50];
 const CRASHED_VIEWER_COUNT = 2;
 const ORIGIN_QUEUE_MS = 50;
+/** The delay from a host to the core, beyond twice that of its access link. */
+const CORE_DELAY_MS = 8;
 const TIMER_RESOLUTION_MS = 10;
 
 const resolvePath = (/** @type {string} */ path) => fileURLToPath(new URL(path, import.meta.url));
@@ -38,6 +40,7 @@ const { values: flags } = parseArgs({
     viewers: { type: "string", default: "42" },
     "origin-kbps": { type: "string", default: "100000" },
     "measure-s": { type: "string", default: "80" },
+    "loss-per-mille": { type: "string", default: "10" },
     seed: { type: "string", default: "1" },
     verbose: { type: "boolean", default: false },
   },
@@ -45,10 +48,11 @@ const { values: flags } = parseArgs({
 const viewerCount = parseFlag("viewers", CRASHED_VIEWER_COUNT + 1, MAX_HOST_COUNT - 1);
 const originKbps = parseFlag("origin-kbps", 1_000, 10_000_000);
 const measureS = parseFlag("measure-s", 10, 7_200);
+const loss = parseFlag("loss-per-mille", 0, 500) / 1000;
 const durationS = WARM_UP_S + measureS;
 
 /**
- * @param {"viewers" | "origin-kbps" | "measure-s"} name
+ * @param {"viewers" | "origin-kbps" | "measure-s" | "loss-per-mille"} name
  * @param {number} min
  * @param {number} max
  */
@@ -119,6 +123,24 @@ async function measureInterval(hosts, startS, endS) {
 }
 
 /**
+ * Returns the share of one core that each host used in an interval, and its memory at the end.
+ *
+ * @param {Host[]} hosts
+ * @param {number} startS
+ * @param {number} endS
+ */
+async function measureUsage(hosts, startS, endS) {
+  const readUsages = (/** @type {number} */ timeS) =>
+    waitUntil(timeS).then(() => Promise.all(hosts.map((host) => host.readUsage())));
+  const [before, after] = [await readUsages(startS), await readUsages(endS)];
+  return after.map(({ cpuS, memoryMib }, index) => ({
+    host: hosts[index],
+    cpuShare: (cpuS - before[index].cpuS) / (endS - startS),
+    memoryMib,
+  }));
+}
+
+/**
  * @param {Host} origin
  * @param {number[]} layerKbps
  * @param {string} directory
@@ -154,6 +176,10 @@ async function runBenchmark() {
   await origin.setRate("uplink", originQueue, originKbps);
   /** @type {Viewer[]} */
   const viewers = links.map((link, index) => ({ host: new Host(index + 1), link, samples: [] }));
+  await origin.startDelayLine(CORE_DELAY_MS, loss);
+  for (const { host, link } of viewers) {
+    await host.startDelayLine(CORE_DELAY_MS + 2 * link.delayMs, loss);
+  }
   const system = await startSystem(origin, scenario.layer_kbps, directory);
 
   const startS = Date.now() / 1000;
@@ -166,18 +192,26 @@ async function runBenchmark() {
   await waitUntil(fromS);
   const timerDelays = monitorEventLoopDelay({ resolution: TIMER_RESOLUTION_MS });
   timerDelays.enable();
-  const [survivors, { sentBytes, ...load }] = await Promise.all([
+  const hosts = [origin, ...viewers.map(({ host }) => host)];
+  const [survivors, { sentBytes, ...load }, [originUsage, ...usages]] = await Promise.all([
     crashBusiestViewers(viewers, (fromS + toS) / 2),
-    measureInterval([origin, ...viewers.map(({ host }) => host)], fromS, toS),
+    measureInterval(hosts, fromS, toS),
+    measureUsage(hosts, fromS, toS),
   ]);
   // The last intervals of playback are reported after they end.
   await waitUntil(toS + 2);
   const playback = survivors.map(({ samples }) => samples);
+  const scored = usages.filter((usage) => survivors.some(({ host }) => host === usage.host));
+  const cpuShares = scored.map(({ cpuShare }) => cpuShare);
   return {
-    ...{ profile: flags.profile, seed: flags.seed, viewerCount, originKbps, measureS },
+    ...{ profile: flags.profile, seed: flags.seed, viewerCount, originKbps, measureS, loss },
     ...summarizePlayback(playback, scenario.layer_kbps, fromS, toS),
     originShare: round(sentBytes[0] / sum(sentBytes)),
     originSentKbps: round(sentBytes[0] / 125 / measureS),
+    originCpuShare: round(originUsage.cpuShare),
+    viewerCpuShare: round(sum(cpuShares) / scored.length),
+    viewerCpuShareMax: round(Math.max(...cpuShares)),
+    viewerMemoryMib: round(sum(scored.map(({ memoryMib }) => memoryMib)) / scored.length),
     ...{ coreCount: cpus().length, ...load, loadAverage: loadavg()[0] },
     timerLatenessMaxMs: round(timerDelays.max / 1e6 - TIMER_RESOLUTION_MS),
     timerLatenessP99Ms: round(timerDelays.percentile(99) / 1e6 - TIMER_RESOLUTION_MS),

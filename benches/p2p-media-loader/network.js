@@ -7,14 +7,20 @@
  */
 
 import { execFile, execFileSync, spawn } from "node:child_process";
+import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+
+import { sum } from "./summary.js";
 
 /** @typedef {import("./audience.js").Direction} Direction */
 
 export const CORE_ADDRESS = "10.0.0.1";
 export const MAX_HOST_COUNT = 200;
 const FRAME_BYTES = 1514;
+const CLOCK_TICKS_PER_S = 100;
+const SHARED_DIRECTORY = fileURLToPath(new URL("../shared", import.meta.url));
 const FORWARDING_PATH = "/proc/sys/net/ipv4/ip_forward";
 
 /** @param {string} script */
@@ -77,6 +83,36 @@ export class Host {
   }
 
   /**
+   * Delays and drops what this host sends to other hosts.
+   *
+   * @param {number} delayMs
+   * @param {number} loss
+   */
+  async startDelayLine(delayMs, loss) {
+    const command = [`${SHARED_DIRECTORY}/delay_line.py`, this.#modem, `${delayMs}`, `${loss}`];
+    const { stdout } = spawn("python3", command, { stdio: ["ignore", "pipe", "inherit"] });
+    const { done } = await stdout.iterator({ destroyOnReturn: false }).next();
+    if (done) throw new Error(`the delay line of ${this.#name} did not start`);
+  }
+
+  /** Returns the CPU time and the proportional set size of this host's processes. */
+  async readUsage() {
+    const ids = (await runInBackground(`ip netns pids ${this.#name}`)).match(/\d+/g) ?? [];
+    // A process may exit meanwhile.
+    const readFiles = (/** @type {string} */ name) =>
+      Promise.all(ids.map((id) => readFile(`/proc/${id}/${name}`, "utf8").catch(() => "")));
+    // The fields are utime, stime, cutime and cstime.
+    const ticks = (await readFiles("stat")).flatMap((text) =>
+      text.replace(/.*\) /, "").split(" ").slice(11, 15).map(Number),
+    );
+    const sizes = (await readFiles("smaps_rollup")).map((text) => /^Pss: +(\d+)/m.exec(text));
+    return {
+      cpuS: sum(ticks) / CLOCK_TICKS_PER_S,
+      memoryMib: sum(sizes.map((match) => Number(match?.[1] ?? 0))) / 1024,
+    };
+  }
+
+  /**
    * @param {"uplink" | "downlink"} device
    * @param {Direction} direction
    * @param {number} kbps
@@ -115,6 +151,15 @@ export class Host {
       createInterface({ input }).on("line", handleLine);
     }
     this.#processes.push(child);
+  }
+
+  /**
+   * @param {string[]} pageArguments The URL, and further flags.
+   * @param {(line: string) => void} handleLine Gets each line of the page's console.
+   */
+  startChromium(pageArguments, handleLine) {
+    const command = [`${SHARED_DIRECTORY}/start-browser`, "chromium", ...pageArguments];
+    this.startProcess(command, handleLine);
   }
 
   /** Cuts the link without any error message to other hosts, and kills the host's programs. */

@@ -1,4 +1,4 @@
-/** Tollbridge: a publisher in the core, one origin, and one `tollbridge view` per viewer. */
+/** Tollbridge: a publisher in the core, one origin, and one Chromium or `tollbridge view` per viewer. */
 
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
@@ -11,6 +11,7 @@ const KEYFRAME_INTERVAL_CHUNKS = 5;
 /** A chunk that reaches the player later than this after its playout time is a stall. */
 const MAX_LATENESS_S = 0.3;
 const PUBLISHER_STARTUP_MS = 2000;
+const PUBLIC_PORT = 8080;
 const CLOCK_SAMPLE_COUNT = 20;
 /** Each viewer's lines are timestamped by a process of their own, as a browser times its own. */
 const READ_CHUNKS_SCRIPT = `LC_ALL=C
@@ -19,19 +20,22 @@ const READ_CHUNKS_SCRIPT = `LC_ALL=C
 
 /**
  * @param {import("./main.js").Setup} setup
- * @param {{program: string, playoutDelayMs: number}} profile
+ * @param {{program: string, playoutDelayMs: number, client: "browser" | "native"}} profile
  * @returns {Promise<System>}
  */
-export async function startTollbridge(setup, { program, playoutDelayMs }) {
+export async function startTollbridge(setup, { program, playoutDelayMs, client }) {
   const { origin, directory, layerKbps, log } = setup;
   const descriptor = join(directory, "stream.toml");
   execFileSync(program, [
     ...["keygen", "--log-level", "warn", "--output", directory],
     ...["--origin", `${origin.address}:7400`, "--playout-delay-ms", `${playoutDelayMs}`],
   ]);
-  origin.startProcess(
-    [program, "origin", descriptor, "--key", join(directory, "origin-0.key")],
-    log,
+  const publicAddress = `${origin.address}:${PUBLIC_PORT}`;
+  const originFlags = ["--key", join(directory, "origin-0.key"), "--public", publicAddress];
+  origin.startProcess([program, "origin", descriptor, ...originFlags], log);
+  const page = new URL(
+    `../shared/peer.html?chunks&origin=http://${publicAddress}/`,
+    import.meta.url,
   );
   const source = ["--source", "synthetic", "--layer-kbps", layerKbps.join(",")];
   setup.startInCore([program, "publish", descriptor, ...source]);
@@ -41,12 +45,9 @@ export async function startTollbridge(setup, { program, playoutDelayMs }) {
   return {
     startViewer(host, recordPlayback) {
       let [nextChunk, decodableCount] = [0, 0];
-      /** @param {string} line */
-      function handleLine(line) {
-        const [, arrivalS, json] = /^([0-9.]+) (.*)/.exec(line) ?? [];
-        if (!json) return log(line);
-        const { chunk, layers = [] } = JSON.parse(json);
-        const ageS = Number(arrivalS) - (streamStartS + chunk * CHUNK_S);
+      /** @param {{chunk: number, layers?: string[], arrival_ms: number}} line */
+      function handleChunk({ chunk, layers = [], arrival_ms: arrivalMs }) {
+        const ageS = arrivalMs / 1000 - (streamStartS + chunk * CHUNK_S);
         const playedCount = ageS > playoutDelayMs / 1000 + MAX_LATENESS_S ? 0 : layers.length;
         const previousCount = chunk === nextChunk ? decodableCount : 0;
         const isKeyframe = chunk % KEYFRAME_INTERVAL_CHUNKS === 0;
@@ -61,8 +62,19 @@ export async function startTollbridge(setup, { program, playoutDelayMs }) {
           delayS: ageS + CHUNK_S,
         });
       }
+      if (client === "browser") {
+        return host.startChromium([page.href], (line) => {
+          const [, json] = /report:chunk:([^;]+);/.exec(line) ?? [];
+          if (json) handleChunk(JSON.parse(decodeURIComponent(json)));
+          else log(`${host.address}: ${line}`);
+        });
+      }
       host.startProcess([program, "view", descriptor], log);
-      host.startProcess(["bash", "-c", READ_CHUNKS_SCRIPT], handleLine);
+      host.startProcess(["bash", "-c", READ_CHUNKS_SCRIPT], (line) => {
+        const [, arrivalS, json] = /^([0-9.]+) (.*)/.exec(line) ?? [];
+        if (json) handleChunk({ ...JSON.parse(json), arrival_ms: Number(arrivalS) * 1000 });
+        else log(line);
+      });
     },
   };
 }

@@ -1,4 +1,4 @@
-"""Delays and drops the packets that a router forwards from one interface, for kernels without netem.
+"""Delays and drops the packets that a router forwards from one interface, without netem.
 
 Run it in the router's own network namespace. It prints one line once its route is in place.
 """

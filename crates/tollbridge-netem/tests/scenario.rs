@@ -6,7 +6,7 @@ use std::path::Path;
 use tollbridge_netem::records::{PeerRole, PeerState};
 use tollbridge_netem::scenario::{Amount, EventKind};
 use tollbridge_netem::{
-    Action, ActionKind, Driver, Fault, Host, LinkId, Scenario, convert_seconds,
+    Action, ActionKind, Driver, Fault, Host, LinkId, LinkProfile, Scenario, convert_seconds,
 };
 use tollbridge_proto::Instant;
 
@@ -103,6 +103,10 @@ fn errors_name_the_key() {
         ("loss = 0.002", "loss = \"low\"", "class[1].loss"),
         ("share = 0.75", "share = 0.7", "class.share"),
         ("cone = 0.9", "cone = 0.5", "class[1].nat"),
+        ("loss = 0.002", "loss = 0.002\nclient = 'tv'", "class[1].client"),
+        ("loss = 0.002", "loss = 0.002\nclient = 1", "class[1].client"),
+        ("loss = 0.002", "loss = 0.002\nclient = { browser = 0.5 }", "class[1].client"),
+        ("loss = 0.002", "loss = 0.002\nclient = { tv = 1 }", "class[1].client"),
         ("change_factor = [0.6, 1.0]", "", "class[1].change_factor"),
         ("fraction = 1.0", "fraction = 0.5", "fraction"),
         ("over_s = 10", "over_s = 10\ncount = 1", "`count`"),
@@ -122,6 +126,30 @@ fn errors_name_the_key() {
     for (text, key) in texts {
         let message = Scenario::parse_text(&text).expect_err(key).to_string();
         assert!(message.contains(key), "expected {key} in: {message}");
+    }
+}
+
+#[test]
+fn client_selects_the_browsers_and_changes_no_link() {
+    let native = Scenario::parse_text(AUDIENCE).unwrap();
+    for (client, expected_count) in
+        [("'native'", 0), ("'browser'", 750), ("{ native = 0.2, browser = 0.8 }", 600)]
+    {
+        let text = AUDIENCE.replace("loss = 0.002", &format!("loss = 0.002\nclient = {client}"));
+        let scenario = Scenario::parse_text(&text).unwrap();
+        assert_eq!(Scenario::parse_text(&scenario.format_text().unwrap()).unwrap(), scenario);
+        let mut browser_count = 0u32;
+        for link in (0..1010).map(LinkId) {
+            let profile = LinkProfile::derive_for_link(&scenario, link);
+            assert!(!profile.is_browser || profile.class_index == Some(1));
+            browser_count += u32::from(profile.is_browser);
+            let expected = LinkProfile::derive_for_link(&native, link);
+            assert_eq!(LinkProfile { is_browser: false, ..profile }, expected);
+        }
+        assert!(
+            browser_count.abs_diff(expected_count) <= expected_count / 20,
+            "{client}: {browser_count}"
+        );
     }
 }
 

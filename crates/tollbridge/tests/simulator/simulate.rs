@@ -55,6 +55,7 @@ fn bad_input_is_refused_by_name() {
         ("Cargo.toml", "unknown field"),
         ("scenarios/smoke.toml --viewers 0", "--viewers"),
         ("scenarios/smoke.toml --playout-delay-ms 1", "--playout-delay-ms"),
+        ("scenarios/smoke.toml --browser-share 80", "--browser-share"),
         ("scenarios/smoke.toml --disable gravity", "--disable"),
     ] {
         let output = directory.path().display();

@@ -1,0 +1,98 @@
+//! The WebRTC model with the real peer.
+
+use tollbridge_netem::records::{PeerRole, RunRecords};
+use tollbridge_netem::{LinkId, Scenario, convert_seconds};
+use tollbridge_sim::{Options, Simulation};
+
+const BROWSER: &str = "client = 'browser'";
+const NATIVE: &str = "client = 'native'";
+
+/// Returns a scenario of one origin and one viewer per element of `classes`, which join 5 s apart.
+fn build_scenario(origin_kbps: u32, classes: &[String]) -> Scenario {
+    let count = classes.len();
+    let mut text = format!(
+        "name = 'browsers'\nseed = 1\nduration_s = 30\nviewers = {count}
+        layer_kbps = [300, 700, 1400, 2600, 4500]\ncore_delay_ms = [10, 10]
+        origins = {{ count = 1, uplink_kbps = {origin_kbps} }}
+        [[event]]\nat_s = 0\naction = 'join'\nfraction = 1\nover_s = {}\n",
+        5 * count
+    );
+    for (index, keys) in classes.iter().enumerate() {
+        text += &format!(
+            "[[class]]\nname = 'class{index}'\nshare = {}\ndownlink_kbps = [50000, 50000]
+            uplink_kbps = [20000, 20000]\ndelay_ms = [20, 20]\njitter_ms = 0\nqueue_ms = 100\n{keys}\n",
+            1.0 / count as f64
+        );
+    }
+    Scenario::parse_text(&text).unwrap()
+}
+
+/// Returns the time of a lone viewer's first chunk, the layers that it plays later, and its bytes.
+fn run_lone_viewer(client: &str, loss: f64) -> (f64, usize, u64) {
+    let scenario = build_scenario(100_000, &[format!("{client}\nloss = {loss}")]);
+    let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();
+    let mut steps = (1..2000).map(|index| f64::from(index) / 100.0);
+    let connected_s = steps.find(|&time_s| {
+        simulation.run_until(convert_seconds(time_s)).unwrap();
+        simulation.get_status(LinkId(1)).is_some_and(|status| status.stream_time_ms.is_some())
+    });
+    simulation.run_until(convert_seconds(29.0)).unwrap();
+    let layer_count = simulation.get_status(LinkId(1)).unwrap().played_layer_count;
+    let records = simulation.run_to_end().unwrap();
+    let sent_bytes = records.traffic.iter().find(|row| row.peer == 1).unwrap().sent_bytes;
+    (connected_s.unwrap(), layer_count as usize, sent_bytes)
+}
+
+#[test]
+fn browser_connects_four_round_trips_later_and_sends_acknowledgements() {
+    let [(native_s, native_layer_count, native_bytes), (browser_s, layer_count, bytes)] =
+        [NATIVE, BROWSER].map(|client| run_lone_viewer(client, 0.0));
+    assert_eq!([native_layer_count, layer_count], [5, 5]);
+    let round_trip_count = (browser_s - native_s) / 0.062;
+    assert!((3.5..5.5).contains(&round_trip_count), "{round_trip_count} round trips");
+    let added_kbps = (bytes - native_bytes) * 8 / 30_000;
+    assert!((130..220).contains(&added_kbps), "{added_kbps} kbit/s");
+}
+
+#[test]
+fn loss_limits_only_a_browser_connection() {
+    assert_eq!(run_lone_viewer(NATIVE, 0.02).1, 5);
+    assert!(run_lone_viewer(BROWSER, 0.02).1 <= 3);
+}
+
+/// The origin carries the stream once, so both viewers play all layers only if one relays.
+#[test]
+fn two_viewers_connect_if_their_nats_allow_it() {
+    for (viewers, is_reachable) in [
+        ([(BROWSER, "cone"), (BROWSER, "cone")], true),
+        ([(BROWSER, "cone"), (NATIVE, "cone")], true),
+        ([(BROWSER, "symmetric"), (NATIVE, "open")], true),
+        ([(BROWSER, "symmetric"), (BROWSER, "cone")], false),
+        ([(BROWSER, "symmetric"), (NATIVE, "cone")], false),
+    ] {
+        let classes = viewers.map(|(client, nat)| format!("{client}\nloss = 0\nnat.{nat} = 1"));
+        let scenario = build_scenario(6500, &classes);
+        let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();
+        simulation.run_until(convert_seconds(29.0)).unwrap();
+        let statuses = (simulation.list_states().filter(|state| state.role == PeerRole::Viewer))
+            .map(|state| simulation.get_status(state.link).unwrap());
+        let relayed_bytes: u64 = statuses.map(|status| status.counters.sent.media).sum();
+        assert_eq!(relayed_bytes > 1_000_000, is_reachable, "{viewers:?}: {relayed_bytes} bytes");
+    }
+}
+
+#[test]
+fn records_do_not_depend_on_the_thread_count() {
+    let mut scenario = Scenario::parse_text(include_str!("../../../scenarios/smoke.toml")).unwrap();
+    scenario.rescale_viewers(32).unwrap();
+    scenario.set_browser_share(0.8).unwrap();
+    let [first, second] = [1, 2].map(|thread_count| {
+        let options = Options { thread_count, ..Options::default() };
+        let RunRecords { traffic, .. } =
+            Simulation::new(&scenario, options).unwrap().run_to_end().unwrap();
+        let mut rows: Vec<_> = traffic.iter().map(|row| (row.peer, row.sent_bytes)).collect();
+        rows.sort_unstable();
+        rows
+    });
+    assert_eq!(first, second);
+}
