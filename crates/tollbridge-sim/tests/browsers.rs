@@ -14,7 +14,7 @@ fn build_scenario(origin_kbps: u32, classes: &[String]) -> Scenario {
         "name = 'browsers'\nseed = 1\nduration_s = 30\nviewers = {count}
         layer_kbps = [300, 700, 1400, 2600, 4500]\ncore_delay_ms = [10, 10]
         origins = {{ count = 1, uplink_kbps = {origin_kbps} }}
-        [[event]]\nat_s = 0\naction = 'join'\nfraction = 1\nover_s = {}\n",
+        [[event]]\nat_s = 2\naction = 'join'\nfraction = 1\nover_s = {}\n",
         5 * count
     );
     for (index, keys) in classes.iter().enumerate() {
@@ -27,7 +27,7 @@ fn build_scenario(origin_kbps: u32, classes: &[String]) -> Scenario {
     Scenario::parse_text(&text).unwrap()
 }
 
-/// Returns the time of a lone viewer's first chunk, the layers that it plays later, and its bytes.
+/// Returns when a lone viewer gets the clock, the layers that it plays later, and its bytes.
 fn run_lone_viewer(client: &str, loss: f64) -> (f64, usize, u64) {
     let scenario = build_scenario(100_000, &[format!("{client}\nloss = {loss}")]);
     let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();

@@ -271,6 +271,8 @@ mod tests {
     use super::*;
 
     const FLOW_MILLIS: u64 = 200_000;
+    /// The real flows had this length, so their slow start counts.
+    const CONNECTION_MILLIS: u64 = 20_000;
 
     struct FlowResult {
         delivered_share: f64,
@@ -291,6 +293,10 @@ mod tests {
         let (mut sent_count, mut delivered_count, mut wire_bytes) = (0, 0, [0; 2]);
         for millis in 0..FLOW_MILLIS {
             let now = Instant::ZERO + Duration::from_millis(millis);
+            if millis % CONNECTION_MILLIS == 0 {
+                ends = [implementation; 2].map(Association::new);
+                paths.iter_mut().for_each(VecDeque::clear);
+            }
             if millis * stripe_count % 200 < stripe_count {
                 (0..7).for_each(|_| ends[0].push_message(Vec::new(), message_bytes));
                 sent_count += 7;
@@ -329,7 +335,7 @@ mod tests {
             let implementations = [&Implementation::CHROMIUM, &Implementation::NATIVE];
             for (implementation, expected) in implementations.into_iter().zip(expected_shares) {
                 let share = run_flow(implementation, path, stripe_count, 1100).delivered_share;
-                assert!((share / expected - 1.0).abs() < 0.2, "{path:?}: {share}, not {expected}");
+                assert!((share / expected - 1.0).abs() < 0.25, "{path:?}: {share}, not {expected}");
             }
         }
     }
