@@ -24,23 +24,24 @@ fn build_scenario(origin_kbps: u32, classes: &[String]) -> Scenario {
             1.0 / count as f64
         );
     }
-    Scenario::parse_text(&text).unwrap()
+    Scenario::parse_text(&text).expect("the scenario is valid")
 }
 
 /// Returns when a lone viewer gets the clock, the layers that it plays later, and its bytes.
 fn run_lone_viewer(client: &str, loss: f64) -> (f64, usize, u64) {
     let scenario = build_scenario(100_000, &[format!("{client}\nloss = {loss}")]);
-    let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();
+    let mut simulation = Simulation::new(&scenario, Options::default()).expect("the run starts");
     let mut steps = (1..2000).map(|index| f64::from(index) / 100.0);
     let connected_s = steps.find(|&time_s| {
-        simulation.run_until(convert_seconds(time_s)).unwrap();
+        simulation.run_until(convert_seconds(time_s)).expect("the scenario has no selector");
         simulation.get_status(LinkId(1)).is_some_and(|status| status.stream_time_ms.is_some())
     });
-    simulation.run_until(convert_seconds(29.0)).unwrap();
-    let layer_count = simulation.get_status(LinkId(1)).unwrap().played_layer_count;
-    let records = simulation.run_to_end().unwrap();
-    let sent_bytes = records.traffic.iter().find(|row| row.peer == 1).unwrap().sent_bytes;
-    (connected_s.unwrap(), layer_count as usize, sent_bytes)
+    simulation.run_until(convert_seconds(29.0)).expect("the scenario has no selector");
+    let layer_count = simulation.get_status(LinkId(1)).expect("the viewer runs").played_layer_count;
+    let records = simulation.run_to_end().expect("the scenario has no selector");
+    let sent_bytes =
+        records.traffic.iter().find(|row| row.peer == 1).expect("it has a row").sent_bytes;
+    (connected_s.expect("the viewer connects"), layer_count, sent_bytes)
 }
 
 #[test]
