@@ -1,9 +1,9 @@
 # Every target installs what it needs on a Debian machine that has Rust.
 
 BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev \
-	libavcodec-dev libavfilter-dev libavformat-dev libavutil-dev libclang-dev
+	libavcodec-dev libavfilter-dev libavformat-dev libavutil-dev libclang-dev clang llvm
 RUN_PACKAGES := fonts-dejavu-core
-TEST_PACKAGES := chromium curl ffmpeg iproute2 jq nftables procps python3-venv shellcheck strace
+TEST_PACKAGES := chromium curl ffmpeg firefox-esr iproute2 jq nftables procps python3-venv shellcheck strace
 
 VENV := .venv/installed
 PROMTOOL := .venv/bin/promtool
@@ -15,14 +15,18 @@ BENCH_MODULES := $(BENCH)/node_modules/.package-lock.json
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/node_modules/.bin:$(PATH)
 
 .PHONY: build demo test lint lint-rust lint-scripts test-rust test-real-time test-web deb side-by-side
-.PHONY: install-build-packages install-test-packages
+.PHONY: browser-peer install-build-packages install-test-packages
 # The real-time tests need the machine to themselves. Only `lint` runs its parts in parallel.
 ifneq ($(MAKECMDGOALS),lint-rust lint-scripts)
 .NOTPARALLEL:
 endif
 
-build: install-build-packages
+build: browser-peer
 	cargo build --release --locked
+
+# The program embeds this module, so it is built first.
+browser-peer: install-build-packages
+	scripts/build-browser-peer
 
 demo: build
 	target/release/tollbridge demo $(DEMO_FLAGS)
@@ -56,11 +60,11 @@ lint-scripts: $(VENV) $(NODE_MODULES) $(BENCH_MODULES)
 	scripts/check-shell-scripts
 
 # .config/nextest.toml divides the tests between the two profiles, and gives each test its cores.
-test-rust: $(VENV) $(NEXTEST)
+test-rust: browser-peer $(VENV) $(NEXTEST)
 	cargo nextest run $(TEST_FLAGS) --profile virtual-time
 	cargo test $(TEST_FLAGS) --doc
 
-test-real-time: $(VENV) $(PROMTOOL) $(NEXTEST)
+test-real-time: browser-peer $(VENV) $(PROMTOOL) $(NEXTEST)
 	cargo nextest run $(TEST_FLAGS) --profile real-time
 
 test-web: $(NODE_MODULES)

@@ -72,3 +72,4 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [The full-size run](full-size-run.md) | What happens with the full audience on real processes? |
 | [Side by side with mesh-pull](side-by-side-mesh-pull.md) | How does a tuned pull scheduler compare on the same links? |
 | [Side by side with p2p-media-loader](side-by-side-p2p-media-loader.md) | How does peer-assisted HLS compare? |
+| [Browser transports](browser-transports.md) | How does a page reach origins that share no state? |

@@ -4,8 +4,11 @@
 //! native library. The `encoder` feature adds the `encoder` module, which turns a feed into chunks.
 //! [`payload`] defines the bytes that pass between the two; the overlay does not read them.
 
+pub mod chunk_line;
 #[cfg(feature = "encoder")]
 pub mod encoder;
+// It names files, which a browser does not have.
+#[cfg(not(target_arch = "wasm32"))]
 pub mod ingest_protocol;
 mod ingest_status;
 mod layer_switch;

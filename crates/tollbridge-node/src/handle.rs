@@ -277,8 +277,12 @@ impl NodeHandle {
 
     async fn send_command(&self, command: Command) -> Result<(), NodeStopped> {
         self.0.commands.send(command).await.map_err(|_| NodeStopped)?;
+        self.wake_loop();
+        Ok(())
+    }
+
+    pub(crate) fn wake_loop(&self) {
         // This fails only if the loop has wake-ups pending already, or has just stopped.
         let _ = self.0.wake_sender.send(&[0]);
-        Ok(())
     }
 }

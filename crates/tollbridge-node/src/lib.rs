@@ -35,7 +35,6 @@ mod revocations;
 mod service;
 mod socket;
 mod token_verifier;
-#[cfg(feature = "public")]
 mod transport;
 mod workers;
 

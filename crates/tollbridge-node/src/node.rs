@@ -11,6 +11,7 @@ use tollbridge_proto::inbox::{
     INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, QueuedInput, get_send_slice,
 };
 use tollbridge_proto::session::MAX_INITIATION_AGE;
+use tollbridge_proto::transport::TransportId;
 use tollbridge_proto::{
     Bitrate, Duration, Event, Instant, Load, Peer, PeerConfig, Role, StandardSuite, Status,
     ViewerLimits,
@@ -23,6 +24,7 @@ use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
 use crate::revocations::RevocationStore;
 use crate::socket::{DatagramBatch, DatagramSocket, SocketBuffer, UdpSocket};
+use crate::transport::Transports;
 use crate::workers::Workers;
 
 /// The longest time that a datagram waits in the socket of a busy node, and that a viewer's timers
@@ -51,6 +53,7 @@ const COMMAND_QUEUE_LENGTH: usize = 64;
 pub struct Node<S = UdpSocket> {
     peer: Peer<StandardSuite>,
     socket: S,
+    transports: Transports,
     inbox: Inbox,
     /// Only an origin has them. Any other node has few handshakes, and runs them itself.
     workers: Option<Workers>,
@@ -89,9 +92,11 @@ impl<S: DatagramSocket> Node<S> {
             (config.role == Role::Origin).then(|| start_threads(&mut socket)).transpose()?;
         let mut peer = Peer::new(config, seed, now);
         peer.set_worker_count(workers.as_ref().map_or(0, Workers::get_thread_count));
+        let transports = Transports::new(&handle, &mut peer);
         Ok(Self {
             peer,
             socket,
+            transports,
             inbox: Inbox::new(INBOX_CAPACITY),
             workers,
             end_store: None,
@@ -135,6 +140,11 @@ impl<S: DatagramSocket> Node<S> {
         Ok(())
     }
 
+    #[cfg(feature = "public")]
+    pub(crate) fn add_transport(&mut self, transport: impl crate::transport::Transport + 'static) {
+        self.transports.add_transport(transport, &mut self.peer);
+    }
+
     /// Runs until a drain is complete or, at a viewer, until the broadcast ends.
     pub fn run(mut self) -> io::Result<()> {
         while self.run_once()? {}
@@ -161,6 +171,7 @@ impl<S: DatagramSocket> Node<S> {
             self.handle_command(command);
         }
         self.save_end();
+        self.transports.update_connections(&mut self.socket, self.now, &mut self.peer);
         self.send_datagrams();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
         let is_drained = self.is_draining && self.peer.is_drained();
@@ -202,6 +213,7 @@ impl<S: DatagramSocket> Node<S> {
             None => (self.peer.poll_urgent_timeout().max(timer_deadline))
                 .min(self.woke_at + self.socket.get_read_interval()),
         };
+        peer_deadline = peer_deadline.min(self.transports.poll_timeout().max(timer_deadline));
         if self.workers.as_ref().is_some_and(Workers::has_pending_jobs) {
             peer_deadline = peer_deadline.min(self.woke_at + WORKER_TICK);
         }
@@ -233,24 +245,27 @@ impl<S: DatagramSocket> Node<S> {
         self.peer.set_overloaded(self.inbox.is_overloaded(woke_at));
         let mut is_in_order = self.inbox.is_empty();
         self.is_receiving = false;
-        self.socket.receive(woke_at, &mut |arrival, source, datagram| {
-            self.is_receiving = true;
-            if !is_in_order || woke_at - arrival > MAX_INITIATION_AGE {
-                let mut queue_input = |session| {
-                    let input =
-                        QueuedInput { arrival, source: source.into(), datagram: datagram.to_vec() };
-                    self.inbox.push_input(woke_at, session, input);
-                };
-                match self.peer.classify_datagram(datagram) {
-                    InputClass::Unknown => return queue_input(None),
-                    InputClass::Session(id) if !is_in_order => return queue_input(Some(id)),
-                    InputClass::Session(_) | InputClass::Feed => {}
+        self.transports.receive_datagrams(
+            &mut self.socket,
+            woke_at,
+            &mut |arrival, source, datagram| {
+                self.is_receiving = true;
+                if !is_in_order || woke_at - arrival > MAX_INITIATION_AGE {
+                    let mut queue_input = |session| {
+                        let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
+                        self.inbox.push_input(woke_at, session, input);
+                    };
+                    match self.peer.classify_datagram(datagram) {
+                        InputClass::Unknown => return queue_input(None),
+                        InputClass::Session(id) if !is_in_order => return queue_input(Some(id)),
+                        InputClass::Session(_) | InputClass::Feed => {}
+                    }
                 }
-            }
-            self.now = arrival.max(self.now);
-            self.peer.handle_datagram(self.now, source, datagram);
-            is_in_order = is_in_order && read_clock() - woke_at < INPUT_SLICE;
-        })
+                self.now = arrival.max(self.now);
+                self.peer.handle_datagram(self.now, source, datagram);
+                is_in_order = is_in_order && read_clock() - woke_at < INPUT_SLICE;
+            },
+        )
     }
 
     fn handle_queued_input(&mut self) {
@@ -300,11 +315,20 @@ impl<S: DatagramSocket> Node<S> {
         let now = self.now;
         self.has_unsent_datagrams = false;
         while !self.has_unsent_datagrams {
+            let start = self.batcher.get_buffer_mut().len();
             let mut buffer =
                 SocketBuffer { bytes: self.batcher.get_buffer_mut(), socket: &mut self.socket };
             let Some(transmit) = self.peer.poll_transmit(now, &mut buffer) else { break };
-            let mut send = |batch: DatagramBatch<'_>| self.socket.send(now, batch);
-            self.batcher.commit_datagram(transmit.destination.get_address(), &mut send);
+            let destination = transmit.destination;
+            if destination.get_transport() == TransportId::UDP {
+                let mut send = |batch: DatagramBatch<'_>| self.socket.send(now, batch);
+                self.batcher.commit_datagram(destination.get_address(), &mut send);
+            } else {
+                let datagram = self.batcher.get_buffer_mut().split_off(start);
+                let buffered_bytes =
+                    self.transports.send_datagram(&mut self.socket, now, destination, datagram);
+                self.peer.set_buffered_bytes(destination, buffered_bytes);
+            }
             self.has_unsent_datagrams = read_clock() - now > MAX_ROUND_TIME;
         }
         self.batcher.flush(|batch| self.socket.send(now, batch));

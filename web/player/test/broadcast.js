@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 
 import { reservePort } from "./ports.js";
 
-const PROGRAM =
+export const PROGRAM =
   process.env.TOLLBRIDGE_PROGRAM ??
   fileURLToPath(new URL("../../../target/debug/tollbridge", import.meta.url));
 

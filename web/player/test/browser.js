@@ -68,7 +68,7 @@ export async function clickButton(page, name) {
  */
 export async function assertMovingPictures(page) {
   await waitForState(page, "live");
-  const result = await page.locator("video").evaluate(samplePictures, START_TIMEOUT_MS / 2);
+  const result = await page.locator("#video").evaluate(samplePictures, START_TIMEOUT_MS / 2);
   assert.equal(result.error, undefined, "the video element reports an error");
   assert.ok(result.hasMoved, "the picture did not change often enough");
   assert.ok(result.audioByteCount > 0, "no sound was decoded");

@@ -15,7 +15,7 @@ macro_rules! embed_page {
         #[include = "*.{html,js,css,svg}"]
         #[exclude = "*/*"]
         #[exclude = "*.config.js"]
-        struct $name;
+        pub(crate) struct $name;
     };
 }
 

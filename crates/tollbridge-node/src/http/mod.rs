@@ -32,6 +32,8 @@ use tollbridge_proto::{Phase, Role};
 use crate::NodeHandle;
 use crate::limits::LimitsController;
 use crate::monitor::MonitorReceiver;
+#[cfg(feature = "public")]
+pub(crate) use assets::PlayerPage;
 use connections::{Activity, Connection, ConnectionTable};
 pub(crate) use control::check_health;
 

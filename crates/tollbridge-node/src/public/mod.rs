@@ -5,6 +5,8 @@ mod guard;
 mod manifest;
 mod server;
 mod tls;
+mod watch;
+mod websocket;
 
 use std::io;
 use std::net::SocketAddr;
@@ -100,7 +102,9 @@ fn build_router<S: DatagramSocket>(
 ) -> Router {
     Router::new()
         .merge(manifest::build_router(node.get_handle(), &config.listener_urls))
+        .merge(websocket::build_router(node))
         .merge(crate::hls::build_router(node.get_handle()))
         .merge(config.routes)
+        .merge(watch::build_router())
         .layer(middleware::from_fn_with_state(admission, guard::guard_request))
 }

@@ -15,7 +15,6 @@ use tollbridge_proto::stream::VerifyingKey;
 #[derive(Debug, Clone)]
 pub(crate) struct Certificate {
     pub certificate: Vec<u8>,
-    #[expect(dead_code)]
     pub private_key: Vec<u8>,
 }
 

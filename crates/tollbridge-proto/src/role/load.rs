@@ -40,6 +40,11 @@ impl<S: Suite> Peer<S> {
         self.endpoint.get_sessions_mut().scale_budget(factor);
     }
 
+    /// Charges a transport's own handshake to the handshake budget, and returns whether it may run.
+    pub fn admit_transport_handshake(&mut self, now: Instant) -> bool {
+        self.endpoint.get_sessions_mut().admit_transport_handshake(now)
+    }
+
     /// Returns the next job for the workers. Drain it after each datagram and each result.
     pub fn poll_key_exchange(&mut self) -> Option<KeyExchange<S>> {
         self.endpoint.get_sessions_mut().poll_key_exchange()

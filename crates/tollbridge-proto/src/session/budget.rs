@@ -103,6 +103,11 @@ impl HandshakeBudget {
         !self.is_overloaded && !is_behind && self.initiations.has_token(now)
     }
 
+    /// Charges a transport's own handshake as one initiation, if there is capacity for it.
+    pub fn admit_transport_handshake(&mut self, now: Instant) -> bool {
+        self.has_capacity(now) && self.initiations.take_token(now)
+    }
+
     /// An accepted initiation is pending until [`complete_initiation`](Self::complete_initiation).
     pub fn admit_initiation(
         &mut self,

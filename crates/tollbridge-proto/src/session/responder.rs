@@ -43,6 +43,11 @@ impl<S: Suite> Sessions<S> {
         self.budget.set_overloaded(is_overloaded);
     }
 
+    /// Charges a transport's own handshake to the handshake budget, and returns whether it may run.
+    pub fn admit_transport_handshake(&mut self, now: Instant) -> bool {
+        self.budget.admit_transport_handshake(now)
+    }
+
     /// Returns the next job for the workers.
     pub fn poll_key_exchange(&mut self) -> Option<KeyExchange<S>> {
         self.key_exchanges.pop_front()

@@ -1,0 +1,262 @@
+//! The interface to `web/peer/worker.js`.
+
+use std::net::SocketAddr;
+
+use serde::Serialize;
+use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_skip_line};
+use tollbridge_proto::transport::TransportId;
+use tollbridge_proto::{Duration, Event, Instant, SkipReason, Status};
+use wasm_bindgen::prelude::*;
+
+use crate::connection_table::ConnectionCounts;
+use crate::driver::{Driver, StartOptions};
+use crate::host::{ConnectionId, Host};
+use crate::media_output::MediaOutput;
+use crate::transport_selector::Sharing;
+
+/// The least interval between two timeouts. Browsers impose it on nested timers anyway.
+const TIMER_TICK: Duration = Duration::from_millis(4);
+
+#[wasm_bindgen]
+extern "C" {
+    /// The object `host` of `worker.js`.
+    #[derive(Clone)]
+    pub type WorkerHost;
+
+    #[wasm_bindgen(method, js_name = createPeerConnection)]
+    fn create_peer_connection(this: &WorkerHost, id: u32, stun_urls: Vec<String>);
+    #[wasm_bindgen(method, js_name = setAnswer)]
+    fn set_answer(this: &WorkerHost, id: u32, sdp: &str);
+    #[wasm_bindgen(method, js_name = openWebSocket)]
+    fn open_websocket(this: &WorkerHost, id: u32, url: &str);
+    #[wasm_bindgen(method, js_name = closeConnection)]
+    fn close_connection(this: &WorkerHost, id: u32);
+    #[wasm_bindgen(method, catch, js_name = sendDatagram)]
+    fn send_datagram(this: &WorkerHost, id: u32, datagram: &[u8]) -> Result<(), JsValue>;
+    #[wasm_bindgen(method, js_name = getBufferedBytes)]
+    fn get_buffered_bytes(this: &WorkerHost, id: u32) -> usize;
+    #[wasm_bindgen(method, js_name = requestListener)]
+    fn request_listener(this: &WorkerHost, url: &str);
+    #[wasm_bindgen(method, js_name = writeMedia)]
+    fn write_media(this: &WorkerHost, bytes: Vec<u8>);
+    #[wasm_bindgen(method, js_name = endMedia)]
+    fn end_media(this: &WorkerHost, is_video: bool);
+    #[wasm_bindgen(method, js_name = reportChunk)]
+    fn report_chunk(this: &WorkerHost, line: &str);
+
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn read_clock_ms() -> f64;
+}
+
+impl Host for WorkerHost {
+    fn create_peer_connection(&self, id: ConnectionId, stun_addresses: &[SocketAddr]) {
+        let urls = stun_addresses.iter().map(|address| format!("stun:{address}"));
+        self.create_peer_connection(id, urls.collect());
+    }
+
+    fn set_answer(&self, id: ConnectionId, sdp: &str) {
+        self.set_answer(id, sdp);
+    }
+
+    fn open_websocket(&self, id: ConnectionId, url: &str) {
+        self.open_websocket(id, url);
+    }
+
+    fn close_connection(&self, id: ConnectionId) {
+        self.close_connection(id);
+    }
+
+    fn send_datagram(&self, id: ConnectionId, datagram: &[u8]) {
+        // A channel throws while it closes or when its buffer is full, and the datagram is lost.
+        let _ = self.send_datagram(id, datagram);
+    }
+
+    fn get_buffered_bytes(&self, id: ConnectionId) -> usize {
+        self.get_buffered_bytes(id)
+    }
+}
+
+fn read_clock() -> Instant {
+    Instant::from_micros((read_clock_ms() * 1e3) as u64) + CLOCK_OFFSET
+}
+
+/// The peer takes [`Instant::ZERO`] for the distant past, and a Worker's clock starts at 0.
+const CLOCK_OFFSET: Duration = Duration::from_secs(3_600);
+
+/// A native viewer's `GET /status`, with the state of the transports.
+#[derive(Serialize)]
+struct StatusBody {
+    playout_delay_ms: u32,
+    ingest_delay_ms: Option<u16>,
+    skip_reason: Option<SkipReason>,
+    sharing: Sharing,
+    transport: &'static str,
+    connections: ConnectionCounts,
+    #[serde(flatten)]
+    status: Status,
+}
+
+/// One viewer. After each call, arm a timer for [`poll_timeout`](Self::poll_timeout).
+#[wasm_bindgen]
+pub struct BrowserViewer {
+    host: WorkerHost,
+    driver: Driver<WorkerHost>,
+    media: MediaOutput,
+    playout_delay_ms: u32,
+    reports_chunks: bool,
+    skip_reason: Option<SkipReason>,
+    has_ended: bool,
+    /// Whether an event has been handled since the last timeout.
+    has_input: bool,
+    woke_at: Instant,
+}
+
+#[wasm_bindgen]
+impl BrowserViewer {
+    /// Creates a viewer from the JSON of the page's start message.
+    #[wasm_bindgen(constructor)]
+    pub fn new(host: WorkerHost, options: &str) -> Result<Self, JsError> {
+        let options: StartOptions = serde_json::from_str(options)?;
+        Ok(Self {
+            driver: Driver::new(host.clone(), &options, read_clock())?,
+            host,
+            media: MediaOutput::default(),
+            playout_delay_ms: options.listener.manifest.playout_delay_ms,
+            reports_chunks: options.reports_chunks,
+            skip_reason: None,
+            has_ended: false,
+            has_input: true,
+            woke_at: Instant::ZERO,
+        })
+    }
+
+    /// Handles the JSON of a listener that the host was asked for.
+    #[wasm_bindgen(js_name = addListener)]
+    pub fn add_listener(&mut self, listener: &str) -> Result<(), JsError> {
+        self.driver.add_listener(read_clock(), &serde_json::from_str(listener)?);
+        Ok(())
+    }
+
+    /// Replaces the preferences with those in the JSON text `preferences`.
+    #[wasm_bindgen(js_name = setPreferences)]
+    pub fn set_preferences(&mut self, preferences: &str) -> Result<(), JsError> {
+        self.driver.selector.set_preferences(serde_json::from_str(preferences)?);
+        self.handle_timeout();
+        Ok(())
+    }
+
+    /// Handles the local description of the WebRTC connection `id`.
+    #[wasm_bindgen(js_name = handleOffer)]
+    pub fn handle_offer(&mut self, id: u32, sdp: &str) {
+        self.has_input = true;
+        self.driver.handle_offer(id, sdp);
+    }
+
+    /// Handles the opening of the connection `id`.
+    #[wasm_bindgen(js_name = handleOpen)]
+    pub fn handle_open(&mut self, id: u32) {
+        self.has_input = true;
+        self.driver.handle_open(read_clock(), id);
+    }
+
+    /// Handles the end or the failure of the connection `id`.
+    #[wasm_bindgen(js_name = handleClose)]
+    pub fn handle_close(&mut self, id: u32) {
+        self.has_input = true;
+        self.driver.handle_close(read_clock(), id);
+    }
+
+    /// Handles one message of the connection `id`.
+    #[wasm_bindgen(js_name = handleDatagram)]
+    pub fn handle_datagram(&mut self, id: u32, mut datagram: Vec<u8>) {
+        self.has_input = true;
+        self.driver.handle_datagram(read_clock(), id, &mut datagram);
+    }
+
+    /// Returns when the next timeout is due, on the clock of `performance.now()`.
+    #[wasm_bindgen(js_name = pollTimeout)]
+    pub fn poll_timeout(&self) -> f64 {
+        let due_at = if self.has_input { Instant::ZERO } else { self.driver.peer.poll_timeout() };
+        (due_at.max(self.woke_at + TIMER_TICK) - CLOCK_OFFSET).as_micros() as f64 / 1e3
+    }
+
+    /// Runs the timers, sends what the pacer allows, and reports the chunks that are due.
+    #[wasm_bindgen(js_name = handleTimeout)]
+    pub fn handle_timeout(&mut self) {
+        (self.woke_at, self.has_input) = (read_clock(), false);
+        self.driver.handle_timeout(self.woke_at);
+        for url in self.driver.poll_unknown_listeners(self.woke_at) {
+            self.host.request_listener(&url);
+        }
+        while self.driver.send_datagram(read_clock()) {}
+        while let Some(event) = self.driver.peer.poll_event() {
+            self.report_event(event);
+        }
+    }
+
+    /// Starts a new WebM stream at the latest keyframe.
+    #[wasm_bindgen(js_name = openMedia)]
+    pub fn open_media(&mut self) {
+        let bytes = self.media.open_stream();
+        self.write_media(bytes);
+    }
+
+    /// Stops the WebM stream.
+    #[wasm_bindgen(js_name = closeMedia)]
+    pub fn close_media(&mut self) {
+        self.media.close_stream();
+    }
+
+    /// Returns the status as JSON.
+    #[wasm_bindgen(js_name = getStatus)]
+    pub fn get_status(&self) -> Result<String, JsError> {
+        let sharing = self.driver.selector.get_sharing();
+        let is_webrtc = sharing.get_transport().id == TransportId::WEBRTC;
+        Ok(serde_json::to_string(&StatusBody {
+            playout_delay_ms: self.playout_delay_ms,
+            ingest_delay_ms: self.media.get_ingest_delay_ms(),
+            skip_reason: self.skip_reason,
+            sharing,
+            transport: if is_webrtc { "webrtc" } else { "websocket" },
+            connections: self.driver.connections.count_connections(),
+            status: self.driver.peer.get_status(read_clock()),
+        })?)
+    }
+}
+
+impl BrowserViewer {
+    fn report_event(&mut self, event: Event) {
+        match event {
+            Event::Played(played) => {
+                self.skip_reason = None;
+                if self.reports_chunks {
+                    self.host.report_chunk(&format_played_line(&played, PayloadEncoding::Sha256));
+                }
+                let bytes = self.media.push_chunk(played);
+                self.write_media(bytes);
+            }
+            Event::Skipped { chunk, reason } => {
+                self.skip_reason = Some(reason);
+                if self.reports_chunks {
+                    self.host.report_chunk(&format_skip_line(chunk, reason));
+                }
+            }
+            Event::Ended => {
+                self.has_ended = true;
+                self.driver.peer.start_drain(read_clock());
+                self.write_media(Vec::new());
+            }
+        }
+    }
+
+    /// Passes `bytes` to the player, and ends the stream if nothing can follow.
+    fn write_media(&mut self, bytes: Vec<u8>) {
+        if !bytes.is_empty() {
+            self.host.write_media(bytes);
+        }
+        let is_video = self.media.is_video() != Some(false);
+        if (self.has_ended || !is_video) && self.media.close_stream() {
+            self.host.end_media(is_video);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Opens a connection for each locator that the peer uses, and closes the unused ones.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use serde::Serialize;
+use tollbridge_proto::transport::Ticket;
+use tollbridge_proto::{Duration, Instant, Locator};
+
+use crate::connection::{Connection, IDLE_TIMEOUT};
+use crate::host::{ConnectionId, Host};
+
+/// The connections to viewers. Each costs 0.7 kbit/s in both directions while it is idle.
+pub const MAX_CONNECTION_COUNT: usize = 100;
+/// WebRTC connections that are created ahead of use, which saves each end a round trip of STUN.
+pub const SPARE_COUNT: usize = 2;
+/// A NAT may drop the mapping of a spare connection after 30 s.
+const MAX_SPARE_AGE: Duration = Duration::from_secs(25);
+/// The time after a failure in which a locator is not dialled again.
+const REDIAL_DELAY: Duration = Duration::from_millis(400);
+
+/// How to open a connection to a locator.
+pub enum Route {
+    /// WebRTC to an origin whose certificate has this fingerprint.
+    Origin([u8; 32]),
+    /// WebRTC to a viewer, after an exchange of tickets.
+    Viewer,
+    /// A WebSocket to this URL.
+    WebSocket(String),
+}
+
+/// The numbers of connections, for the status.
+#[derive(Debug, Serialize)]
+pub struct ConnectionCounts {
+    pub open: usize,
+    pub created: u32,
+}
+
+pub struct ConnectionTable<H> {
+    host: H,
+    connections: BTreeMap<Locator, Connection>,
+    /// Oldest first.
+    spares: VecDeque<Connection>,
+    failures: Vec<(Locator, Instant)>,
+    stun_addresses: Vec<SocketAddr>,
+    next_id: ConnectionId,
+    /// Random digits, which start the remote ICE username fragment of each origin connection.
+    ufrag_prefix: String,
+}
+
+impl<H: Host> ConnectionTable<H> {
+    pub fn new(host: H, random_bytes: [u8; 8]) -> Self {
+        Self {
+            host,
+            connections: BTreeMap::new(),
+            spares: VecDeque::new(),
+            failures: Vec::new(),
+            stun_addresses: Vec::new(),
+            next_id: 0,
+            ufrag_prefix: hex::encode(random_bytes),
+        }
+    }
+
+    pub fn count_connections(&self) -> ConnectionCounts {
+        let open = self.connections.values().filter(|connection| connection.is_open()).count();
+        ConnectionCounts { open, created: self.next_id }
+    }
+
+    /// Sets the STUN servers of later connections. Without any, no spare connections are kept.
+    pub fn set_stun_addresses(&mut self, addresses: Vec<SocketAddr>) {
+        self.stun_addresses = addresses;
+    }
+
+    /// Returns whether `locator` has no connection, and has not just lost one.
+    pub fn needs_dial(&self, locator: Locator) -> bool {
+        !self.connections.contains_key(&locator)
+            && self.failures.iter().all(|(failed, _)| *failed != locator)
+    }
+
+    /// Starts to open a connection. Beyond [`MAX_CONNECTION_COUNT`], only origins are dialled.
+    pub fn dial_locator(&mut self, now: Instant, locator: Locator, route: Route) {
+        let connection = match route {
+            Route::Viewer if self.connections.len() >= MAX_CONNECTION_COUNT => return,
+            Route::Viewer => {
+                let spare = self.spares.pop_front();
+                let mut connection = spare.unwrap_or_else(|| self.create_spare(now));
+                connection.active_at = now;
+                connection.request_signal(now);
+                connection
+            }
+            Route::Origin(fingerprint) => {
+                let mut connection = self.create_connection(now);
+                self.host.create_peer_connection(connection.id, &[]);
+                let ufrag = format!("{}{}", self.ufrag_prefix, connection.id);
+                let ticket = Ticket::for_origin(ufrag, fingerprint, locator.get_address());
+                connection.set_remote_ticket(&self.host, ticket);
+                connection
+            }
+            Route::WebSocket(url) => {
+                let connection = self.create_connection(now);
+                self.host.open_websocket(connection.id, &url);
+                connection
+            }
+        };
+        self.connections.insert(locator, connection);
+    }
+
+    /// Sends or holds `datagram`. Without a connection to `destination`, it is dropped.
+    pub fn send_datagram(&mut self, destination: Locator, datagram: &[u8]) {
+        if let Some(connection) = self.connections.get_mut(&destination) {
+            connection.send_datagram(&self.host, datagram);
+        }
+    }
+
+    /// Handles the `ticket` of the viewer at `source`.
+    pub fn handle_remote_ticket(&mut self, now: Instant, source: Locator, ticket: Ticket) {
+        let existing = self.connections.get(&source);
+        let is_answer = ticket.answered_ufrag.is_some();
+        if is_answer {
+            if existing.and_then(Connection::get_local_ufrag) != ticket.answered_ufrag.as_ref() {
+                return;
+            }
+        } else if let Some(connection) = existing {
+            if connection.get_remote_ufrag().is_some_and(|ufrag| *ufrag != ticket.ufrag) {
+                self.host.close_connection(connection.id);
+                self.connections.remove(&source);
+                self.dial_locator(now, source, Route::Viewer);
+            }
+        } else {
+            self.dial_locator(now, source, Route::Viewer);
+        }
+        let Some(connection) = self.connections.get_mut(&source) else { return };
+        connection.set_remote_ticket(&self.host, ticket);
+        if !is_answer {
+            connection.request_signal(now);
+        }
+    }
+
+    pub fn handle_local_ticket(&mut self, id: ConnectionId, ticket: Ticket) {
+        let mut connections = self.connections.values_mut().chain(&mut self.spares);
+        if let Some(connection) = connections.find(|connection| connection.id == id) {
+            connection.set_local_ticket(&self.host, ticket);
+        }
+    }
+
+    /// Records that `id` has opened or delivered a datagram, and returns its locator.
+    pub fn handle_arrival(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
+        let (locator, connection) = self.connections.iter_mut().find(|(_, own)| own.id == id)?;
+        connection.handle_open(&self.host, now);
+        Some(*locator)
+    }
+
+    /// Removes `id`, which has failed or was closed by the remote end, and returns its locator.
+    pub fn handle_close(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
+        let locator = self.close_connections(|_, connection| connection.id == id).pop()?;
+        self.failures.push((locator, now));
+        Some(locator)
+    }
+
+    /// Closes the connections for which `predicate` holds, and returns their locators.
+    pub fn close_connections(
+        &mut self,
+        predicate: impl Fn(Locator, &Connection) -> bool,
+    ) -> Vec<Locator> {
+        let closed = self.connections.extract_if(.., |locator, own| predicate(*locator, own));
+        let close_connection = |(locator, connection): (_, Connection)| {
+            self.host.close_connection(connection.id);
+            locator
+        };
+        closed.map(close_connection).collect()
+    }
+
+    /// Renews the spare connections, closes the idle ones, and returns the locators of those.
+    pub fn handle_timeout(&mut self, now: Instant) -> Vec<Locator> {
+        let spare_count = if self.stun_addresses.is_empty() { 0 } else { SPARE_COUNT };
+        while let Some(spare) = (self.spares)
+            .pop_front_if(|spare| spare_count == 0 || now - spare.active_at >= MAX_SPARE_AGE)
+        {
+            self.host.close_connection(spare.id);
+        }
+        while self.spares.len() < spare_count {
+            let spare = self.create_spare(now);
+            self.spares.push_back(spare);
+        }
+        self.failures.retain(|(_, failed_at)| now - *failed_at < REDIAL_DELAY);
+        let idle = self.close_connections(|_, own| now - own.active_at >= IDLE_TIMEOUT);
+        self.failures.extend(idle.iter().map(|locator| (*locator, now)));
+        idle
+    }
+
+    /// Returns the tickets that are due, each with its destination.
+    pub fn poll_signals(&mut self, now: Instant) -> impl Iterator<Item = (Locator, Ticket)> {
+        (self.connections.iter_mut())
+            .filter_map(move |(locator, own)| Some((*locator, own.poll_signal(now)?)))
+    }
+
+    /// Returns the buffered bytes of the connections in which they may have changed.
+    pub fn poll_buffered_bytes(&mut self) -> impl Iterator<Item = (Locator, usize)> {
+        let host = &self.host;
+        self.connections.iter_mut().filter_map(move |(locator, connection)| {
+            (std::mem::take(&mut connection.has_sent) || connection.buffered_bytes > 0).then(|| {
+                connection.buffered_bytes = host.get_buffered_bytes(connection.id);
+                (*locator, connection.buffered_bytes)
+            })
+        })
+    }
+
+    fn create_connection(&mut self, now: Instant) -> Connection {
+        self.next_id += 1;
+        Connection::new(self.next_id, now)
+    }
+
+    fn create_spare(&mut self, now: Instant) -> Connection {
+        let connection = self.create_connection(now);
+        self.host.create_peer_connection(connection.id, &self.stun_addresses);
+        connection
+    }
+}

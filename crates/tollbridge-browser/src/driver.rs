@@ -1,0 +1,219 @@
+//! Drives the peer over the browser's connections.
+
+use serde::Deserialize;
+use tollbridge_proto::session::{ParseTokenError, SecretKey};
+use tollbridge_proto::transport::{Ticket, TransportId, TransportProperties};
+use tollbridge_proto::{
+    Duration, Instant, Locator, Mechanisms, Peer, PeerConfig, Role, StandardSuite, StreamManifest,
+    ViewerLimits,
+};
+
+use crate::connection_table::{ConnectionTable, Route};
+use crate::host::{ConnectionId, Host};
+use crate::origin_directory::{Listener, OriginDirectory};
+use crate::sdp::parse_offer;
+use crate::transport_selector::{Preferences, Sharing, TransportSelector};
+
+/// A Worker reads its clock when a message's task runs, and not when the packet arrives.
+const TIMESTAMP_PRECISION: Duration = Duration::from_millis(2);
+
+/// What the page passes to a new viewer.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct StartOptions {
+    /// The first listener that has answered.
+    pub listener: Listener,
+    pub origin_urls: Vec<String>,
+    pub token: Option<String>,
+    pub preferences: Preferences,
+    pub reports_chunks: bool,
+    pub secret_key: [u8; 32],
+    pub seed: [u8; 32],
+    pub ufrag_seed: [u8; 8],
+}
+
+/// Why a viewer cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("stream.json has version {0}, and this page reads version {v}", v = StreamManifest::VERSION)]
+    UnsupportedVersion(u32),
+    #[error(transparent)]
+    InvalidToken(#[from] ParseTokenError),
+}
+
+pub struct Driver<H> {
+    pub peer: Peer<StandardSuite>,
+    pub connections: ConnectionTable<H>,
+    pub selector: TransportSelector,
+    directory: OriginDirectory,
+    /// The selector's result that the peer runs with.
+    sharing: Option<Sharing>,
+    buffer: Vec<u8>,
+}
+
+impl<H: Host> Driver<H> {
+    pub fn new(host: H, options: &StartOptions, now: Instant) -> Result<Self, StartError> {
+        if options.listener.manifest.version != StreamManifest::VERSION {
+            return Err(StartError::UnsupportedVersion(options.listener.manifest.version));
+        }
+        let directory = OriginDirectory::new(&options.listener, &options.origin_urls);
+        let config = PeerConfig {
+            role: Role::Viewer,
+            descriptor: directory.build_descriptor(TransportId::WEBRTC),
+            secret_key: SecretKey(options.secret_key),
+            token: options.token.as_deref().map(str::parse).transpose()?,
+            limits: ViewerLimits::default(),
+            mechanisms: Mechanisms::default(),
+        };
+        let mut driver = Self {
+            peer: Peer::new(config, options.seed, now),
+            connections: ConnectionTable::new(host, options.ufrag_seed),
+            selector: TransportSelector::new(options.preferences),
+            directory,
+            sharing: None,
+            buffer: Vec::new(),
+        };
+        driver.apply_selection(now);
+        Ok(driver)
+    }
+
+    pub fn add_listener(&mut self, now: Instant, listener: &Listener) {
+        self.directory.add_listener(listener);
+        self.update_origins(now);
+    }
+
+    /// Returns the listeners whose manifest is needed. Only the WebSocket depends on listeners.
+    pub fn poll_unknown_listeners(&mut self, now: Instant) -> Vec<String> {
+        match self.selector.get_sharing().get_transport().id {
+            TransportId::WEBSOCKET => self.directory.poll_unknown_listeners(now),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Handles the local description of `id`, which is reported again with each new candidate.
+    pub fn handle_offer(&mut self, id: ConnectionId, sdp: &str) {
+        let Some(mut ticket) = parse_offer(sdp) else { return };
+        if sdp.contains(" typ srflx") {
+            self.selector.record_stun_answer();
+        }
+        ticket.candidates.retain(|address| self.peer.is_address_allowed(*address));
+        ticket.candidates.truncate(Ticket::MAX_CANDIDATE_COUNT);
+        self.connections.handle_local_ticket(id, ticket);
+    }
+
+    /// Records that `id` is open, and returns its locator.
+    pub fn handle_open(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
+        let locator = self.connections.handle_arrival(now, id)?;
+        self.selector.record_arrival(now, locator.get_transport());
+        self.directory.record_arrival(locator.get_address());
+        Some(locator)
+    }
+
+    pub fn handle_datagram(&mut self, now: Instant, id: ConnectionId, datagram: &mut [u8]) {
+        let Some(source) = self.handle_open(now, id) else { return };
+        self.peer.handle_datagram(now, source, datagram);
+        while let Some(signal) = self.peer.poll_signal() {
+            // An introducer's route outlasts the sharing, and an answer would reveal the address.
+            let connects_viewers = self.selector.get_sharing().get_transport().connects_viewers;
+            let is_viewer = matches!(self.directory.find_route(signal.source), Some(Route::Viewer));
+            let ticket = Ticket::decode(&signal.payload).filter(|_| connects_viewers && is_viewer);
+            let Some(mut ticket) = ticket else { continue };
+            if ticket.is_ice_lite && ticket.candidates.is_empty() {
+                ticket.candidates.push(signal.source.get_address());
+            }
+            ticket.candidates.retain(|address| self.peer.is_address_allowed(*address));
+            self.connections.handle_remote_ticket(now, signal.source, ticket);
+        }
+    }
+
+    pub fn handle_close(&mut self, now: Instant, id: ConnectionId) {
+        let locator = self.connections.handle_close(now, id);
+        self.end_sessions(now, locator.as_slice());
+    }
+
+    /// Runs the timers that are due, and passes the transports' state to the peer.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let is_test_due = self.selector.poll_udp_test(now);
+        self.apply_selection(now);
+        let is_active = !self.peer.is_drained();
+        let mut addresses = self.directory.get_recent_addresses().to_vec();
+        if let Some(&address) = addresses.first().filter(|_| is_test_due && is_active) {
+            self.dial_locator(now, Locator::new(TransportId::WEBRTC, address));
+        }
+        if !(is_active && self.selector.get_sharing().get_transport().connects_viewers) {
+            addresses.clear();
+        }
+        self.connections.set_stun_addresses(addresses);
+        let idle = self.connections.handle_timeout(now);
+        self.end_sessions(now, &idle);
+        for (locator, buffered_bytes) in self.connections.poll_buffered_bytes() {
+            self.peer.set_buffered_bytes(locator, buffered_bytes);
+        }
+        if self.peer.poll_timeout() <= now {
+            self.peer.handle_timeout(now);
+        }
+        self.send_signals(now);
+    }
+
+    /// Sends the peer's next datagram, and returns whether it had one.
+    pub fn send_datagram(&mut self, now: Instant) -> bool {
+        self.buffer.clear();
+        let Some(transmit) = self.peer.poll_transmit(now, &mut self.buffer) else { return false };
+        self.dial_locator(now, transmit.destination);
+        self.connections.send_datagram(transmit.destination, &self.buffer);
+        true
+    }
+
+    fn dial_locator(&mut self, now: Instant, locator: Locator) {
+        if self.connections.needs_dial(locator)
+            && let Some(route) = self.directory.find_route(locator)
+        {
+            if matches!(route, Route::Origin(_)) {
+                self.selector.record_dial(now);
+            }
+            self.connections.dial_locator(now, locator, route);
+            self.send_signals(now);
+        }
+    }
+
+    fn send_signals(&mut self, now: Instant) {
+        for (destination, ticket) in self.connections.poll_signals(now) {
+            // Without an introducer, the signal counts as lost, and the connection times out.
+            let _ = self.peer.send_signal(now, destination, &ticket.encode());
+        }
+    }
+
+    fn end_sessions(&mut self, now: Instant, closed: &[Locator]) {
+        for &locator in closed {
+            self.peer.set_buffered_bytes(locator, 0);
+            self.peer.remove_sessions(now, |own| own == locator);
+        }
+    }
+
+    fn apply_selection(&mut self, now: Instant) {
+        let sharing = self.selector.get_sharing();
+        if self.sharing.replace(sharing) == Some(sharing) {
+            return;
+        }
+        let limits = ViewerLimits { relay: sharing == Sharing::On, ..ViewerLimits::default() };
+        self.peer.set_limits(now, limits);
+        let transport = TransportProperties {
+            timestamp_precision: TIMESTAMP_PRECISION,
+            ..sharing.get_transport()
+        };
+        self.peer.set_transports(&[transport]);
+        self.update_origins(now);
+        let is_obsolete = |locator: Locator| locator.get_transport() != transport.id;
+        self.peer.remove_sessions(now, is_obsolete);
+        // After a timeout, the pending WebRTC connections remain as the first test of UDP.
+        if sharing != Sharing::Unavailable {
+            let closed = self.connections.close_connections(|locator, _| is_obsolete(locator));
+            self.end_sessions(now, &closed);
+        }
+    }
+
+    fn update_origins(&mut self, now: Instant) {
+        let transport = self.selector.get_sharing().get_transport();
+        self.peer.set_origins(now, self.directory.build_descriptor(transport.id).origins);
+    }
+}

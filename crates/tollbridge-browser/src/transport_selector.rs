@@ -1,0 +1,116 @@
+//! The choice between WebRTC and the WebSocket.
+
+use serde::{Deserialize, Serialize};
+use tollbridge_proto::transport::{TransportId, TransportProperties};
+use tollbridge_proto::{Duration, Instant};
+
+/// UDP counts as blocked if nothing has ever arrived over it this long after the first dial.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(800);
+/// The same after UDP has worked. Sessions survive a shorter outage, and a fallback would end them.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The interval between tests of UDP while the WebSocket delivers.
+const TEST_INTERVAL: Duration = Duration::from_secs(15);
+/// A WebSocket that is silent for this long does not deliver, so UDP is tested without a pause.
+const MAX_WEBSOCKET_SILENCE: Duration = Duration::from_secs(3);
+
+/// What the user and the browser allow.
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Preferences {
+    pub is_sharing_enabled: bool,
+    pub is_metered: bool,
+}
+
+/// Whether the viewer relays, or why it does not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sharing {
+    On,
+    Off,
+    Metered,
+    Unavailable,
+}
+
+impl Sharing {
+    pub fn get_transport(self) -> TransportProperties {
+        match self {
+            Self::On | Self::Metered => TransportProperties::WEBRTC,
+            Self::Off | Self::Unavailable => TransportProperties::WEBSOCKET,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct TransportSelector {
+    preferences: Preferences,
+    has_udp_worked: bool,
+    is_udp_blocked: bool,
+    /// The first dial of an origin over WebRTC since anything arrived over it.
+    unanswered_since: Option<Instant>,
+    tested_at: Instant,
+    websocket_received_at: Option<Instant>,
+}
+
+impl TransportSelector {
+    pub fn new(preferences: Preferences) -> Self {
+        Self {
+            preferences,
+            has_udp_worked: false,
+            is_udp_blocked: false,
+            unanswered_since: None,
+            tested_at: Instant::ZERO,
+            websocket_received_at: None,
+        }
+    }
+
+    pub fn set_preferences(&mut self, preferences: Preferences) {
+        if preferences.is_sharing_enabled != self.preferences.is_sharing_enabled {
+            (self.is_udp_blocked, self.unanswered_since) = (false, None);
+        }
+        self.preferences = preferences;
+    }
+
+    pub fn get_sharing(&self) -> Sharing {
+        match self.preferences {
+            Preferences { is_sharing_enabled: false, .. } => Sharing::Off,
+            _ if self.is_udp_blocked => Sharing::Unavailable,
+            Preferences { is_metered: true, .. } => Sharing::Metered,
+            _ => Sharing::On,
+        }
+    }
+
+    /// Records that a WebRTC connection to an origin is being opened.
+    pub fn record_dial(&mut self, now: Instant) {
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    /// Records an answer to STUN, which takes one round trip where a connection takes five.
+    pub fn record_stun_answer(&mut self) {
+        self.has_udp_worked = true;
+    }
+
+    /// Records that a connection of `transport` has opened or delivered a datagram.
+    pub fn record_arrival(&mut self, now: Instant, transport: TransportId) {
+        match transport {
+            TransportId::WEBSOCKET => self.websocket_received_at = Some(now),
+            _ => {
+                (self.has_udp_worked, self.is_udp_blocked) = (true, false);
+                self.unanswered_since = None;
+            }
+        }
+    }
+
+    /// Applies the timeouts, and returns whether to test UDP with a connection to an origin.
+    pub fn poll_udp_test(&mut self, now: Instant) -> bool {
+        let timeout = if self.has_udp_worked { ANSWER_TIMEOUT } else { FIRST_ANSWER_TIMEOUT };
+        self.is_udp_blocked |= self.unanswered_since.is_some_and(|since| now - since >= timeout);
+        let is_delivering =
+            self.websocket_received_at.is_some_and(|time| now - time < MAX_WEBSOCKET_SILENCE);
+        let is_due = self.get_sharing() == Sharing::Unavailable
+            && (!is_delivering || now - self.tested_at >= TEST_INTERVAL);
+        if is_due {
+            self.tested_at = now;
+        }
+        is_due
+    }
+}

@@ -1,0 +1,89 @@
+//! The `/watch` page, and the files of the player and the browser peer, embedded in the binary.
+
+use std::io::Read;
+use std::sync::{Arc, LazyLock};
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+use flate2::Compression;
+use flate2::read::GzEncoder;
+use rust_embed::{Embed, EmbeddedFile};
+
+use crate::http::PlayerPage;
+
+const MODULE_PATH: &str = "generated/viewer_bg.wasm";
+const MISSING_MODULE_TEXT: &str = "this origin was built without the browser peer's WebAssembly \
+    module; build it with `make build` to serve /watch\n";
+/// The page connects to the other origins' listeners too.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; \
+    worker-src 'self' blob:; connect-src * ws: wss:; media-src 'self' blob:; \
+    img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'none'";
+
+#[derive(Embed)]
+#[folder = "../../web/peer"]
+#[include = "*.{html,js,wasm}"]
+#[exclude = "test/*"]
+struct PeerFiles;
+
+pub(super) fn build_router() -> Router {
+    let page = match PeerFiles::get(MODULE_PATH).and(PeerFiles::get("watch.html")) {
+        Some(file) => serve_file(file),
+        None => {
+            tracing::warn!("{}", MISSING_MODULE_TEXT.trim_end());
+            get((StatusCode::NOT_IMPLEMENTED, MISSING_MODULE_TEXT))
+        }
+    };
+    let router = Router::new().route("/watch", page);
+    add_files::<PeerFiles>(add_files::<PlayerPage>(router, "player"), "peer")
+}
+
+fn add_files<Files: Embed>(router: Router, directory: &str) -> Router {
+    let files = Files::iter().filter(|name| !name.ends_with(".html"));
+    (files.filter_map(|name| Some((format!("/{directory}/{name}"), Files::get(&name)?))))
+        .fold(router, |router, (path, file)| router.route(&path, serve_file(file)))
+}
+
+/// Returns the route of `file`, which is compressed once, at its first request.
+fn serve_file(file: EmbeddedFile) -> MethodRouter {
+    let content_type = match file.metadata.mimetype() {
+        text if text.starts_with("text/") => format!("{text}; charset=utf-8"),
+        other => other.to_owned(),
+    };
+    let tag = format!("W/\"{}\"", hex::encode(&file.metadata.sha256_hash()[..16]));
+    let headers = [
+        (header::CONTENT_TYPE, content_type),
+        (header::ETAG, tag.clone()),
+        // The module, its scripts and the origin must have one version, so a cache revalidates.
+        (header::CACHE_CONTROL, "public, no-cache".into()),
+        (header::VARY, "accept-encoding".into()),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY.into()),
+    ];
+    let contents = Bytes::from_owner(file.data);
+    let uncompressed = contents.clone();
+    let compressed = Arc::new(LazyLock::new(move || compress_bytes(&uncompressed)));
+    get(async move |request: HeaderMap| -> Response {
+        if has_list_item(&request, header::IF_NONE_MATCH, &tag) {
+            (StatusCode::NOT_MODIFIED, headers).into_response()
+        } else if has_list_item(&request, header::ACCEPT_ENCODING, "gzip") {
+            (headers, [(header::CONTENT_ENCODING, "gzip")], Bytes::clone(&compressed))
+                .into_response()
+        } else {
+            (headers, contents).into_response()
+        }
+    })
+}
+
+fn compress_bytes(contents: &[u8]) -> Bytes {
+    let mut compressed = Vec::new();
+    let mut encoder = GzEncoder::new(contents, Compression::best());
+    encoder.read_to_end(&mut compressed).expect("reading from memory does not fail");
+    compressed.into()
+}
+
+fn has_list_item(headers: &HeaderMap, name: HeaderName, item: &str) -> bool {
+    let list = headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    list.split(',').any(|own| own.trim() == item)
+}

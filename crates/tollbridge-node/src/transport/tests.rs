@@ -1,0 +1,122 @@
+//! A viewer's core joins a real origin over each transport, on loopback.
+
+use std::net::SocketAddr;
+
+use str0m::config::Fingerprint;
+use str0m::{Candidate, IceCreds, Rtc};
+use tollbridge_proto::session::{Contact, PublicKey, SecretKey, SessionCrypto};
+use tollbridge_proto::stream::VerifyingKey;
+use tollbridge_proto::transport::Ticket;
+use tollbridge_proto::{Duration, PeerConfig, Phase, Role, StreamDescriptor};
+
+use super::data_channel::{ChannelOutput, DataChannel, get_local_address};
+use super::*;
+use crate::{Node, PublicConfig, PublicListener, UdpSocket, create_viewer_config, read_clock};
+
+const STREAM_KEY: VerifyingKey = VerifyingKey([1; 32]);
+const ORIGIN_KEY: SecretKey = SecretKey([7; 32]);
+
+fn build_config(locator: Locator) -> PeerConfig {
+    let origins = vec![Contact { key: StandardSuite::derive_public_key(&ORIGIN_KEY), locator }];
+    create_viewer_config(StreamDescriptor {
+        verifying_key: STREAM_KEY,
+        feed_key: PublicKey([2; 32]),
+        origins,
+        playout_delay: Duration::from_secs(3),
+        token_key: None,
+    })
+    .unwrap()
+}
+
+fn create_origin() -> (Node, SocketAddr) {
+    let socket = UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = socket.get_local_address();
+    let config =
+        PeerConfig { role: Role::Origin, secret_key: ORIGIN_KEY, ..build_config(address.into()) };
+    (Node::new(config, socket).unwrap(), address)
+}
+
+/// `exchange_datagrams` sends the viewer's datagrams, and returns those that have arrived.
+fn assert_viewer_joins(
+    (mut origin, address): (Node, SocketAddr),
+    transport: TransportProperties,
+    mut exchange_datagrams: impl FnMut(Vec<Vec<u8>>) -> Vec<Vec<u8>>,
+) {
+    let config = build_config(Locator::new(transport.id, address));
+    let mut viewer = Peer::<StandardSuite>::new(config, [3; 32], read_clock());
+    viewer.set_transports(&[transport]);
+    let deadline = read_clock() + Duration::from_secs(30);
+    while viewer.get_status(read_clock()).phase != Phase::Waiting {
+        let now = read_clock();
+        assert!(now < deadline, "the viewer has no session with the origin");
+        viewer.handle_timeout(now);
+        let outgoing = std::iter::from_fn(|| {
+            let mut datagram = Vec::new();
+            viewer.poll_transmit(now, &mut datagram).map(|_| datagram)
+        });
+        for mut datagram in exchange_datagrams(outgoing.collect()) {
+            viewer.handle_datagram(now, Locator::new(transport.id, address), &mut datagram);
+        }
+        origin.get_handle().wake_loop();
+        origin.run_once().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+}
+
+#[test]
+fn viewer_joins_over_a_data_channel_without_a_signal() {
+    let (origin, address) = create_origin();
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let mut rtc = Rtc::new(std::time::Instant::now());
+    rtc.add_local_candidate(Candidate::host(get_local_address(true), "udp").unwrap());
+    rtc.add_remote_candidate(Candidate::host(address, "udp").unwrap());
+    let bytes = Certificate::derive(STREAM_KEY).get_fingerprint().to_vec();
+    let mut api = rtc.direct_api();
+    api.set_remote_fingerprint(Fingerprint { hash_func: "sha-256".into(), bytes });
+    api.set_remote_ice_credentials(IceCreds {
+        ufrag: "abcdefgh".into(),
+        pass: Ticket::ORIGIN_PASSWORD.into(),
+    });
+    let mut channel = DataChannel::start(read_clock(), rtc, true).unwrap();
+    assert_viewer_joins((origin, address), TransportProperties::WEBRTC, |datagrams| {
+        let (mut output, mut buffer) = (ChannelOutput::default(), [0; 2_000]);
+        datagrams.into_iter().for_each(|datagram| channel.queue_datagram(datagram));
+        channel.poll_output(read_clock(), &mut output);
+        while let Ok(length) = socket.recv(&mut buffer) {
+            channel.handle_packet(address, &buffer[..length]);
+            channel.poll_output(read_clock(), &mut output);
+        }
+        for (_, packet) in output.packets {
+            socket.send_to(&packet, address).unwrap();
+        }
+        output.datagrams
+    });
+}
+
+#[test]
+fn viewer_joins_over_a_websocket() {
+    let (mut origin, address) = create_origin();
+    let config = PublicConfig::new("127.0.0.1:0".parse().unwrap());
+    let public_address = PublicListener::start(&mut origin, config).unwrap().get_address();
+    let stream = std::net::TcpStream::connect(public_address).unwrap();
+    let (mut socket, response) =
+        tungstenite::client(format!("ws://{public_address}/ws"), stream).unwrap();
+    assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    socket.get_ref().set_nonblocking(true).unwrap();
+    assert_viewer_joins((origin, address), TransportProperties::WEBSOCKET, |datagrams| {
+        datagrams.into_iter().for_each(|datagram| socket.send(datagram.into()).unwrap());
+        std::iter::from_fn(|| Some(socket.read().ok()?.into_data().to_vec())).collect()
+    });
+}
+
+#[test]
+fn stun_answer_has_the_masked_source_address() {
+    let mut request = stun::encode_indication();
+    let source = "192.0.2.1:32853".parse().unwrap();
+    assert_eq!(stun::encode_answer(&request, source), None);
+    request[1] = 1;
+    let answer = stun::encode_answer(&request, source).unwrap();
+    assert!(stun::is_stun(&request) && answer.starts_with(&[1, 1, 0, 12]));
+    assert_eq!(answer[20..], [0, 0x20, 0, 8, 0, 1, 0xa1, 0x47, 0xe1, 0x12, 0xa6, 0x43]);
+}

@@ -1,0 +1,357 @@
+//! The WebRTC connections on a node's UDP socket, and their signalling.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::net::SocketAddr;
+
+use str0m::IceCreds;
+use str0m::ice::StunMessage;
+use tollbridge_proto::stream::VerifyingKey;
+use tollbridge_proto::transport::{Ticket, TransportId, TransportProperties};
+use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
+
+use super::data_channel::{ChannelOutput, DataChannel};
+use super::{Certificate, DatagramHandler, Transport, stun};
+use crate::{DatagramBatch, DatagramSocket};
+
+const MAX_ORIGIN_CONNECTION_COUNT: usize = 8_192;
+const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
+/// DTLS handshakes run on the event loop, so at most 200 start per second, and 16 at once.
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(5);
+const ACCEPT_BURST_COUNT: usize = 16;
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
+const SIGNAL_COUNT: u32 = 6;
+/// The source addresses that one connection may use.
+const MAX_ADDRESS_COUNT: usize = 16;
+
+pub(crate) struct WebRtcTransport {
+    stream_key: VerifyingKey,
+    is_origin: bool,
+    /// Derived at first use, which a native audience never reaches.
+    certificate: OnceCell<Certificate>,
+    connections: HashMap<Locator, Box<Connection>>,
+    locators_by_ufrag: HashMap<String, Locator>,
+    locators_by_address: HashMap<SocketAddr, Locator>,
+    deadlines: BTreeSet<(Instant, Locator)>,
+    dials: BTreeMap<Locator, Dial>,
+    /// An origin's connectivity checks that belong to no connection yet.
+    first_checks: VecDeque<(SocketAddr, Vec<u8>)>,
+    /// The connections whose unsent bytes have changed since the last report.
+    unreported: BTreeSet<Locator>,
+    next_accept_at: Instant,
+    output: ChannelOutput,
+}
+
+struct Connection {
+    channel: DataChannel,
+    local: IceCreds,
+    remote_ufrag: String,
+    addresses: Vec<SocketAddr>,
+}
+
+/// A ticket that has not been answered.
+struct Dial {
+    local: IceCreds,
+    first_datagram: Vec<u8>,
+    signal_at: Instant,
+    signal_count: u32,
+}
+
+impl Transport for WebRtcTransport {
+    fn get_properties(&self) -> TransportProperties {
+        TransportProperties::WEBRTC
+    }
+
+    fn handle_packet(
+        &mut self,
+        arrival: Instant,
+        source: SocketAddr,
+        packet: &[u8],
+        handle_datagram: DatagramHandler<'_>,
+    ) -> bool {
+        let is_webrtc = stun::is_stun(packet) || stun::is_dtls(packet);
+        if is_webrtc {
+            self.route_packet(arrival, source, packet, handle_datagram);
+        }
+        is_webrtc
+    }
+
+    /// Without a connection, a viewer starts a dial.
+    fn send_datagram(
+        &mut self,
+        socket: &mut dyn DatagramSocket,
+        now: Instant,
+        locator: Locator,
+        datagram: Vec<u8>,
+    ) -> usize {
+        if let Some(connection) = self.connections.get_mut(&locator) {
+            connection.channel.queue_datagram(datagram);
+        } else if !self.is_origin && self.dials.len() < MAX_VIEWER_CONNECTION_COUNT {
+            self.dials.entry(locator).or_insert_with(|| Dial {
+                local: IceCreds::new(),
+                first_datagram: datagram,
+                signal_at: now,
+                signal_count: 0,
+            });
+        }
+        self.poll_connection(now, locator);
+        self.send_packets(socket, now);
+        self.get_unsent_bytes(locator)
+    }
+
+    fn update_connections(
+        &mut self,
+        socket: &mut dyn DatagramSocket,
+        now: Instant,
+        peer: &mut Peer<StandardSuite>,
+    ) {
+        while let Some((source, packet)) = self.first_checks.pop_front() {
+            self.accept_first_check(now, peer, source, &packet);
+        }
+        while let Some(signal) = peer.poll_signal() {
+            if let Some(ticket) =
+                Ticket::decode(&signal.payload).filter(|ticket| !ticket.is_ice_lite)
+            {
+                self.handle_ticket(now, peer, signal.source, ticket);
+            }
+        }
+        self.repeat_dials(now, peer);
+        let due: Vec<_> =
+            self.deadlines.iter().take_while(|entry| entry.0 <= now).copied().collect();
+        for (_, locator) in due {
+            match self.connections[&locator].channel.is_expired(now) {
+                true => self.remove_connection(locator),
+                false => self.poll_connection(now, locator),
+            }
+        }
+        while let Some(locator) = self.unreported.pop_first() {
+            peer.set_buffered_bytes(locator, self.get_unsent_bytes(locator));
+        }
+        self.send_packets(socket, now);
+    }
+
+    fn poll_timeout(&self) -> Instant {
+        let deadline = self.deadlines.first().map_or(Instant::NEVER, |entry| entry.0);
+        self.dials.values().map(|dial| dial.signal_at).fold(deadline, Instant::min)
+    }
+}
+
+impl WebRtcTransport {
+    pub fn new(stream_key: VerifyingKey, is_origin: bool) -> Self {
+        Self {
+            stream_key,
+            is_origin,
+            certificate: OnceCell::new(),
+            connections: HashMap::new(),
+            locators_by_ufrag: HashMap::new(),
+            locators_by_address: HashMap::new(),
+            deadlines: BTreeSet::new(),
+            dials: BTreeMap::new(),
+            first_checks: VecDeque::new(),
+            unreported: BTreeSet::new(),
+            next_accept_at: Instant::ZERO,
+            output: ChannelOutput::default(),
+        }
+    }
+
+    /// Passes a STUN or DTLS `packet` to its connection.
+    fn route_packet(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        packet: &[u8],
+        handle_datagram: DatagramHandler<'_>,
+    ) {
+        let locator = if stun::is_dtls(packet) {
+            self.locators_by_address.get(&source)
+        } else if let Some((local_ufrag, _)) = parse_ufrags(packet) {
+            let locator = self.locators_by_ufrag.get(&local_ufrag);
+            if locator.is_none() && self.is_origin && self.first_checks.len() < ACCEPT_BURST_COUNT {
+                self.first_checks.push_back((source, packet.to_vec()));
+            }
+            locator
+        } else {
+            let answer = stun::encode_answer(packet, source).filter(|_| self.is_origin);
+            return self.output.packets.extend(answer.map(|answer| (source, answer)));
+        };
+        let Some(&locator) = locator else { return };
+        let Some(connection) = self.connections.get_mut(&locator) else { return };
+        if connection.channel.handle_packet(source, packet)
+            && !connection.addresses.contains(&source)
+            && connection.addresses.len() < MAX_ADDRESS_COUNT
+        {
+            connection.addresses.push(source);
+            self.locators_by_address.insert(source, locator);
+        }
+        self.poll_connection(now, locator);
+        for mut datagram in self.output.datagrams.drain(..) {
+            handle_datagram(now, locator, &mut datagram);
+        }
+    }
+
+    fn accept_first_check(
+        &mut self,
+        now: Instant,
+        peer: &mut Peer<StandardSuite>,
+        source: SocketAddr,
+        packet: &[u8],
+    ) {
+        let Some((local, remote)) = parse_ufrags(packet) else { return };
+        let locator = Locator::new(TransportId::WEBRTC, source);
+        // The password is public, so a check with a forged source must not replace a connection.
+        if !self.connections.contains_key(&locator) && !self.locators_by_ufrag.contains_key(&local)
+        {
+            let credentials = [local, remote]
+                .map(|ufrag| IceCreds { ufrag, pass: Ticket::ORIGIN_PASSWORD.into() });
+            if self.insert_connection(now, peer, locator, credentials).is_some() {
+                self.route_packet(now, source, packet, &mut |_, _, _| {});
+            }
+        }
+    }
+
+    fn handle_ticket(
+        &mut self,
+        now: Instant,
+        peer: &mut Peer<StandardSuite>,
+        locator: Locator,
+        ticket: Ticket,
+    ) {
+        let dialled = self.dials.get(&locator).map(|dial| dial.local.clone());
+        let is_answer = ticket.answered_ufrag.is_some();
+        if is_answer && ticket.answered_ufrag.as_ref() != dialled.as_ref().map(|own| &own.ufrag) {
+            return;
+        }
+        if self.connections.get(&locator).is_none_or(|own| own.remote_ufrag != ticket.ufrag) {
+            let remote = IceCreds { ufrag: ticket.ufrag.clone(), pass: ticket.password };
+            let first_datagram = self.dials.get(&locator).map(|dial| dial.first_datagram.clone());
+            let credentials = [dialled.unwrap_or_else(IceCreds::new), remote];
+            let Some(channel) = self.insert_connection(now, peer, locator, credentials) else {
+                return;
+            };
+            if let Some(datagram) = first_datagram {
+                channel.queue_datagram(datagram);
+                self.dials.remove(&locator);
+            }
+        }
+        for address in ticket.candidates.into_iter().filter(|&own| peer.is_address_allowed(own)) {
+            self.output.packets.push((address, stun::encode_indication()));
+        }
+        if !is_answer {
+            self.send_ticket(
+                now,
+                peer,
+                locator,
+                &self.connections[&locator].local,
+                Some(ticket.ufrag),
+            );
+        }
+    }
+
+    fn repeat_dials(&mut self, now: Instant, peer: &mut Peer<StandardSuite>) {
+        let mut dials = std::mem::take(&mut self.dials);
+        dials.retain(|_, dial| now < dial.signal_at || dial.signal_count < SIGNAL_COUNT);
+        for (&locator, dial) in dials.iter_mut().filter(|(_, dial)| dial.signal_at <= now) {
+            (dial.signal_at, dial.signal_count) = (now + SIGNAL_INTERVAL, dial.signal_count + 1);
+            self.send_ticket(now, peer, locator, &dial.local, None);
+        }
+        self.dials = dials;
+    }
+
+    fn send_ticket(
+        &self,
+        now: Instant,
+        peer: &mut Peer<StandardSuite>,
+        locator: Locator,
+        local: &IceCreds,
+        answered_ufrag: Option<String>,
+    ) {
+        let ticket = Ticket {
+            ufrag: local.ufrag.clone(),
+            password: local.pass.clone(),
+            fingerprint: self.get_certificate().get_fingerprint(),
+            is_ice_lite: true,
+            candidates: Vec::new(),
+            answered_ufrag,
+        };
+        if let Err(error) = peer.send_signal(now, locator, &ticket.encode()) {
+            tracing::debug!(%error, "cannot send a ticket");
+        }
+    }
+
+    /// Replaces the connection to `locator`, if the limits admit a new one.
+    fn insert_connection(
+        &mut self,
+        now: Instant,
+        peer: &mut Peer<StandardSuite>,
+        locator: Locator,
+        [local, remote]: [IceCreds; 2],
+    ) -> Option<&mut DataChannel> {
+        let capacity =
+            if self.is_origin { MAX_ORIGIN_CONNECTION_COUNT } else { MAX_VIEWER_CONNECTION_COUNT };
+        if self.connections.len() >= capacity
+            || self.next_accept_at >= now + ACCEPT_INTERVAL * ACCEPT_BURST_COUNT as u64
+            || !peer.admit_transport_handshake(now)
+        {
+            return None;
+        }
+        self.next_accept_at = self.next_accept_at.max(now) + ACCEPT_INTERVAL;
+        let remote_ufrag = remote.ufrag.clone();
+        let channel =
+            DataChannel::accept(now, self.get_certificate().clone(), local.clone(), remote)
+                .inspect_err(|error| tracing::warn!(%error, "cannot create a WebRTC connection"))
+                .ok()?;
+        self.remove_connection(locator);
+        self.deadlines.insert((channel.get_deadline(), locator));
+        self.locators_by_ufrag.insert(local.ufrag.clone(), locator);
+        let connection = Connection { channel, local, remote_ufrag, addresses: Vec::new() };
+        Some(&mut self.connections.entry(locator).or_insert(Box::new(connection)).channel)
+    }
+
+    fn remove_connection(&mut self, locator: Locator) {
+        let Some(connection) = self.connections.remove(&locator) else { return };
+        self.deadlines.remove(&(connection.channel.get_deadline(), locator));
+        self.locators_by_ufrag.remove(&connection.local.ufrag);
+        for address in &connection.addresses {
+            if self.locators_by_address.get(address) == Some(&locator) {
+                self.locators_by_address.remove(address);
+            }
+        }
+        self.unreported.insert(locator);
+    }
+
+    fn poll_connection(&mut self, now: Instant, locator: Locator) {
+        let Some(connection) = self.connections.get_mut(&locator) else { return };
+        let channel = &mut connection.channel;
+        let unsent_bytes = channel.get_unsent_bytes();
+        self.deadlines.remove(&(channel.get_deadline(), locator));
+        self.output.datagrams.clear();
+        channel.poll_output(now, &mut self.output);
+        self.deadlines.insert((channel.get_deadline(), locator));
+        if channel.get_unsent_bytes() != unsent_bytes {
+            self.unreported.insert(locator);
+        }
+    }
+
+    fn send_packets(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
+        for (destination, packet) in self.output.packets.drain(..) {
+            socket.send(
+                now,
+                DatagramBatch { destination, contents: &packet, datagram_bytes: packet.len() },
+            );
+        }
+    }
+
+    fn get_unsent_bytes(&self, locator: Locator) -> usize {
+        self.connections.get(&locator).map_or(0, |connection| connection.channel.get_unsent_bytes())
+    }
+
+    fn get_certificate(&self) -> &Certificate {
+        self.certificate.get_or_init(|| Certificate::derive(self.stream_key))
+    }
+}
+
+/// Returns the local and the remote username fragment of a connectivity check.
+fn parse_ufrags(packet: &[u8]) -> Option<(String, String)> {
+    let message = StunMessage::parse(packet).ok().filter(StunMessage::is_binding_request)?;
+    message.split_username().map(|(local, remote)| (local.into(), remote.into()))
+}

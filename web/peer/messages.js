@@ -1,0 +1,41 @@
+// The messages between the page and the Worker.
+
+/**
+ * @typedef {{ isSharingEnabled: boolean, isMetered: boolean }} Preferences
+ *
+ * @typedef {object} StartMessage
+ * @property {"start"} type
+ * @property {WebAssembly.Module} module
+ * @property {Listener} listener The first origin that answered.
+ * @property {string[]} originUrls
+ * @property {string | null} token
+ * @property {Preferences} preferences
+ * @property {boolean} reportsChunks
+ *
+ * @typedef {{ url: string, manifest: unknown }} Listener An origin's public listener.
+ *
+ * @typedef {StartMessage
+ *   | { type: "preferences", preferences: Preferences }
+ *   | { type: "get-status" }
+ *   | { type: "open-media", streamId: number }
+ *   | { type: "close-media" }
+ *   | { type: "channel", id: number, channel: RTCDataChannel }
+ *   | { type: "offer", id: number, sdp: string }
+ *   | { type: "connection-failed", id: number }} PageMessage
+ *
+ * @typedef {{ type: "create-connection", id: number, stunUrls: string[] }
+ *   | { type: "answer", id: number, sdp: string }
+ *   | { type: "close-connection", id: number }} ConnectionMessage
+ *
+ * @typedef {{ type: "media", streamId: number, bytes: Uint8Array }
+ *   | { type: "no-video", streamId: number }
+ *   | { type: "media-end", streamId: number }} MediaMessage
+ *
+ * @typedef {ConnectionMessage
+ *   | MediaMessage
+ *   | { type: "status", json: string }
+ *   | { type: "chunk", json: string }
+ *   | { type: "failure", message: string }} WorkerMessage
+ */
+
+export {};

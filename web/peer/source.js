@@ -1,0 +1,165 @@
+// The player's source for a browser peer: starts the Worker, and passes on what it plays.
+
+import { fetchListener } from "./listener.js";
+import { PeerConnections } from "./peer-connections.js";
+
+/** @import { MediaMessage, PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
+
+/**
+ * The Network Information API, which only Chromium has.
+ * @type {(EventTarget & { type?: string, saveData?: boolean, metered?: boolean }) | undefined}
+ */
+const network = Reflect.get(navigator, "connection");
+
+/**
+ * Rejects if the WebAssembly module cannot be loaded, or if no origin answers.
+ * @param {{ originUrls: URL[], token: string | null, isSharingEnabled: boolean }} options
+ */
+export async function createPeerSource({ originUrls, token, isSharingEnabled }) {
+  const source = new PeerSource(isSharingEnabled);
+  try {
+    const urls = originUrls.map(String);
+    const [module, listener] = await Promise.all([
+      WebAssembly.compileStreaming(fetch(new URL("generated/viewer_bg.wasm", import.meta.url))),
+      Promise.any(urls.map(fetchListener)),
+    ]);
+    source.startViewer({ module, listener, token, originUrls: urls });
+    return source;
+  } catch (error) {
+    source.close();
+    throw error;
+  }
+}
+
+/** A Worker's own script must have the page's origin, but its imports need not. */
+function createWorker() {
+  const script = `import ${JSON.stringify(new URL("worker.js", import.meta.url))};`;
+  const url = URL.createObjectURL(new Blob([script], { type: "text/javascript" }));
+  const worker = new Worker(url, { type: "module", name: "tollbridge" });
+  URL.revokeObjectURL(url);
+  return worker;
+}
+
+class PeerSource {
+  #worker = createWorker();
+  #connections = new PeerConnections((message, transfer) => this.#postMessage(message, transfer));
+  /** Aborts, with the cause, when the source is closed or has failed. */
+  #lifetime = new AbortController();
+  #isSharingEnabled;
+  /** @type {{ resolve: (status: any) => void, reject: (error: Error) => void }[]} */
+  #statusRequests = [];
+  #streamId = 0;
+  /** @type {(message: MediaMessage) => void} */
+  #handleMedia = () => {};
+
+  /** @param {boolean} isSharingEnabled */
+  constructor(isSharingEnabled) {
+    this.#isSharingEnabled = isSharingEnabled;
+    this.#worker.onmessage = ({ data }) => this.#handleMessage(data);
+    this.#worker.onerror = ({ message }) => this.#stop(message ?? "the Worker cannot be loaded");
+  }
+
+  /** @param {Pick<StartMessage, "module" | "listener" | "token" | "originUrls">} options */
+  startViewer(options) {
+    this.#lifetime.signal.throwIfAborted();
+    const reportsChunks = new URLSearchParams(location.search).has("chunks");
+    const preferences = this.#getPreferences();
+    this.#postMessage({ type: "start", ...options, preferences, reportsChunks });
+    const { signal } = this.#lifetime;
+    network?.addEventListener("change", () => this.setSharing(this.#isSharingEnabled), { signal });
+  }
+
+  fetchStatus() {
+    return new Promise((resolve, reject) => {
+      this.#lifetime.signal.throwIfAborted();
+      this.#statusRequests.push({ resolve, reject });
+      this.#postMessage({ type: "get-status" });
+    });
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @returns {Promise<ReadableStream<Uint8Array> | null>}
+   */
+  openMedia(signal) {
+    const streamId = ++this.#streamId;
+    const abortSignal = AbortSignal.any([signal, this.#lifetime.signal]);
+    const closeMedia = () => {
+      if (streamId !== this.#streamId) return;
+      this.#streamId++;
+      this.#postMessage({ type: "close-media" });
+    };
+    return new Promise((resolve, reject) => {
+      abortSignal.throwIfAborted();
+      const stream = new ReadableStream({
+        start: (controller) => {
+          this.#handleMedia = (message) => {
+            resolve(message.type === "no-video" ? null : stream);
+            if (message.type === "media") return controller.enqueue(message.bytes);
+            controller.close();
+            closeMedia();
+          };
+          abortSignal.addEventListener("abort", () => {
+            closeMedia();
+            controller.error(abortSignal.reason);
+            reject(abortSignal.reason);
+          });
+        },
+        cancel: closeMedia,
+      });
+      this.#postMessage({ type: "open-media", streamId });
+    });
+  }
+
+  /** @param {boolean} isEnabled */
+  setSharing(isEnabled) {
+    this.#isSharingEnabled = isEnabled;
+    this.#postMessage({ type: "preferences", preferences: this.#getPreferences() });
+  }
+
+  close() {
+    this.#stop("the peer is closed");
+  }
+
+  #getPreferences() {
+    const isMetered = network?.type === "cellular" || !!network?.saveData || !!network?.metered;
+    return { isSharingEnabled: this.#isSharingEnabled, isMetered };
+  }
+
+  /** @param {string} cause */
+  #stop(cause) {
+    this.#worker.onmessage = null;
+    this.#worker.terminate();
+    this.#connections.closeAll();
+    this.#lifetime.abort(new Error(cause));
+    for (const { reject } of this.#statusRequests.splice(0)) reject(this.#lifetime.signal.reason);
+  }
+
+  /**
+   * @param {PageMessage} message
+   * @param {Transferable[]} transfer
+   */
+  #postMessage(message, transfer = []) {
+    this.#worker.postMessage(message, transfer);
+  }
+
+  /** @param {WorkerMessage} message */
+  #handleMessage(message) {
+    switch (message.type) {
+      case "status":
+        return this.#statusRequests.shift()?.resolve(JSON.parse(message.json));
+      case "chunk":
+        return dispatchEvent(
+          new CustomEvent("tollbridge-chunk", { detail: JSON.parse(message.json) }),
+        );
+      case "failure":
+        return this.#stop(message.message);
+      case "media":
+      case "no-video":
+      case "media-end":
+        return message.streamId === this.#streamId && this.#handleMedia(message);
+      default:
+        return this.#connections.handleMessage(message);
+    }
+  }
+}

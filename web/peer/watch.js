@@ -1,0 +1,6 @@
+// Passes the token of the page's URL to the player. It runs before the element is defined.
+
+const token = [location.hash, location.search]
+  .map((part) => new URLSearchParams(part.slice(1)).get("token"))
+  .find(Boolean);
+if (token) document.querySelector("tollbridge-player")?.setAttribute("token", token);

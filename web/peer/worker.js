@@ -1,0 +1,144 @@
+// Gives the WebAssembly viewer its timer and connections. All decisions are the viewer's.
+
+// @ts-ignore The module exists once scripts/build-browser-peer has run.
+import { BrowserViewer, initSync } from "./generated/viewer.js";
+import { fetchListener } from "./listener.js";
+
+/** @import { PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
+
+/** @type {BrowserViewer} */
+let viewer;
+/**
+ * An entry is null until the page has transferred the connection's channel.
+ * @type {Map<number, RTCDataChannel | WebSocket | null>}
+ */
+const channels = new Map();
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let timer;
+let timerDueMs = Infinity;
+let streamId = 0;
+
+/** The methods that `bindings.rs` imports. */
+const host = {
+  /**
+   * @param {number} id
+   * @param {string[]} stunUrls
+   */
+  createPeerConnection(id, stunUrls) {
+    channels.set(id, null);
+    postToPage({ type: "create-connection", id, stunUrls });
+  },
+  /**
+   * @param {number} id
+   * @param {string} sdp
+   */
+  setAnswer: (id, sdp) => postToPage({ type: "answer", id, sdp }),
+  /**
+   * @param {number} id
+   * @param {string} url
+   */
+  openWebSocket: (id, url) => attachChannel(id, new WebSocket(url)),
+  /** @param {number} id */
+  closeConnection(id) {
+    const channel = channels.get(id);
+    channels.delete(id);
+    if (channel) channel.onopen = channel.onmessage = channel.onclose = null;
+    if (channel instanceof WebSocket) channel.close();
+    else postToPage({ type: "close-connection", id });
+  },
+  /**
+   * @param {number} id
+   * @param {Uint8Array<ArrayBuffer>} datagram
+   */
+  sendDatagram: (id, datagram) => channels.get(id)?.send(datagram),
+  /** @param {number} id */
+  getBufferedBytes: (id) => channels.get(id)?.bufferedAmount ?? 0,
+  /** @param {string} url */
+  requestListener: (url) =>
+    fetchListener(url)
+      .then((listener) => viewer.addListener(JSON.stringify(listener)))
+      .catch(console.warn),
+  /** @param {Uint8Array<ArrayBuffer>} bytes */
+  writeMedia: (bytes) => postToPage({ type: "media", streamId, bytes }, [bytes.buffer]),
+  /** @param {boolean} isVideo */
+  endMedia: (isVideo) => postToPage({ type: isVideo ? "media-end" : "no-video", streamId }),
+  /** @param {string} json */
+  reportChunk: (json) => postToPage({ type: "chunk", json }),
+};
+
+/**
+ * @param {WorkerMessage} message
+ * @param {Transferable[]} transfer
+ */
+function postToPage(message, transfer = []) {
+  postMessage(message, { transfer });
+}
+
+/**
+ * @param {number} id
+ * @param {RTCDataChannel | WebSocket} channel
+ */
+function attachChannel(id, channel) {
+  channels.set(id, channel);
+  channel.binaryType = "arraybuffer";
+  channel.onopen = () => callViewer(() => viewer.handleOpen(id));
+  channel.onclose = () => callViewer(() => viewer.handleClose(id));
+  channel.onmessage = (/** @type {MessageEvent} */ { data }) =>
+    callViewer(() => viewer.handleDatagram(id, new Uint8Array(data)));
+}
+
+/**
+ * Runs `call`, and arms the timer for the viewer's next timeout.
+ * @param {() => void} call
+ */
+function callViewer(call) {
+  try {
+    call();
+    const dueMs = viewer.pollTimeout();
+    if (dueMs >= timerDueMs) return;
+    timerDueMs = dueMs;
+    clearTimeout(timer);
+    timer = setTimeout(handleTimer, Math.ceil(dueMs - performance.now()));
+  } catch (error) {
+    postToPage({ type: "failure", message: error instanceof Error ? error.message : `${error}` });
+  }
+}
+
+function handleTimer() {
+  timerDueMs = Infinity;
+  callViewer(() => viewer.handleTimeout());
+}
+
+/** @param {StartMessage} message */
+function startViewer({ module, ...options }) {
+  initSync({ module });
+  const [secretKey, seed, ufragSeed] = [32, 32, 8].map((length) => [
+    ...crypto.getRandomValues(new Uint8Array(length)),
+  ]);
+  viewer = new BrowserViewer(host, JSON.stringify({ ...options, secretKey, seed, ufragSeed }));
+}
+
+/** @param {PageMessage} message */
+function handleMessage(message) {
+  switch (message.type) {
+    case "start":
+      return startViewer(message);
+    case "preferences":
+      return viewer.setPreferences(JSON.stringify(message.preferences));
+    case "get-status":
+      return postToPage({ type: "status", json: viewer.getStatus() });
+    case "open-media":
+      streamId = message.streamId;
+      return viewer.openMedia();
+    case "close-media":
+      return viewer.closeMedia();
+    case "channel":
+      return channels.has(message.id) && attachChannel(message.id, message.channel);
+    case "offer":
+      return viewer.handleOffer(message.id, message.sdp);
+    case "connection-failed":
+      return viewer.handleClose(message.id);
+  }
+}
+
+addEventListener("message", ({ data }) => callViewer(() => handleMessage(data)));
