@@ -8,7 +8,7 @@ use crate::connection::{SessionMap, SessionTimers};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::Layout;
-use crate::wire::{Bid, StripeSet};
+use crate::wire::{Bid, Demand, StripeSet};
 use crate::{Bitrate, Duration, Instant, LAYER_COUNT};
 
 /// A subscription that is not renewed for this long ends, so that pushes stop without a message.
@@ -35,6 +35,8 @@ pub struct UplinkAllocator {
     expiries: SessionTimers,
     /// The held stripes for which each session is silent.
     silent_stripes: SessionMap<StripeSet>,
+    /// Whether each session's transport reaches only origins.
+    fallback_sessions: SessionMap<bool>,
     layout: Layout,
     granted: Bitrate,
     /// The value of the least valuable child, as of the last grant or update.
@@ -49,6 +51,7 @@ impl UplinkAllocator {
             children: ChildTable::new(is_seeding),
             expiries: SessionTimers::default(),
             silent_stripes: SessionMap::default(),
+            fallback_sessions: SessionMap::default(),
             layout: Layout::default(),
             granted: Bitrate::ZERO,
             lowest_value: None,
@@ -118,6 +121,19 @@ impl UplinkAllocator {
     /// Returns the session and the stripe of each child that exceeds `limit`.
     pub fn list_excess_children(&self, limit: Bitrate) -> SmallVec<[(SessionId, usize); 4]> {
         self.select_children(limit, u16::MAX).subscriptions
+    }
+
+    /// Records whether the transport of `id` reaches only origins, before its bids or requests.
+    pub fn set_fallback(&mut self, id: SessionId, is_fallback: bool) {
+        *self.fallback_sessions.get_mut(id) = is_fallback;
+    }
+
+    /// Limits the value that `id` states to what an honest viewer on its transport can state.
+    pub fn limit_value(&self, id: SessionId, demand: Demand, layout: &Layout) -> u16 {
+        match self.is_fallback(id) {
+            true => value::limit_fallback_value(demand, layout),
+            false => value::limit_value(demand, layout),
+        }
     }
 
     /// Updates the subscription that `bid` renews, and returns it as it was before. The bid may
@@ -223,6 +239,10 @@ impl UplinkAllocator {
         revoked
     }
 
+    fn is_fallback(&self, id: SessionId) -> bool {
+        self.fallback_sessions.get(id) == Some(&true)
+    }
+
     fn get_rate(&self, stripe: usize) -> Bitrate {
         get_stripe_wire_rate(&self.layout, stripe)
     }
@@ -246,15 +266,15 @@ impl UplinkAllocator {
     }
 
     fn create_child(&self, now: Instant, id: SessionId, bid: &Bid) -> Child {
-        let stripe = bid.demand.stripe;
+        let (stripe, is_fallback) = (bid.demand.stripe, self.is_fallback(id));
         Child {
             id,
             stripe,
-            value: value::limit_value(bid.demand, &self.layout),
+            value: self.limit_value(id, bid.demand, &self.layout),
             first_chunk: bid.first_chunk,
             is_silent: false,
-            is_relay: bid.is_relay,
-            subtree_size: bid.subtree_size,
+            is_relay: bid.is_relay && !is_fallback,
+            subtree_size: if is_fallback { 1 } else { bid.subtree_size },
             grant_number: self.grant_count,
             expires_at: now + CREDIT_DURATION * if stripe == 0 { 2 } else { 1 },
         }

@@ -83,6 +83,25 @@ fn viewers_without_a_shared_viewer_transport_use_only_the_origin() {
 }
 
 #[test]
+fn fallback_viewers_leave_a_full_origin_to_the_base_layer_of_a_later_viewer() {
+    let fallback = TransportProperties { connects_viewers: false, ..CHANNEL };
+    let mut network = Network::new();
+    let limits =
+        ViewerLimits { max_upload: Some(Bitrate::from_kbps(900)), ..ViewerLimits::default() };
+    network.nodes[ORIGIN].peer.set_limits(network.now, limits);
+    network.nodes[ORIGIN].peer.set_transports(&[UDP, fallback]);
+    let fallback_viewers = [(); 6].map(|()| network.add_node(Role::Viewer, &[fallback]));
+    network.run_for(SETTLING_DURATION);
+    let viewer = network.add_node(Role::Viewer, &[UDP]);
+    let limits = ViewerLimits { relay: false, ..ViewerLimits::default() };
+    network.nodes[viewer].peer.set_limits(network.now, limits);
+    network.run_for(SETTLING_DURATION);
+    assert_playback(&network, viewer, 1);
+    let is_playing = |&&index: &&usize| network.get_status(index).played_layer_count > 0;
+    assert!((1..6).contains(&fallback_viewers.iter().filter(is_playing).count()));
+}
+
+#[test]
 fn connection_with_a_rate_limit_keeps_the_base_layer() {
     let mut network = Network::new();
     let viewer = network.add_node(Role::Viewer, &[CHANNEL]);

@@ -264,6 +264,9 @@ impl Relay {
         message: Message<'_>,
         get_path: impl Fn(usize) -> Option<TreePath>,
     ) {
+        if self.is_origin {
+            self.allocator.set_fallback(id, endpoint.is_fallback_session(id));
+        }
         match message {
             Message::Bids(bids) => self.handle_bids(endpoint, stream, now, id, &bids, get_path),
             Message::Request { demand, chunk, blocks } => {

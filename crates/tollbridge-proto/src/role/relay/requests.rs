@@ -31,7 +31,7 @@ impl Relay {
         let is_base_recent = stream.get_base_age(now) < BASE_SILENCE_TIMEOUT || self.is_origin;
         if let Some(segment) = segment.filter(|_| is_base_recent) {
             let transfer = Transfer::for_request(id, segment, blocks);
-            let value = value::limit_value(demand, &stream.get_layout());
+            let value = self.allocator.limit_value(id, demand, &stream.get_layout());
             let (uplink, requester) =
                 (self.describe_uplink(stream), self.describe_requester(id, stripe));
             if self.admission.admit_request(now, &uplink, &requester, &transfer, value) {
@@ -58,7 +58,7 @@ impl Relay {
         first_chunk: u32,
     ) {
         let newest_chunk = stream.get_store().get_newest_header().map_or(0, |header| header.chunk);
-        let value = value::limit_value(demand, &stream.get_layout());
+        let value = self.allocator.limit_value(id, demand, &stream.get_layout());
         let requester = self.describe_requester(id, demand.stripe);
         for chunk in
             first_chunk.max(newest_chunk.saturating_sub(BACKFILL_CHUNK_COUNT))..=newest_chunk
