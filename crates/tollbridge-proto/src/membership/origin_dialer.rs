@@ -43,6 +43,8 @@ pub enum Attempt {
 pub struct OriginDialer {
     next_index: usize,
     has_dialled: bool,
+    /// Until then, the transport is opening the join's connections.
+    setup_ends_at: Instant,
     probes: TokenBucket,
     dials: TokenBucket,
     /// The dials that may still be in progress.
@@ -57,6 +59,7 @@ impl OriginDialer {
         Self {
             next_index: first_index,
             has_dialled: false,
+            setup_ends_at: Instant::ZERO,
             probes: TokenBucket::new(PROBE_INTERVAL),
             dials: TokenBucket::new(DIAL_INTERVAL),
             pending_dials: TokenBucket::new(PROBE_INTERVAL),
@@ -71,6 +74,9 @@ impl OriginDialer {
         search: OriginSearch,
         origin_count: usize,
     ) -> SmallVec<[Attempt; URGENT_PROBE_COUNT]> {
+        if now < self.setup_ends_at {
+            return SmallVec::new();
+        }
         let is_join = origin_count > 0 && !std::mem::replace(&mut self.has_dialled, true);
         let (max_count, burst) = match search {
             _ if is_join => (PARALLEL_DIAL_COUNT, PARALLEL_DIAL_COUNT),
@@ -99,6 +105,11 @@ impl OriginDialer {
             }
         }
         attempts
+    }
+
+    /// Makes no attempt before `end`. Over a transport with a set-up, a probe costs a connection.
+    pub fn allow_setup(&mut self, end: Instant) {
+        self.setup_ends_at = end;
     }
 
     /// Returns whether to dial an origin that has answered a probe.

@@ -86,6 +86,18 @@ impl Viewer {
 }
 
 #[test]
+fn join_probes_no_other_origin_while_its_connections_open() {
+    let mut selector = OriginSelector::new(fastrand::Rng::with_seed(1));
+    let count_attempts = |selector: &mut OriginSelector, millis| {
+        selector.poll_attempts(Instant::from_test_millis(millis), true, ORIGIN_COUNT).count()
+    };
+    assert_eq!(count_attempts(&mut selector, 0), 2);
+    selector.allow_setup(Instant::from_test_millis(900));
+    assert_eq!(count_attempts(&mut selector, 899), 0);
+    assert!(count_attempts(&mut selector, 900) > 0);
+}
+
+#[test]
 fn answering_primary_is_kept_for_a_while_and_then_rotated() {
     let mut viewer = Viewer::new(1);
     let primary = viewer.get_primary_index();

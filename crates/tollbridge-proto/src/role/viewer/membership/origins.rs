@@ -57,6 +57,7 @@ impl Membership {
             match session.filter(|&id| self.is_working_session(endpoint, now, id)) {
                 Some(id) => self.send_initial_requests(endpoint, stream, relay, now, id),
                 None if attempt == Attempt::Dial(index) => {
+                    self.origins.allow_setup(now + endpoint.get_setup_time(origin.locator));
                     self.connect(endpoint, now, origin);
                 }
                 None => {
