@@ -2,8 +2,14 @@
 
 use std::net::SocketAddr;
 
+use str0m::IceCreds;
+use str0m::ice::{StunMessage, TransId};
+use tollbridge_proto::MAX_DATAGRAM_BYTES;
+
 const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
 const HEADER_BYTES: usize = 20;
+/// The highest priority of a peer-reflexive candidate (RFC 8445, section 5.1.2.1).
+const CHECK_PRIORITY: u32 = 0x6eff_ffff;
 
 /// An initiation also starts with 1, but its second byte has the high bit set.
 pub(super) fn is_stun(packet: &[u8]) -> bool {
@@ -17,9 +23,19 @@ pub(super) fn is_dtls(packet: &[u8]) -> bool {
     matches!(packet, [20..=63, ..])
 }
 
-/// Returns a binding indication, which opens the local NAT and is not answered.
-pub(super) fn encode_indication() -> Vec<u8> {
-    [&[0, 0x11, 0, 0][..], &MAGIC_COOKIE, &[0; 12]].concat()
+/// Returns a connectivity check to the ICE agent `remote`. It opens the local NAT, and shows that
+/// agent the address that a symmetric NAT has chosen for it.
+pub(super) fn encode_check(local_ufrag: &str, remote: &IceCreds) -> Option<Vec<u8>> {
+    let username = format!("{}:{local_ufrag}", remote.ufrag);
+    let check =
+        StunMessage::binding_request(&username, TransId::new(), false, 0, CHECK_PRIORITY, false);
+    let hmac = str0m::crypto::from_feature_flags().sha1_hmac_provider;
+    let mut packet = vec![0; MAX_DATAGRAM_BYTES];
+    let password = Some(remote.pass.as_bytes());
+    let length =
+        check.to_bytes(password, &mut packet, |key, parts| hmac.sha1_hmac(key, parts)).ok()?;
+    packet.truncate(length);
+    Some(packet)
 }
 
 /// Returns the answer that tells `source` its address, if `request` is a binding request. str0m

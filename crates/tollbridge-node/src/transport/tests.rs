@@ -112,11 +112,25 @@ fn viewer_joins_over_a_websocket() {
 
 #[test]
 fn stun_answer_has_the_masked_source_address() {
-    let mut request = stun::encode_indication();
+    let mut request = [&[0, 0x11, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
     let source = "192.0.2.1:32853".parse().unwrap();
     assert_eq!(stun::encode_answer(&request, source), None);
     request[1] = 1;
     let answer = stun::encode_answer(&request, source).unwrap();
     assert!(stun::is_stun(&request) && answer.starts_with(&[1, 1, 0, 12]));
     assert_eq!(answer[20..], [0, 0x20, 0, 8, 0, 1, 0xa1, 0x47, 0xe1, 0x12, 0xa6, 0x43]);
+}
+
+#[test]
+fn connectivity_check_is_accepted_by_the_remote_agent_only() {
+    let (local, remote) = (IceCreds::new(), IceCreds::new());
+    let certificate = Certificate::derive(STREAM_KEY);
+    let mut channel =
+        DataChannel::accept(read_clock(), certificate, remote.clone(), local.clone()).unwrap();
+    let other = IceCreds { pass: local.pass, ..remote.clone() };
+    let source = "192.0.2.1:32853".parse().unwrap();
+    for (credentials, expected) in [(other, false), (remote, true)] {
+        let check = stun::encode_check(&local.ufrag, &credentials).unwrap();
+        assert_eq!(channel.handle_packet(source, &check), expected);
+    }
 }

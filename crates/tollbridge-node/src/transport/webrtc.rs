@@ -16,9 +16,9 @@ use crate::{DatagramBatch, DatagramSocket};
 
 const MAX_ORIGIN_CONNECTION_COUNT: usize = 8_192;
 const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
-/// DTLS handshakes run on the event loop, so at most 200 start per second, and 16 at once.
-const ACCEPT_INTERVAL: Duration = Duration::from_millis(5);
-const ACCEPT_BURST_COUNT: usize = 16;
+/// DTLS handshakes run on the event loop, so at most 1,000 start per second, and 32 at once.
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
+const ACCEPT_BURST_COUNT: usize = 32;
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 const SIGNAL_COUNT: u32 = 6;
 /// The source addresses that one connection may use.
@@ -221,10 +221,10 @@ impl WebRtcTransport {
         if is_answer && ticket.answered_ufrag.as_ref() != dialled.as_ref().map(|own| &own.ufrag) {
             return;
         }
-        if self.connections.get(&locator).is_none_or(|own| own.remote_ufrag != ticket.ufrag) {
-            let remote = IceCreds { ufrag: ticket.ufrag.clone(), pass: ticket.password };
+        let remote = IceCreds { ufrag: ticket.ufrag, pass: ticket.password };
+        if self.connections.get(&locator).is_none_or(|own| own.remote_ufrag != remote.ufrag) {
             let first_datagram = self.dials.get(&locator).map(|dial| dial.first_datagram.clone());
-            let credentials = [dialled.unwrap_or_else(IceCreds::new), remote];
+            let credentials = [dialled.unwrap_or_else(IceCreds::new), remote.clone()];
             let Some(channel) = self.insert_connection(now, peer, locator, credentials) else {
                 return;
             };
@@ -233,17 +233,13 @@ impl WebRtcTransport {
                 self.dials.remove(&locator);
             }
         }
+        let local = &self.connections[&locator].local;
         for address in ticket.candidates.into_iter().filter(|&own| peer.is_address_allowed(own)) {
-            self.output.packets.push((address, stun::encode_indication()));
+            let check = stun::encode_check(&local.ufrag, &remote);
+            self.output.packets.extend(check.map(|check| (address, check)));
         }
         if !is_answer {
-            self.send_ticket(
-                now,
-                peer,
-                locator,
-                &self.connections[&locator].local,
-                Some(ticket.ufrag),
-            );
+            self.send_ticket(now, peer, locator, local, Some(remote.ufrag));
         }
     }
 
