@@ -92,7 +92,7 @@ impl<S: DatagramSocket> Node<S> {
             (config.role == Role::Origin).then(|| start_threads(&mut socket)).transpose()?;
         let mut peer = Peer::new(config, seed, now);
         peer.set_worker_count(workers.as_ref().map_or(0, Workers::get_thread_count));
-        let transports = Transports::new(&handle, &mut peer);
+        let transports = Transports::new(&handle, &socket, &mut peer);
         Ok(Self {
             peer,
             socket,

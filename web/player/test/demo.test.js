@@ -49,7 +49,7 @@ async function waitForLayerCount(page, predicate) {
 }
 
 test("the demo plays in Chromium and decodes in ffmpeg", TEST_OPTIONS, async (context) => {
-  const labels = ["dashboard", "fiber viewer", "dsl viewer", "4g viewer"];
+  const labels = ["dashboard", "fiber viewer", "dsl viewer", "4g viewer", "browser peer"];
   const [dashboardUrl, ...playerUrls] = await startDemo(context, [], labels);
   const { page, errors } = await openBrowserPage(context);
   assert.ok((await page.goto(`${dashboardUrl}`))?.ok());
@@ -57,6 +57,10 @@ test("the demo plays in Chromium and decodes in ffmpeg", TEST_OPTIONS, async (co
     await page.goto(url);
     await assertMovingPictures(page);
   }
+  const status = await page
+    .locator("tollbridge-player")
+    .evaluate((own) => Reflect.get(own, "status"));
+  assert.equal(status.transport, "webrtc");
   assert.deepEqual(errors, []);
   await page.close();
 

@@ -9,6 +9,7 @@ use axum::{Json, Router};
 use tollbridge_proto::session::Contact;
 use tollbridge_proto::{ManifestOrigin, StreamManifest};
 
+use super::PublicConfig;
 use crate::NodeHandle;
 use crate::transport::Certificate;
 
@@ -28,7 +29,7 @@ impl FromStr for ListenerUrl {
     }
 }
 
-pub(super) fn build_router(node: NodeHandle, listener_urls: &[ListenerUrl]) -> Router {
+pub(super) fn build_router(node: NodeHandle, config: &PublicConfig) -> Router {
     let keys = node.get_public_keys();
     let manifest = StreamManifest {
         version: StreamManifest::VERSION,
@@ -36,10 +37,14 @@ pub(super) fn build_router(node: NodeHandle, listener_urls: &[ListenerUrl]) -> R
         feed_key: keys.feed_key.0,
         token_key: keys.token_key.map(|key| key.0),
         playout_delay_ms: node.get_playout_delay().as_millis() as u32,
-        origins: Vec::new(),
+        origins: config
+            .sole_origin_address
+            .map(|address| ManifestOrigin { key: keys.session_key.0, address })
+            .into_iter()
+            .collect(),
         fingerprint: Certificate::derive(keys.verifying_key).get_fingerprint(),
         websocket_key: keys.session_key.0,
-        listener_urls: listener_urls.iter().map(|url| url.0.clone()).collect(),
+        listener_urls: config.listener_urls.iter().map(|url| url.0.clone()).collect(),
     };
     Router::new().route("/stream.json", get(get_manifest)).with_state((node, manifest))
 }
@@ -47,6 +52,9 @@ pub(super) fn build_router(node: NodeHandle, listener_urls: &[ListenerUrl]) -> R
 async fn get_manifest(
     State((node, manifest)): State<(NodeHandle, StreamManifest)>,
 ) -> Result<Json<StreamManifest>, StatusCode> {
+    if !manifest.origins.is_empty() {
+        return Ok(Json(manifest));
+    }
     let build_origin = |contact: &Contact| ManifestOrigin {
         key: contact.key.0,
         address: contact.locator.get_address(),

@@ -35,6 +35,8 @@ pub struct PublicConfig {
     pub proxies: Vec<ProxyNetwork>,
     /// The largest number of open connections.
     pub max_connection_count: usize,
+    /// With it, pages know only this origin, at this UDP address in place of the descriptor's.
+    pub sole_origin_address: Option<SocketAddr>,
     /// Further routes, which get the same limits and response headers.
     pub routes: Router,
 }
@@ -51,6 +53,7 @@ impl PublicConfig {
             listener_urls: Vec::new(),
             proxies: Vec::new(),
             max_connection_count: Self::DEFAULT_CONNECTION_COUNT,
+            sole_origin_address: None,
             routes: Router::new(),
         }
     }
@@ -101,7 +104,7 @@ fn build_router<S: DatagramSocket>(
     admission: Arc<Admission>,
 ) -> Router {
     Router::new()
-        .merge(manifest::build_router(node.get_handle(), &config.listener_urls))
+        .merge(manifest::build_router(node.get_handle(), &config))
         .merge(websocket::build_router(node))
         .merge(crate::hls::build_router(node.get_handle()))
         .merge(config.routes)

@@ -33,6 +33,11 @@ pub trait DatagramSocket {
     #[doc(hidden)]
     fn edit_plaintext(&mut self, _bytes: &mut Vec<u8>, _start: usize) {}
 
+    /// Returns whether a browser can reach this socket. Otherwise the node does without WebRTC.
+    fn is_reachable_by_browsers(&self) -> bool {
+        true
+    }
+
     /// Ends one iteration's calls to [`send`](Self::send).
     fn flush(&mut self, _now: Instant) {}
 

@@ -75,11 +75,17 @@ pub(crate) struct Transports(Vec<Box<dyn Transport>>);
 impl Transports {
     /// Starts with WebRTC at an origin or a viewer, and tells `peer` of it.
     #[cfg(feature = "webrtc")]
-    pub fn new(node: &NodeHandle, peer: &mut Peer<StandardSuite>) -> Self {
+    pub fn new(
+        node: &NodeHandle,
+        socket: &dyn DatagramSocket,
+        peer: &mut Peer<StandardSuite>,
+    ) -> Self {
         use tollbridge_proto::Role;
 
         let mut transports = Self(Vec::new());
-        if let role @ (Role::Origin | Role::Viewer) = node.get_role() {
+        if let role @ (Role::Origin | Role::Viewer) = node.get_role()
+            && socket.is_reachable_by_browsers()
+        {
             let stream_key = node.get_public_keys().verifying_key;
             transports.add_transport(
                 webrtc::WebRtcTransport::new(stream_key, role == Role::Origin),
@@ -90,7 +96,11 @@ impl Transports {
     }
 
     #[cfg(not(feature = "webrtc"))]
-    pub fn new(_node: &NodeHandle, _peer: &mut Peer<StandardSuite>) -> Self {
+    pub fn new(
+        _node: &NodeHandle,
+        _socket: &dyn DatagramSocket,
+        _peer: &mut Peer<StandardSuite>,
+    ) -> Self {
         Self(Vec::new())
     }
 

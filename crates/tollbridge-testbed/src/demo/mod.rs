@@ -1,7 +1,8 @@
 //! A broadcast of real video to a small swarm, for people to watch.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 
@@ -9,21 +10,28 @@ use tollbridge_media::encoder::{EncoderConfig, Source};
 use tollbridge_netem::records::{PeerRole, TimelineRow};
 use tollbridge_netem::{ActionKind, Scenario};
 use tollbridge_node::publisher::{ChunkSource, PublishError, Schedule, start_encoder};
-use tollbridge_proto::CHUNK_DURATION;
+use tollbridge_node::{Node, PublicConfig, PublicListener};
+use tollbridge_proto::{CHUNK_DURATION, PeerConfig};
 
+use crate::emulator::EmulatedSocket;
 use crate::swarm::{Observation, Output, StreamSettings, Supervisor, SwarmConfig, SwarmError};
 
 const SCENARIO_TEXT: &str = include_str!("demo.toml");
 const VIEWERS_PER_CORE: usize = 12;
 const MIN_VIEWER_COUNT: usize = 24;
 
-/// The HTTP interface of the first origin, or of the first viewer of a link class.
+/// A page that the demo serves.
 #[derive(Debug, Clone)]
-pub struct DemoPage {
-    /// The peer's state at its start.
-    pub peer: TimelineRow,
-    /// The address of its dashboard or player.
-    pub address: SocketAddr,
+pub enum DemoPage {
+    /// The HTTP interface of the first origin, or of the first viewer of a link class.
+    Peer {
+        /// The peer's state at its start.
+        peer: TimelineRow,
+        /// The address of its dashboard or player.
+        address: SocketAddr,
+    },
+    /// The address of the public listener whose `/watch` joins as a browser peer.
+    Watch(SocketAddr),
 }
 
 /// Returns the built-in scenario, with an audience that fits this machine's cores.
@@ -36,7 +44,7 @@ pub fn build_scenario() -> Scenario {
 
 /// Runs `config` until its scenario ends or a signal interrupts it, and keeps no records.
 ///
-/// `show_page` is called once for the origins and once for each link class.
+/// `show_page` is called twice for the origins and once for each link class.
 pub fn run_demo(
     config: SwarmConfig,
     mut show_page: impl FnMut(&DemoPage),
@@ -53,8 +61,11 @@ pub fn run_demo(
                 }
                 Observation::Output { peer, output: Output::Ready(address), .. } => {
                     if let Some(row) = first_peers.values().find(|row| row.peer == peer) {
-                        show_page(&DemoPage { peer: row.clone(), address });
+                        show_page(&DemoPage::Peer { peer: row.clone(), address });
                     }
+                }
+                Observation::Output { output: Output::PublicListener(address), .. } => {
+                    show_page(&DemoPage::Watch(address));
                 }
                 Observation::Action(_)
                 | Observation::LayoutChange { .. }
@@ -85,6 +96,20 @@ pub(crate) fn start_video(
         ..EncoderConfig::new(path.map_or(Source::TestPattern, Source::File))
     };
     start_encoder(config, schedule).map_err(|error| PublishError::Source(error.into()))
+}
+
+/// Creates an origin that this host's browsers can join, and returns its public listener's address.
+pub(crate) fn create_public_origin(
+    config: PeerConfig,
+    mut socket: EmulatedSocket,
+) -> io::Result<(Node<EmulatedSocket>, SocketAddr)> {
+    let public_config = PublicConfig {
+        sole_origin_address: Some(socket.open_loopback()?),
+        ..PublicConfig::new((Ipv4Addr::LOCALHOST, 0).into())
+    };
+    let mut node = Node::new(config, socket)?;
+    let address = PublicListener::start(&mut node, public_config)?.get_address();
+    Ok((node, address))
 }
 
 fn count_cores() -> usize {

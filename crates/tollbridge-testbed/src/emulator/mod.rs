@@ -10,6 +10,7 @@
 mod bundle;
 mod directory;
 mod inbound;
+mod loopback;
 mod outbound;
 mod shared;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use std::os::fd::BorrowedFd;
 use bytes::BytesMut;
 pub use directory::HostDirectory;
 use inbound::Inbound;
+use loopback::LoopbackSocket;
 use outbound::Outbound;
 use serde::{Deserialize, Serialize};
 pub use shared::{LinkState, SharedMemory, Slot};
@@ -119,6 +121,7 @@ pub struct EmulatedSocket {
     /// The time of the last [`receive`](DatagramSocket::receive).
     woke_at: Instant,
     hook: Option<PlaintextHook>,
+    loopback: Option<LoopbackSocket>,
 }
 
 impl EmulatedSocket {
@@ -146,12 +149,18 @@ impl EmulatedSocket {
             inbound: Inbound::new(&config, state.downlink, downlink_trace),
             woke_at: Instant::ZERO,
             hook: None,
+            loopback: None,
             config,
             socket,
             shared,
             slot_index,
             state,
         })
+    }
+
+    /// Opens a real socket for the browsers of this host, and returns its address.
+    pub fn open_loopback(&mut self) -> io::Result<SocketAddr> {
+        Ok(self.loopback.insert(LoopbackSocket::bind()?).get_address())
     }
 
     /// Returns the link's state as of the last [`receive`](DatagramSocket::receive).
@@ -208,7 +217,13 @@ impl DatagramSocket for EmulatedSocket {
         let due_at = std::mem::replace(&mut self.woke_at, now) + self.config.tick;
         self.apply_state(now);
         self.inbound.read_socket(&self.socket, &self.config, &self.shared)?;
-        self.inbound.deliver_packets((now, due_at), self.state.side, &self.nat, handle_datagram);
+        let mut deliver_packets = |handle: &mut dyn FnMut(Instant, SocketAddr, &mut [u8])| {
+            self.inbound.deliver_packets((now, due_at), self.state.side, &self.nat, handle);
+        };
+        match &mut self.loopback {
+            Some(loopback) => loopback.merge_datagrams(now, deliver_packets, handle_datagram)?,
+            None => deliver_packets(handle_datagram),
+        }
         if now < self.state.resumed_at + RESUME_GRACE {
             self.inbound.take_health();
         }
@@ -216,6 +231,9 @@ impl DatagramSocket for EmulatedSocket {
     }
 
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>) {
+        if self.loopback.as_mut().is_some_and(|loopback| loopback.send_batch(now, batch)) {
+            return;
+        }
         let SocketAddr::V4(destination) = batch.destination else { return };
         let source = self.nat.translate_outbound(now, destination);
         let mut sent_bytes = 0;
@@ -226,6 +244,11 @@ impl DatagramSocket for EmulatedSocket {
             self.outbound.push_packet(now, packet);
         }
         self.shared.get_slot(self.slot_index).add_sent_bytes(sent_bytes as u64);
+    }
+
+    /// A browser that is offered a virtual address would send real packets to it.
+    fn is_reachable_by_browsers(&self) -> bool {
+        self.loopback.is_some()
     }
 
     fn flush(&mut self, now: Instant) {

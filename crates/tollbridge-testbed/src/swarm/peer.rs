@@ -52,6 +52,8 @@ pub struct PeerSpecification {
 pub enum PeerMessage {
     /// The socket is bound, and HTTP is served at this address.
     Ready(SocketAddr),
+    /// The demo's first origin serves `/watch` at this address.
+    PublicListener(SocketAddr),
     /// Sent once a second, and before a graceful exit.
     Sample(Box<PeerSample>),
     /// Sent by the publisher, before it signs the first chunk with other layer rates.
@@ -99,7 +101,16 @@ pub fn run_peer(specification: &str) -> Result<(), SwarmError> {
 fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Result<(), SwarmError> {
     let is_origin = specification.emulator.link.0 < specification.stream.origin_count;
     let role = if is_origin { Role::Origin } else { Role::Viewer };
-    let mut node = Node::new(build_peer_config(specification, role)?, socket)?;
+    let config = build_peer_config(specification, role)?;
+    let mut node = match (&specification.feed, specification.emulator.link) {
+        #[cfg(feature = "encoder")]
+        (Feed::Video(_), LinkId(0)) => {
+            let (node, address) = crate::demo::create_public_origin(config, socket)?;
+            send_message(&PeerMessage::PublicListener(address))?;
+            node
+        }
+        _ => Node::new(config, socket)?,
+    };
     let service = start_service(&node)?;
     if role == Role::Viewer {
         // On Linux this applies to the calling thread, and not to the one that serves the player.

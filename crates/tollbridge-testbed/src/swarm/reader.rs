@@ -32,6 +32,9 @@ pub enum Output {
     /// It serves HTTP at this address.
     #[cfg_attr(not(feature = "encoder"), expect(dead_code, reason = "only the demo reads it"))]
     Ready(SocketAddr),
+    /// It serves `/watch` at this address.
+    #[cfg_attr(not(feature = "encoder"), expect(dead_code, reason = "only the demo reads it"))]
+    PublicListener(SocketAddr),
     /// Its periodic sample.
     Sample(Box<PeerSample>),
     /// It is the publisher, and has changed the layer rates.
@@ -155,6 +158,9 @@ async fn read_messages(stdout: OwnedFd, is_viewer: bool, sink: &Sink) -> io::Res
                         sink.send_error(read_chunks(address, &sink).await).await;
                     });
                 }
+            }
+            PeerMessage::PublicListener(address) => {
+                sink.send_output(Output::PublicListener(address)).await
             }
             PeerMessage::Sample(sample) => sink.send_output(Output::Sample(sample)).await,
             PeerMessage::LayoutChange(change) => {

@@ -225,6 +225,7 @@ impl Recording {
             (
                 Output::Chunk(_)
                 | Output::Ready(_)
+                | Output::PublicListener(_)
                 | Output::LayoutChange(_)
                 | Output::Invalid(_)
                 | Output::Closed,

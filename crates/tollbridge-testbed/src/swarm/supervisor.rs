@@ -296,7 +296,7 @@ impl Supervisor {
                 let base = sample.status.stripes.iter().find(|stripe| stripe.layer == 0);
                 member.base_subtree_size = base.map_or(0, |base| base.subtree_size);
             }
-            Output::Chunk(_) | Output::LayoutChange(_) => {}
+            Output::Chunk(_) | Output::LayoutChange(_) | Output::PublicListener(_) => {}
             Output::Invalid(error) => self.failures.push(format!("peer {peer}: {error}")),
             Output::Closed => {
                 let Some(process) = member.process.take() else { return Ok(()) };

@@ -54,7 +54,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn print_page(DemoPage { peer, address }: &DemoPage) {
+fn print_page(page: &DemoPage) {
+    let (peer, address) = match page {
+        DemoPage::Peer { peer, address } => (peer, address),
+        DemoPage::Watch(address) => {
+            return println!(
+                "  {:14} http://{address}/watch  (each tab joins as a peer)",
+                "browser peer"
+            );
+        }
+    };
     match peer.role {
         PeerRole::Origin => println!("  {:14} http://{address}/", "dashboard"),
         PeerRole::Viewer => println!(
