@@ -99,9 +99,6 @@ pub struct CheckResult {
     pub loss: LossBreakdown,
     /// Where quality was lost in the scored part of the steady periods.
     pub steady_loss: Option<LossBreakdown>,
-    /// The effect of each fault.
-    #[serde(skip)]
-    pub faults: Vec<FaultImpact>,
     /// Quality by second and link class.
     #[serde(skip)]
     pub series: QualitySeries,
@@ -116,6 +113,20 @@ impl CheckResult {
 
 /// Scores `records` and checks the promises.
 pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
+    check_and_inspect_run(records, |_, _| ()).map(|(result, ())| result)
+}
+
+/// Like [`check_run`], and also returns the effect of each fault, for a report.
+pub fn check_run_with_faults(
+    records: &RunRecords,
+) -> Result<(CheckResult, Vec<FaultImpact>), CheckError> {
+    check_and_inspect_run(records, |roster, replay| faults::assess_faults(records, roster, replay))
+}
+
+fn check_and_inspect_run<T>(
+    records: &RunRecords,
+    inspect: impl FnOnce(&Roster, &replay::Replay) -> T,
+) -> Result<(CheckResult, T), CheckError> {
     let roster = Roster::new(records)?;
     let mut replay = replay::replay_run(records, &roster)?;
     let gaps = gaps::find_longest_gaps(records, &roster, &mut replay)?;
@@ -129,10 +140,10 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         (4, verdict::judge_steady_periods(records, &roster, &replay)),
     ]);
     let all_viewers = AllViewerMetrics::compute(&replay);
-    let faults = faults::assess_faults(records, &roster, &replay);
+    let inspection = inspect(&roster, &replay);
     let series = replay.series;
     let is_steady = |second| series.is_steady(second);
-    Ok(CheckResult {
+    let result = CheckResult {
         metrics,
         steady_violator_count_without_allowance: (replay.steady_windows.iter())
             .map(SteadyWindow::count_violators_without_allowance)
@@ -146,7 +157,7 @@ pub fn check_run(records: &RunRecords) -> Result<CheckResult, CheckError> {
         loss: LossBreakdown::compute(records, &series, |_| true),
         steady_loss: (!series.steady_seconds.is_empty())
             .then(|| LossBreakdown::compute(records, &series, is_steady)),
-        faults,
         series,
-    })
+    };
+    Ok((result, inspection))
 }

@@ -15,8 +15,8 @@ const COLUMN_NAMES: [&str; 6] = [
     "Time to recover",
 ];
 
-pub(super) fn render_faults(run: &RunInfo, result: &CheckResult) -> Markup {
-    html! { @if !result.faults.is_empty() {
+pub(super) fn render_faults(run: &RunInfo, result: &CheckResult, faults: &[FaultImpact]) -> Markup {
+    html! { @if !faults.is_empty() {
         p {
             "A viewer is hit if it falls below its lowest layer of the 5 s before the fault, during the fault or "
             "the next 10 s. A drop that its own downlink explains counts only if the fault changes links. "
@@ -26,7 +26,7 @@ pub(super) fn render_faults(run: &RunInfo, result: &CheckResult) -> Markup {
         }
         figure { table.faults {
             thead { tr { @for name in COLUMN_NAMES { th scope="col" { (name) } } } }
-            tbody { @for impact in &result.faults { (render_row(run, &result.series.classes, impact)) } }
+            tbody { @for impact in faults { (render_row(run, &result.series.classes, impact)) } }
         } }
     } }
 }

@@ -13,16 +13,17 @@ mod timeline;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tollbridge_netem::records::RunRecords;
 
-use crate::check::CheckResult;
+use crate::check::{CheckError, check_run_with_faults};
 use timeline::Timeline;
 
-/// Returns the page for `records` and their `result`.
-pub fn render_report(records: &RunRecords, result: &CheckResult) -> String {
+/// Returns the page for `records`, which it checks.
+pub fn render_report(records: &RunRecords) -> Result<String, CheckError> {
+    let (result, faults) = &check_run_with_faults(records)?;
     let timeline = Timeline::new(records, &result.series);
     let sections = [
         ("Origin bandwidth", planning::render_origin_bandwidth(&timeline)),
         ("Played rate", planning::render_class_rates(&timeline, result)),
-        ("Faults", faults::render_faults(&records.run, result)),
+        ("Faults", faults::render_faults(&records.run, result, faults)),
         ("Quality", quality::render_rates(&timeline)),
         ("Layers by class", quality::render_layers(&timeline)),
         ("Base layer", quality::render_base_gaps(&timeline)),
@@ -55,5 +56,5 @@ pub fn render_report(records: &RunRecords, result: &CheckResult) -> String {
             }
         }
     };
-    page.into_string()
+    Ok(page.into_string())
 }

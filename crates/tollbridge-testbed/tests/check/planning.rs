@@ -3,7 +3,7 @@
 use tollbridge_netem::records::{
     ClassSample, EventMarker, HostRow, OriginLoadRow, PeerState, TimelineRow,
 };
-use tollbridge_testbed::check::{FaultImpact, RateDip, check_run};
+use tollbridge_testbed::check::{FaultImpact, RateDip, check_run_with_faults};
 
 use crate::fixtures::{EDITED_PEER, Line, build_run, create_viewer_row};
 use crate::peer_metrics::build_sampled_run;
@@ -24,7 +24,7 @@ fn fault_has_its_viewers_dip_and_recovery_and_an_earlier_one_has_none() {
     records.timeline.push(stop_row);
     records.run.events =
         vec![create_event("join", 0.0), create_event("rebind", 25.0), create_event("crash", 30.0)];
-    let faults = check_run(&records).expect("the records are consistent").faults;
+    let (_, faults) = check_run_with_faults(&records).expect("the records are consistent");
     let create_dip =
         |lowest_kbps| RateDip { before_kbps: 4_500.0, lowest_kbps, recovery_s: Some(5.0) };
     let expected = FaultImpact {
@@ -58,7 +58,7 @@ fn lasting_drop_of_a_downlink_counts_only_for_a_link_fault() {
         ..create_viewer_row(EDITED_PEER)
     });
     records.run.events = vec![create_event("scale_link", 30.0), create_event("rebind", 30.0)];
-    let faults = check_run(&records).expect("the records are consistent").faults;
+    let (_, faults) = check_run_with_faults(&records).expect("the records are consistent");
     assert_eq!([faults[0].hit_counts[0], faults[1].hit_counts[0]], [1, 0]);
     assert!(render_page(&records).contains("<td>not within the run</td>"));
 }

@@ -8,7 +8,7 @@ use crate::fixtures::{EDITED_PEER, Line, build_run, create_origin_row, create_re
 use crate::peer_metrics::build_sampled_run;
 
 pub fn render_page(records: &RunRecords) -> String {
-    let page = render_report(records, &check_run(records).expect("the records are consistent"));
+    let page = render_report(records).expect("the records are consistent");
     for forbidden in ["NaN", "<script", "src=", "url(", "://"] {
         assert!(!page.contains(forbidden), "the page contains {forbidden}");
     }

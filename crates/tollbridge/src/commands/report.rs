@@ -6,7 +6,6 @@ use std::process::ExitCode;
 use anyhow::Context;
 use tollbridge_netem::records::RunRecords;
 use tollbridge_node::files::{PUBLIC_FILE_MODE, replace_file};
-use tollbridge_testbed::check::check_run;
 use tollbridge_testbed::report::render_report;
 
 use crate::output::print_line;
@@ -30,9 +29,10 @@ pub struct Arguments {
 /// Writes the page and prints its path.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let records = RunRecords::read(&arguments.directory)?;
-    let result = check_run(&records).with_context(|| arguments.directory.display().to_string())?;
+    let page =
+        render_report(&records).with_context(|| arguments.directory.display().to_string())?;
     let path = arguments.output.unwrap_or_else(|| arguments.directory.join("report.html"));
-    replace_file(&path, &render_report(&records, &result), PUBLIC_FILE_MODE)?;
+    replace_file(&path, &page, PUBLIC_FILE_MODE)?;
     print_line(path.display())?;
     Ok(ExitCode::SUCCESS)
 }
