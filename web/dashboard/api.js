@@ -51,14 +51,16 @@
 const REQUEST_TIMEOUT_MS = 3000;
 
 /**
- * Returns the JSON at `path`, or null if the node does not answer with it.
+ * Returns the JSON at `path` from the node's root, or null if the node does not answer with it.
  * @template Body
  * @param {string} path
  * @returns {Promise<Body | null>}
  */
 export async function fetchJson(path) {
   try {
-    const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetch(new URL(`../${path}`, import.meta.url), {
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
     return response.ok ? await response.json() : null;
   } catch {
     return null;

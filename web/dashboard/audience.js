@@ -1,8 +1,9 @@
 // The audience's figures: six tiles with charts, and the table of layers.
 
+import { createElement, createRow, getElement, setText, updateChildren } from "../player/dom.js";
+import { formatRate } from "../player/format.js";
 import { renderChart } from "./chart.js";
-import { createElement, createRow, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatPercent, formatRate } from "./format.js";
+import { formatCount, formatPercent } from "./format.js";
 
 /**
  * @typedef {import("./api.js").Overview} Overview
@@ -75,12 +76,14 @@ export function createTiles() {
       createElement("svg", { id: `${key}-chart`, role: "img", "aria-label": `${title} over time` }),
     ),
   );
-  getElement("tiles").append(...sections);
+  getElement(document, "tiles", HTMLElement).append(...sections);
 }
 
 /** @param {import("./api.js").History} history */
 export function renderCharts(history) {
-  TILES.forEach((tile) => renderChart(getElement(`${tile.key}-chart`), history, tile));
+  TILES.forEach((tile) =>
+    renderChart(getElement(document, `${tile.key}-chart`, SVGElement), history, tile),
+  );
 }
 
 /**
@@ -91,15 +94,33 @@ export function renderAudience(overview, isStale) {
   const { figures, audience } = overview;
   const isPartial = audience.missing_origin_count > 0;
   for (const { key, formatValue, formatDetail } of TILES) {
-    const value = getElement(`${key}-value`);
+    const value = getElement(document, `${key}-value`, HTMLElement);
     updateChildren(value, [figures ? formatValue(figures[key]) : "–"]);
-    updateChildren(getElement(`${key}-detail`), figures ? [formatDetail(overview)] : []);
+    updateChildren(
+      getElement(document, `${key}-detail`, HTMLElement),
+      figures ? [formatDetail(overview)] : [],
+    );
     if (figures && (isStale || isPartial)) value.dataset.mark = isStale ? "stale" : "partial";
     else delete value.dataset.mark;
   }
-  getElement("coverage").hidden = !isPartial;
-  updateChildren(getElement("coverage"), isPartial ? [describeCoverage(overview)] : []);
-  updateChildren(getElement("layer-rows"), figures ? createLayerRows(overview) : []);
+  getElement(document, "coverage", HTMLElement).hidden = !isPartial;
+  updateChildren(
+    getElement(document, "coverage", HTMLElement),
+    isPartial ? [describeCoverage(overview)] : [],
+  );
+  updateChildren(
+    getElement(document, "layer-rows", HTMLElement),
+    figures ? createLayerRows(overview) : [],
+  );
+  setText(document, "mean-rate", figures ? describeMeanRate(overview) : "");
+}
+
+/** @param {Overview} overview */
+function describeMeanRate({ audience, layer_kbps }) {
+  const counts = audience.layer_counts;
+  const peerCount = counts.reduce((sum, count) => sum + count);
+  const totalKbps = layer_kbps.reduce((sum, kbps, layer) => sum + kbps * counts[layer + 1], 0);
+  return peerCount > 0 ? `Playing ${formatRate(totalKbps / peerCount)} on average` : "";
 }
 
 /** @param {Overview} overview */
@@ -120,7 +141,13 @@ function createLayerRows({ audience, layer_kbps }) {
     const bar = createElement("div", { class: "bar" });
     bar.style.width = `${100 * share}%`;
     const name = ["No picture", "0 (base)"][layerCount] ?? String(layerCount - 1);
-    return createRow("td", [name, kbps ? formatRate(kbps) : "–", formatCount(count), bar]);
+    return createRow("td", [
+      name,
+      kbps ? formatRate(kbps) : "–",
+      formatCount(count),
+      formatPercent(share),
+      bar,
+    ]);
   });
-  return [createRow("th", ["Layer", "Rate", "Peers", "Share"]), ...rows.reverse()];
+  return [createRow("th", ["Layer", "Rate", "Peers", "Share", ""]), ...rows.reverse()];
 }

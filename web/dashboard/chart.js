@@ -1,6 +1,6 @@
 // A line chart of one figure, with both axes and a band for each incident.
 
-import { createElement } from "./dom.js";
+import { createElement } from "../player/dom.js";
 import { formatTime } from "./format.js";
 
 const TIME_STEPS_S = [5, 10, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 14_400];

@@ -1,8 +1,8 @@
 // Polls the node, and shows its alarms and incidents. The node decides what is an alarm.
 
+import { createElement, createRow, getElement, updateChildren } from "../player/dom.js";
 import { fetchJson } from "./api.js";
 import { createTiles, renderAudience, renderCharts } from "./audience.js";
-import { createElement, createRow, getElement, updateChildren } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
 import { refreshNodeStatus } from "./node-status.js";
 import { PHASES, renderServers } from "./servers.js";
@@ -20,7 +20,7 @@ const NO_ANSWER_ALARM = {
   message: "This node does not answer. Open the dashboard of another origin or publisher.",
 };
 
-const range = /** @type {HTMLSelectElement} */ (getElement("range"));
+const range = getElement(document, "range", HTMLSelectElement);
 /** @type {Overview | null} */
 let lastOverview = null;
 /** @type {import("./api.js").History | null} */
@@ -33,11 +33,12 @@ function renderOverview(overview) {
   lastOverview = overview ?? lastOverview;
   if (!lastOverview) return;
   document.querySelector("main")?.classList.toggle("stale", !overview);
-  getElement("stale-notice").hidden = overview !== null;
-  getElement("stale-notice").textContent = `Stale since ${formatTime(lastOverview.unix_ms)}`;
+  getElement(document, "stale-notice", HTMLElement).hidden = overview !== null;
+  getElement(document, "stale-notice", HTMLElement).textContent =
+    `Stale since ${formatTime(lastOverview.unix_ms)}`;
   const { origins, publishers } = lastOverview;
   const node = [...origins, ...publishers].find((server) => server.is_this_node);
-  updateChildren(getElement("node-name"), node ? [`at ${node.name}`] : []);
+  updateChildren(getElement(document, "node-name", HTMLElement), node ? [`at ${node.name}`] : []);
   renderAudience(lastOverview, !overview);
   renderServers(lastOverview);
 }
@@ -47,14 +48,14 @@ function renderOverview(overview) {
  * @param {string[]} state The label and the severity of the broadcast's phase.
  */
 function renderAlarms(alarms, [label, severity]) {
-  updateChildren(getElement("alarms"), alarms.map(createMessage));
+  updateChildren(getElement(document, "alarms", HTMLElement), alarms.map(createMessage));
   const first = alarms.at(0);
   const prefix = first?.severity === "critical" ? "ALARM" : "Warning";
   document.title = `${first ? `⚠ ${prefix}: ${first.message}` : label} – Tollbridge dashboard`;
-  updateChildren(getElement("state"), [
+  updateChildren(getElement(document, "state", HTMLElement), [
     first && severity === "good" ? `${label}, with faults` : label,
   ]);
-  getElement("state").dataset.severity = first?.severity ?? severity;
+  getElement(document, "state", HTMLElement).dataset.severity = first?.severity ?? severity;
 }
 
 /** @param {Alarm} alarm */
@@ -74,19 +75,22 @@ function createIncidentRow(incident) {
 async function refreshHistory() {
   const seconds = range.value;
   /** @type {typeof lastHistory} */
-  const history = await fetchJson(seconds ? `./history?seconds=${seconds}` : "./history");
+  const history = await fetchJson(seconds ? `history?seconds=${seconds}` : "history");
   if (!history || seconds !== range.value) return;
   lastHistory = history;
   renderCharts(history);
   const rows = history.incidents.map(createIncidentRow);
   const heading = createRow("th", rows.length > 0 ? ["Start", "Duration", "Incident"] : ["None."]);
-  updateChildren(getElement("incidents"), [heading, ...rows]);
+  updateChildren(getElement(document, "incidents", HTMLElement), [heading, ...rows]);
 }
 
 createTiles();
-new ResizeObserver(() => lastHistory && renderCharts(lastHistory)).observe(getElement("tiles"));
+new ResizeObserver(() => lastHistory && renderCharts(lastHistory)).observe(
+  getElement(document, "tiles", HTMLElement),
+);
 range.addEventListener("change", refreshHistory);
-new Worker("./poller.js", { type: "module" }).onmessage = ({ data }) => renderOverview(data);
+new Worker(new URL("poller.js", import.meta.url), { type: "module" }).onmessage = ({ data }) =>
+  renderOverview(data);
 setInterval(refreshHistory, HISTORY_INTERVAL_MS);
 setInterval(refreshNodeStatus, HISTORY_INTERVAL_MS);
 await Promise.all([refreshHistory(), refreshNodeStatus()]);

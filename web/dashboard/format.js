@@ -5,13 +5,6 @@ export function formatCount(count) {
   return count.toLocaleString("en");
 }
 
-/** @param {number} kbps */
-export function formatRate(kbps) {
-  /** @type {[number, string]} */
-  const [scale, prefix] = kbps >= 1e6 ? [1e6, "G"] : kbps >= 1e3 ? [1e3, "M"] : [1, "k"];
-  return `${(kbps / scale).toLocaleString("en", { maximumSignificantDigits: 3 })} ${prefix}bit/s`;
-}
-
 /** @param {number} ratio */
 export function formatPercent(ratio) {
   const maximumFractionDigits = ratio < 0.01 ? 2 : 1;

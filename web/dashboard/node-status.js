@@ -1,7 +1,7 @@
 // The footer's figures of the node that serves the page.
 
+import { createElement, getElement, updateChildren } from "../player/dom.js";
 import { fetchJson } from "./api.js";
-import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 
 /**
@@ -16,8 +16,8 @@ import { formatCount } from "./format.js";
 
 export async function refreshNodeStatus() {
   /** @type {Status | null} */
-  const status = await fetchJson("./status");
-  getElement("node-fields").classList.toggle("stale", !status);
+  const status = await fetchJson("status");
+  getElement(document, "node-fields", HTMLElement).classList.toggle("stale", !status);
   if (!status) return;
   const fields = Object.entries({
     "Newest chunk":
@@ -29,5 +29,5 @@ export async function refreshNodeStatus() {
     "Stripes served": formatCount(status.child_count),
     "Dropped datagrams": formatCount(status.counters.dropped_datagram_count),
   }).map(([name, value]) => createElement("span", {}, `${name}: ${value}`));
-  updateChildren(getElement("node-fields"), ["This node", ...fields]);
+  updateChildren(getElement(document, "node-fields", HTMLElement), ["This node", ...fields]);
 }

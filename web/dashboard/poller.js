@@ -5,7 +5,7 @@ import { fetchJson } from "./api.js";
 const POLL_INTERVAL_MS = 500;
 
 async function pollOverview() {
-  postMessage(await fetchJson("./overview"));
+  postMessage(await fetchJson("overview"));
   setTimeout(pollOverview, POLL_INTERVAL_MS);
 }
 

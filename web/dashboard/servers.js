@@ -1,7 +1,8 @@
 // The origins and the publishers, with each publisher's ingest health.
 
-import { createElement, createRow, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatPercent, formatRate } from "./format.js";
+import { createElement, createRow, getElement, updateChildren } from "../player/dom.js";
+import { formatRate } from "../player/format.js";
+import { formatCount, formatDuration, formatPercent } from "./format.js";
 
 /** @typedef {import("./api.js").Server} Server */
 
@@ -20,11 +21,17 @@ export const PHASES = {
 /** @param {import("./api.js").Overview} overview */
 export function renderServers({ origins, publishers }) {
   const heading = createRow("th", ["Name", "State", "Viewers", "Uplink granted"]);
-  updateChildren(getElement("origins"), [heading, ...origins.map(createOriginRow)]);
+  updateChildren(getElement(document, "origins", HTMLElement), [
+    heading,
+    ...origins.map(createOriginRow),
+  ]);
   const cards = publishers
     .toSorted((first, second) => first.name.localeCompare(second.name))
     .map(createPublisherCard);
-  updateChildren(getElement("publishers"), cards.length > 0 ? cards : ["None reports."]);
+  updateChildren(
+    getElement(document, "publishers", HTMLElement),
+    cards.length > 0 ? cards : ["None reports."],
+  );
 }
 
 /**

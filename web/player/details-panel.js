@@ -1,7 +1,7 @@
 // The figures in the details panel, and their summary in the control bar.
 
 import { CHUNK_S } from "./delay-controller.js";
-import { createElement, getElement, setHidden, setText } from "./dom.js";
+import { createElement, createRow, getElement, setHidden, setText } from "./dom.js";
 import { formatBytes, formatRate } from "./format.js";
 
 /** @import { Counters, Status, Stripe } from "./source.js" */
@@ -94,7 +94,12 @@ function formatConnection(status, { sent, skipped_chunk_count: skippedCount }) {
 /** @param {Status} status */
 function buildLayerItems({ layer_kbps = [], played_layer_count = 0, target_layer_count = 0 }) {
   return layer_kbps.map((kbps, layer) => {
-    const item = createElement("li", String(layer), createElement("small", formatEstimate(kbps)));
+    const item = createElement(
+      "li",
+      {},
+      String(layer),
+      createElement("small", {}, formatEstimate(kbps)),
+    );
     item.classList.toggle("played", layer < played_layer_count);
     item.classList.toggle("requested", layer < target_layer_count);
     return item;
@@ -103,7 +108,7 @@ function buildLayerItems({ layer_kbps = [], played_layer_count = 0, target_layer
 
 /** @param {Stripe[]} stripes */
 function buildParentRows(stripes) {
-  if (stripes.length === 0) return [createElement("tr", createElement("td", "None"))];
+  if (stripes.length === 0) return [createRow("td", ["None"])];
   return [...new Set(stripes.map((stripe) => stripe.parent))].map((parent) => {
     const served = stripes.filter((stripe) => stripe.parent === parent);
     const cells = [
@@ -112,7 +117,7 @@ function buildParentRows(stripes) {
       String(Math.max(...served.map((stripe) => stripe.depth))),
       `${Math.max(...served.map((stripe) => stripe.lag_ms))} ms`,
     ];
-    return createElement("tr", ...cells.map((text) => createElement("td", text)));
+    return createRow("td", cells);
   });
 }
 

@@ -1,8 +1,10 @@
-// Figures as text.
+// Figures as text. The dashboard shares `formatRate`.
 
 /** @param {number} kbps */
 export function formatRate(kbps) {
-  return kbps < 1000 ? `${Math.round(kbps)} kbit/s` : `${(kbps / 1000).toFixed(1)} Mbit/s`;
+  /** @type {[number, string]} */
+  const [scale, prefix] = kbps >= 1e6 ? [1e6, "G"] : kbps >= 1e3 ? [1e3, "M"] : [1, "k"];
+  return `${(kbps / scale).toLocaleString("en", { maximumSignificantDigits: 3 })} ${prefix}bit/s`;
 }
 
 /** @param {number} bytes */

@@ -30,7 +30,13 @@ pub(super) async fn get_asset(State(node): State<NodeHandle>, uri: Uri) -> Respo
     };
     let file = match node.get_role() {
         Role::Viewer => PlayerPage::get(name),
-        Role::Origin | Role::Publisher { .. } => DashboardPage::get(name),
+        Role::Origin | Role::Publisher { .. } => match name.split_once('/') {
+            Some(("dashboard", name)) => DashboardPage::get(name),
+            // The dashboard imports the player's helpers.
+            Some(("player", name)) if name.ends_with(".js") => PlayerPage::get(name),
+            None if name == "index.html" => DashboardPage::get(name),
+            _ => None,
+        },
     };
     let Some(file) = file else {
         return (StatusCode::NOT_FOUND, "not found\n").into_response();

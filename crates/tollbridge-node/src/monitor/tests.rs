@@ -187,6 +187,28 @@ fn incident_log_keeps_the_newest() {
 }
 
 #[test]
+fn skips_are_a_warning_from_one_percent_and_critical_from_five() {
+    for (recent_skip_count, expected) in [
+        (10_000, None),
+        (20_000, Some((Severity::Warning, "Viewers skip 1.0 % of the chunks"))),
+        (100_000, Some((Severity::Critical, "Viewers skip 5.0 % of the chunks"))),
+    ] {
+        let audience = AudienceSummary {
+            layer_counts: [0, 0, 0, 0, 0, 40_000],
+            recent_skip_count,
+            origin_count: 10,
+            ..AudienceSummary::default()
+        };
+        let status = Status { audience, ..Status::default() };
+        let overview =
+            Overview { phase: Phase::Live, ..Overview::new(0, &status, Vec::new(), Vec::new()) };
+        let expected = expected
+            .map(|(severity, message)| Alarm::new(severity, AlarmKind::Skips, "", message.into()));
+        assert_eq!(super::alarms::find_alarms(&overview), Vec::from_iter(expected));
+    }
+}
+
+#[test]
 fn figures_follow_from_the_audience_summary() {
     let audience = AudienceSummary {
         layer_counts: [200, 1_800, 0, 8_000, 10_000, 20_000],

@@ -62,7 +62,7 @@ fn each_role_serves_its_page_and_only_its_own_routes() {
     assert!(page.contains("<tollbridge-player") && page.contains("viewer-page.js"));
     assert!(viewer.get_text("/template.js").1.contains("<video"));
     assert!(origin.get_text("/").1.contains("dashboard.js"));
-    let script = origin.send_request("GET", "/dashboard.js", &[], "");
+    let script = origin.send_request("GET", "/dashboard/dashboard.js", &[], "");
     assert_eq!(script.headers()["content-type"], "text/javascript; charset=utf-8");
     for path in ["/chunks", "/limits", "/../player/index.html"] {
         assert_eq!(origin.get_text(path).0, 404, "{path}");
