@@ -10,7 +10,7 @@ use super::{EncoderError, Secret, Source, ingest, ladder};
 
 /// The default cumulative payload rates.
 pub const DEFAULT_LAYER_KBPS: [u32; LAYER_COUNT] = [300, 700, 1400, 2600, 4500];
-const DEFAULT_JITTER_BUFFER_MS: u16 = 20;
+pub(super) const DEFAULT_JITTER_BUFFER_MS: u16 = 20;
 const MIN_BASE_KBPS: u32 = 150;
 const MIN_STEP_KBPS: u32 = 50;
 const MAX_TOTAL_KBPS: u32 = 50_000;

@@ -13,6 +13,7 @@ mod error;
 mod ingest;
 mod ladder;
 mod layer;
+mod lead_time;
 mod load;
 mod rate_control;
 mod raw;

@@ -8,15 +8,14 @@ use tollbridge_proto::CHUNK_DURATION;
 
 use super::ingest::{FeedRead, Ingest};
 use super::ladder::MAX_STANDARD_PICTURE_COUNT;
+use super::lead_time::LeadTime;
 use super::load::{LoadGovernor, OutputFormat};
 use super::{
     ChunkEncoder, ChunkPlan, Controls, EncodedChunk, EncoderConfig, EncoderError, Output, RawChunk,
     lock_mutex, sleep_until,
 };
 
-/// Encoding starts this long before a chunk is due.
-const LEAD_TIME: Duration = Duration::from_millis(240);
-/// How much longer the worker waits for media that is late.
+/// The worker waits for late media until this long after its chunk is due.
 const MEDIA_TIMEOUT: Duration = Duration::from_millis(160);
 /// A slow chunk is published up to this long after it is due, before any picture is repeated. The
 /// playout delay absorbs that.
@@ -48,6 +47,7 @@ pub(super) struct Worker {
     ingest: Ingest,
     encoder: ChunkEncoder,
     governor: LoadGovernor,
+    lead_time: LeadTime,
     controls: Arc<Mutex<Controls>>,
 }
 
@@ -63,6 +63,7 @@ impl Worker {
             ingest,
             encoder: ChunkEncoder::new(config.get_core_count(), config.keyframe_interval_chunks)?,
             governor: LoadGovernor::new(config.get_max_height(), config.is_high_frame_rate()),
+            lead_time: LeadTime::new(config.get_max_height()),
             controls,
         })
     }
@@ -73,7 +74,6 @@ impl Worker {
         loop {
             chunk = chunk.max(self.clock.get_due_chunk(Instant::now() - MAX_LATENESS));
             let due_time = self.clock.get_due_time(chunk);
-            sleep_until(due_time - LEAD_TIME);
             let output = self.produce_output(chunk, due_time);
             let is_last = matches!(output, Ok(Output::End) | Err(_));
             if outputs.send(output.map(|output| (due_time, output))).is_err() || is_last {
@@ -84,11 +84,12 @@ impl Worker {
     }
 
     fn produce_output(&mut self, chunk: u32, due_time: Instant) -> Result<Output, EncoderError> {
+        let read_time = due_time - self.lead_time.get_duration();
+        sleep_until(read_time);
         if lock_mutex(&self.controls).is_end_requested {
             self.ingest.close_source();
         }
-        let read_time = due_time - LEAD_TIME;
-        self.ingest.wait_for_chunk(read_time + MEDIA_TIMEOUT);
+        self.ingest.wait_for_chunk(due_time + MEDIA_TIMEOUT);
         let output = match self.ingest.read_chunk(read_time)? {
             FeedRead::Chunk(raw) => Output::Chunk(self.encode_chunk(&raw, chunk, due_time)?),
             FeedRead::Underrun => Output::NoFeed,
@@ -132,6 +133,7 @@ impl Worker {
         let start_time = Instant::now();
         let encoded = self.encoder.encode_chunk(raw, &plan)?;
         let report = self.encoder.get_report();
+        self.lead_time.record_chunk(start_time.elapsed());
 
         let picture_count = report.picture_count as u32;
         let encoded_count = picture_count - report.late_picture_count as u32;

@@ -35,8 +35,6 @@ fn build_config(source: &str) -> Result<EncoderConfig, EncoderError> {
         ingest_program: INGEST_PROGRAM.into(),
         max_height: Some(HEIGHT),
         max_cores: Some(2),
-        // A buffer that grows on a busy host would shift the pulses.
-        jitter_buffer_ms: 600,
         ..EncoderConfig::new(source.parse()?)
     })
 }

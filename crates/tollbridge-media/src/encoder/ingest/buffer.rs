@@ -135,7 +135,7 @@ impl FeedBuffer {
         self.has_missed_media |= time_ms + MISS_TOLERANCE_MS < self.position_ms;
         if self.is_filling {
             // The first media has also waited for the decoder to start.
-            self.lateness.clear_track(kind);
+            self.lateness.clear_earlier_batches(kind, now_ms);
         }
         self.lateness.record_sample(kind, clock.latest_ms - time_ms, now_ms);
     }
@@ -208,19 +208,23 @@ impl FeedBuffer {
             (self.arrivals, self.lateness) = Default::default();
             return None;
         }
+        if !self.lateness.has_track(TrackKind::Audio) {
+            // Sound that has not been measured may start with a batch.
+            self.lateness.record_sample(TrackKind::Audio, MAX_AUDIO_BATCH_MS, now_ms);
+        }
         let level_ms = CHUNK_MS + self.lateness.get_peak_ms().max(self.min_jitter_ms);
         let target_ms = clock.latest_ms - level_ms;
         let lag_ms = target_ms - self.position_ms;
         let steady_lag_ms = clock.earliest_ms - level_ms - self.position_ms;
         let has_missed_media = mem::take(&mut self.has_missed_media);
         if self.is_filling {
-            // The level is known only after the first batch of sound.
-            let is_sound_pending = !self.lateness.has_track(TrackKind::Audio)
-                && clock.latest_ms - self.position_ms < MAX_AUDIO_BATCH_MS;
-            if lag_ms <= -CHUNK_MS || is_sound_pending {
+            if lag_ms < -DRIFT_TOLERANCE_MS {
                 return None;
             }
-            self.position_ms = target_ms;
+            // The position is at the first picture, and stays there if that is near enough.
+            if lag_ms > DRIFT_TOLERANCE_MS {
+                self.position_ms = target_ms;
+            }
         } else if steady_lag_ms > MAX_STEADY_LAG_MS || lag_ms > MAX_LAG_MS {
             tracing::warn!("the feed is {lag_ms} ms ahead of its reader; skipping that time");
             self.position_ms += lag_ms;

@@ -14,6 +14,8 @@ pub(super) const MAX_LATENESS_MS: i64 = 600;
 /// Samples above [`MAX_LATENESS_MS`] count only after this long. The pictures that a decoder has held
 /// through a pause are that late, and a larger buffer would not have helped them.
 const MIN_EXCESS_DURATION_MS: i64 = 500;
+/// The longest time between two samples of one batch.
+const MAX_BATCH_GAP_MS: i64 = 10;
 
 #[derive(Debug, Clone, Copy)]
 struct Peak {
@@ -46,8 +48,12 @@ impl LatenessWindow {
         }
     }
 
-    pub(super) fn clear_track(&mut self, kind: TrackKind) {
-        self.peaks[kind as usize].clear();
+    /// Forgets the samples of `kind`, unless one at `now_ms` would continue their batch.
+    pub(super) fn clear_earlier_batches(&mut self, kind: TrackKind, now_ms: i64) {
+        let peaks = &mut self.peaks[kind as usize];
+        if peaks.back().is_some_and(|last| now_ms - last.time_ms > MAX_BATCH_GAP_MS) {
+            peaks.clear();
+        }
     }
 
     pub(super) fn has_track(&self, kind: TrackKind) -> bool {

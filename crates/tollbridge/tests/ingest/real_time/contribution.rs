@@ -111,7 +111,8 @@ fn long_srt_latency_delays_the_start_without_disturbing_it() {
             let _sender =
                 Sender::start(&format!("-f mpegts {}{sender_options}", encoder.get_source()));
             let mut chunks = read_chunks(&mut encoder, 1);
-            assert!(start_time.elapsed() > Duration::from_secs(3));
+            // The latency, one chunk, and the shortest lead time.
+            assert!(start_time.elapsed() > Duration::from_millis(2000 + 200 + 80));
             chunks.extend(read_chunks(&mut encoder, 20));
             assert_constant_speed(&chunks);
         },

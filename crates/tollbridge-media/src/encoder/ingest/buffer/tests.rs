@@ -1,8 +1,10 @@
 use super::*;
+use crate::encoder::config::DEFAULT_JITTER_BUFFER_MS;
 
 const FRAME_MS: i64 = 40;
-/// It gives a level of 800 ms.
-const LARGE_JITTER_MS: i64 = 600;
+const JITTER_MS: i64 = DEFAULT_JITTER_BUFFER_MS as i64;
+/// The delay of a feed without lateness.
+const LEVEL_MS: i64 = CHUNK_MS + JITTER_MS;
 
 /// One output picture, as the indexes of the input frames that its pixels and its sound hold.
 #[derive(Debug, Clone, Copy)]
@@ -20,7 +22,7 @@ fn play_feed(
     duration_ms: i64,
     get_arrival: impl Fn(TrackKind, i64) -> Option<i64>,
 ) -> (Vec<OutputFrame>, usize) {
-    play_feed_with_buffer(LARGE_JITTER_MS, duration_ms, get_arrival)
+    play_feed_with_buffer(JITTER_MS, duration_ms, get_arrival)
 }
 
 fn play_feed_with_buffer(
@@ -89,6 +91,15 @@ fn assert_final_state(output: &[OutputFrame], delay_ms: i64) {
     assert!((actual_ms - delay_ms).abs() <= 200, "the delay is {actual_ms} ms, not {delay_ms}");
 }
 
+/// Asserts that the 2 s of `output` before `end_ms` are in sync, and that their delay is between
+/// the smallest and the largest level, plus `shift_ms`.
+fn assert_bounded_delay(output: &[OutputFrame], end_ms: i64, shift_ms: i64) {
+    let frames = &output[..output.partition_point(|frame| frame.read_ms < end_ms)];
+    let first = frames[frames.len() - 50];
+    let level_ms = first.read_ms - first.picture_index * FRAME_MS - shift_ms;
+    assert_final_state(frames, level_ms.clamp(LEVEL_MS, CHUNK_MS + MAX_LATENESS_MS) + shift_ms);
+}
+
 #[test]
 fn clock_drift_causes_no_underrun_or_skip_in_an_hour() {
     for (error_ppm, expected_steps) in [(-1000, vec![1, 2]), (0, vec![1]), (1000, vec![0, 1])] {
@@ -153,12 +164,12 @@ fn sound_continues_while_the_picture_pauses() {
     });
     assert_eq!(underrun_count, 0);
     assert!((0..).zip(&output).all(|(index, frame)| frame.audio_index == Some(index)));
-    assert_final_state(&output, 800);
+    assert_final_state(&output, LEVEL_MS);
 }
 
 #[test]
 fn picture_is_frozen_from_two_seconds_into_its_pause_until_the_next_one() {
-    let mut buffer = FeedBuffer::new(true, LARGE_JITTER_MS);
+    let mut buffer = FeedBuffer::new(true, JITTER_MS);
     buffer.start_session(0);
     let mut frozen_times_ms = Vec::new();
     for now_ms in (0..10_000).step_by(FRAME_MS as usize) {
@@ -172,8 +183,8 @@ fn picture_is_frozen_from_two_seconds_into_its_pause_until_the_next_one() {
             frozen_times_ms.extend(buffer.is_picture_frozen().then_some(now_ms));
         }
     }
-    // A read ends 600 ms behind the arrivals.
-    assert_eq!(frozen_times_ms, Vec::from_iter((5600..7600).step_by(CHUNK_MS as usize)));
+    // A read ends at the arrivals.
+    assert_eq!(frozen_times_ms, Vec::from_iter((5000..7000).step_by(CHUNK_MS as usize)));
 }
 
 #[test]
@@ -192,39 +203,41 @@ fn falling_frame_rate_causes_no_underrun_and_adds_no_delay() {
 
 #[test]
 fn track_that_is_sent_late_regains_sync_without_an_underrun() {
-    for (late_kind, delay_ms) in [(TrackKind::Audio, 2050), (TrackKind::Video, 2300)] {
+    for late_kind in [TrackKind::Audio, TrackKind::Video] {
         let (output, underrun_count) = play_feed(12_000, |kind, time_ms| {
             Some(if kind == late_kind && time_ms > 3000 { time_ms + 1500 } else { time_ms })
         });
         assert_eq!(underrun_count, 0);
-        assert_final_state(&output, delay_ms);
+        assert_final_state(&output, LEVEL_MS + 1500);
     }
 }
 
 #[test]
 fn delay_returns_after_a_network_stall() {
     for (stall_ms, has_underrun) in [(500, false), (1100, false), (4000, true)] {
-        let (output, underrun_count) = play_feed(15_000, |_, time_ms| {
+        let (output, underrun_count) = play_feed(200_000, |_, time_ms| {
             Some(if time_ms < 3000 { time_ms } else { time_ms.max(3000 + stall_ms) })
         });
         assert_eq!(underrun_count > 0, has_underrun, "{stall_ms} ms");
-        assert_final_state(&output, 800);
+        assert_bounded_delay(&output, 15_000, 0);
+        assert_final_state(&output, LEVEL_MS);
     }
 }
 
 #[test]
 fn sender_that_pauses_or_runs_ahead_is_followed() {
     for shift_ms in [-5000, -1000, 1000, 5000] {
-        let (output, _) = play_feed(20_000, |_, time_ms| {
+        let (output, _) = play_feed(200_000, |_, time_ms| {
             Some(if time_ms < 3000 { time_ms } else { (time_ms + shift_ms).max(3000) })
         });
-        assert_final_state(&output, 800 + shift_ms);
+        assert_bounded_delay(&output, 20_000, shift_ms);
+        assert_final_state(&output, LEVEL_MS + shift_ms);
     }
 }
 
 #[test]
 fn packets_that_decode_to_nothing_are_an_underrun() {
-    let mut buffer = FeedBuffer::new(true, LARGE_JITTER_MS);
+    let mut buffer = FeedBuffer::new(true, JITTER_MS);
     buffer.start_session(0);
     push_frame(&mut buffer, TrackKind::Video, 0, 0);
     let chunk_times: Vec<_> = (0..50)
@@ -234,13 +247,13 @@ fn packets_that_decode_to_nothing_are_an_underrun() {
             matches!(buffer.read_chunk(now_ms), FeedRead::Chunk(_))
         })
         .collect();
-    assert_eq!((chunk_times.first(), chunk_times.last()), (Some(&800), Some(&3800)));
+    assert_eq!((chunk_times.first(), chunk_times.last()), (Some(&600), Some(&3600)));
 }
 
 #[test]
 fn end_follows_the_buffered_media_but_not_a_stall() {
     for (end_ms, expected_count) in [(1000, 5), (4000, 0)] {
-        let mut buffer = FeedBuffer::new(true, LARGE_JITTER_MS);
+        let mut buffer = FeedBuffer::new(true, JITTER_MS);
         buffer.start_session(0);
         for index in 0..24 {
             buffer.record_input(TrackKind::Video, index * FRAME_MS, index * FRAME_MS);
