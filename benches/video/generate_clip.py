@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Generates a deterministic 10 s football-like clip in 1080p25, using only ffmpeg's filters.
+"""Generates a deterministic 10 s football-like clip in 1080p, using only ffmpeg's filters.
 
 The clip has textured grass, lines, a crowd, 22 moving players, a camera that pans and zooms with
 sub-pixel motion and motion blur, two cuts and sensor noise.
@@ -51,7 +51,7 @@ def build_player_graph(index: int, generator: random.Random) -> list[str]:
     ]
 
 
-def build_camera_graph() -> str:
+def build_camera_graph(frame_rate: int) -> str:
     """Returns the filter chain of the camera, with a close shot from 4.3 s to 6.7 s."""
     time = "(in/50)"
     half_width = f"if(between({time},4.3,6.7),560,1050+130*sin(0.7*{time}))"
@@ -66,21 +66,22 @@ def build_camera_graph() -> str:
     ]
     return (
         f"[scene{PLAYER_COUNT}]perspective={':'.join(corners)}:eval=frame,scale=1920:1080,"
-        "tmix=2:weights='1 4',framestep=2,noise=c0s=2:c0f=t,format=yuv420p"
+        f"tmix=2:weights='1 4',framestep={50 // frame_rate},noise=c0s=2:c0f=t,format=yuv420p"
     )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output", type=Path, help="the file to write, such as pitch.y4m")
-    output_path = parser.parse_args().output
+    parser.add_argument("--frame-rate", type=int, choices=[25, 50], default=25)
+    arguments = parser.parse_args()
     generator = random.Random(1)
     chains = build_stadium_graph()
     for index in range(PLAYER_COUNT):
         chains += build_player_graph(index, generator)
-    graph = ";".join([*chains, build_camera_graph()])
+    graph = ";".join([*chains, build_camera_graph(arguments.frame_rate)])
     command = ["ffmpeg", "-v", "error", "-y", "-filter_complex_threads", "4"]
-    subprocess.run([*command, "-filter_complex", graph, "-t", "10", output_path], check=True)
+    subprocess.run([*command, "-filter_complex", graph, "-t", "10", arguments.output], check=True)
 
 
 if __name__ == "__main__":
