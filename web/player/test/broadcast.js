@@ -67,7 +67,8 @@ export class Broadcast {
 
   /** @param {string[]} extraOptions */
   startPublisher(source = "test", directory = this.directory, extraOptions = []) {
-    const options = ["--source", source, ...(source === "synthetic" ? [] : VIDEO_OPTIONS)];
+    const isLimited = source !== "synthetic" && !extraOptions.includes("--max-height");
+    const options = ["--source", source, ...(isLimited ? VIDEO_OPTIONS : [])];
     return this.#startNode("publish", directory, [
       ...ANY_PORT_OPTIONS,
       ...options,

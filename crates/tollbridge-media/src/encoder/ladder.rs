@@ -15,16 +15,17 @@ pub(super) const MAX_STANDARD_PICTURE_COUNT: usize = 6;
 /// With fewer cores, no layer has more than 30 frames/s by default.
 pub(super) const MIN_HIGH_FRAME_RATE_CORE_COUNT: usize = 4;
 /// libvpx gives each thread rows of 64 pixels in turn, so small pictures keep few threads busy.
-const ROWS_PER_THREAD: usize = 270;
+const ROWS_PER_THREAD: usize = 135;
 /// The number of settings of [`ChunkPlan::speed_level`](super::ChunkPlan::speed_level).
 pub const SPEED_LEVEL_COUNT: usize = SPEEDS.len();
 /// libvpx's speed for each layer, from the best picture to the least CPU time.
 const SPEEDS: [[u8; LAYER_COUNT]; 5] =
-    [[5, 5, 5, 5, 7], [5, 5, 7, 7, 7], [5, 7, 7, 7, 8], [7, 8, 8, 8, 8], [8, 9, 9, 9, 9]];
+    [[5, 5, 5, 5, 5], [5, 5, 7, 7, 7], [5, 7, 7, 7, 8], [7, 8, 8, 8, 8], [8, 9, 9, 9, 9]];
 /// The highest of libvpx's speeds that compares modes by their true rate and distortion. A keyframe
 /// takes several times as long, and the pictures up to the next one gain 2 to 3 VMAF points.
 const THOROUGH_SPEED: u8 = 4;
-const MAX_THOROUGH_SPEED_LEVEL: usize = 1;
+/// For each speed level, the number of layers from the base on with such keyframes.
+const THOROUGH_LAYER_COUNTS: [usize; SPEED_LEVEL_COUNT] = [5, 3, 0, 0, 0];
 
 /// Returns the largest height of each layer, for a top layer of `height` rows.
 pub(super) fn get_max_heights(height: u32) -> [u32; LAYER_COUNT] {
@@ -38,9 +39,7 @@ pub(super) fn get_speeds(speed_level: usize) -> [u8; LAYER_COUNT] {
 
 pub(super) fn get_keyframe_speeds(speed_level: usize) -> [u8; LAYER_COUNT] {
     let mut speeds = get_speeds(speed_level);
-    if speed_level <= MAX_THOROUGH_SPEED_LEVEL {
-        speeds[..LAYER_COUNT - 1].fill(THOROUGH_SPEED);
-    }
+    speeds[..THOROUGH_LAYER_COUNTS[speed_level.min(SPEED_LEVEL_COUNT - 1)]].fill(THOROUGH_SPEED);
     speeds
 }
 

@@ -99,6 +99,8 @@ pub(super) struct RateControl {
     window: [ChunkUsage; WINDOW_CHUNK_COUNT],
     /// The quantizer of inter frames at which the rate meets its target.
     steady_quantizer: f64,
+    /// The quantizer of the last frame if that was a keyframe, which its size limit may make coarse.
+    keyframe_quantizer: Option<f64>,
     /// Bytes above the mean target in past windows, which later chunks must save. It is negative for
     /// a credit.
     debt: f64,
@@ -113,6 +115,7 @@ impl RateControl {
             inter_model: SizeModel { complexity: 3000.0, slope: 0.08, smoothing: 0.25 },
             window: Default::default(),
             steady_quantizer: 0.0,
+            keyframe_quantizer: None,
             debt: 0.0,
             chunk_count: 0,
         }
@@ -169,8 +172,9 @@ impl RateControl {
         });
         let quantizer = match context.is_keyframe {
             true => self.get_keyframe_quantizer(context, height, quantizer),
-            false => quantizer,
+            false => quantizer.max(self.keyframe_quantizer.unwrap_or(0.0) - MAX_QUANTIZER_FALL),
         };
+        self.keyframe_quantizer = context.is_keyframe.then_some(quantizer.min(MAX_QUANTIZER));
         quantizer.min(MAX_QUANTIZER).round() as u8
     }
 
@@ -276,4 +280,29 @@ fn find_quantizer(lowest: f64, is_acceptable: impl Fn(f64) -> bool) -> f64 {
         quantizer += QUANTIZER_STEP;
     }
     quantizer
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_after_a_coarse_keyframe_is_hardly_finer() {
+        let mut rate_control = RateControl::new(RatePolicy::BASE);
+        rate_control.start_chunk(6_850);
+        // A detailed scene that stands still.
+        let activity =
+            Activity { spatial: 10.0, temporal: 1.0, expected_temporal: 1.0, is_cut: false };
+        let [keyframe, first, second] = [0, 1, 2].map(|index| {
+            let context = PictureContext {
+                activity,
+                is_keyframe: index == 0,
+                picture_count: 5,
+                remaining_picture_count: 4 - index,
+                upcoming_keyframes: [false; _],
+            };
+            rate_control.choose_quantizer(&context, 540)
+        });
+        assert!(second + 10 < keyframe && first + 2 >= keyframe, "{keyframe}, {first}, {second}");
+    }
 }

@@ -51,7 +51,8 @@ impl VpxEncoder {
         for (control, value) in [
             (Control::VP9E_SET_AQ_MODE, 0),
             (Control::VP9E_SET_ROW_MT, 1),
-            (Control::VP9E_SET_TILE_COLUMNS, thread_count.ilog2() as c_int),
+            // Two threads share the rows of a tile. Further tiles would cost a VMAF point.
+            (Control::VP9E_SET_TILE_COLUMNS, thread_count.div_ceil(2).ilog2() as c_int),
             (Control::VP9E_SET_COLOR_SPACE, vpx_color_space::VPX_CS_BT_709 as c_int),
         ] {
             encoder.set_integer_control(control, value)?;
