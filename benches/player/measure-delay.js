@@ -1,16 +1,18 @@
 #!/usr/bin/env node
 // Measures the delay from a zero-latency RTMP encoder to the player's screen, and the stalls.
-// Usage: measure-delay.js [SECONDS [PLAYOUT_DELAY_MS]]. TOLLBRIDGE_PROGRAM names the executable.
+// Usage: measure-delay.js [SECONDS [PLAYOUT_DELAY_MS [native|browser]]].
+// TOLLBRIDGE_PROGRAM names the executable.
 
 import { spawn } from "node:child_process";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { startPublicOrigin } from "../../web/peer/test/pages.js";
 import { Broadcast } from "../../web/player/test/broadcast.js";
 import { openBrowserPage } from "../../web/player/test/browser.js";
 import { reservePort } from "../../web/player/test/ports.js";
 
-const [SECONDS = "60", PLAYOUT_DELAY_MS = "3000"] = process.argv.slice(2);
+const [SECONDS = "60", PLAYOUT_DELAY_MS = "3000", CLIENT = "native"] = process.argv.slice(2);
 const FRAME_MS = 40;
 const WARM_UP_MS = 15_000;
 /** A picture that stays on screen for longer than this is a stall. */
@@ -40,11 +42,11 @@ function recordFrames(video) {
 test("delay from the encoder to the screen", async (context) => {
   const broadcast = await Broadcast.create(context, 1, ["--playout-delay-ms", PLAYOUT_DELAY_MS]);
   const source = `rtmp://127.0.0.1:${await reservePort()}`;
-  await broadcast.startOrigin();
+  const { publicUrl } = await startPublicOrigin(broadcast);
   await broadcast.startPublisher(source);
   const { page } = await openBrowserPage(context);
-  await page.goto((await broadcast.startViewer()).url);
-  const recording = await page.locator("video").evaluateHandle(recordFrames);
+  await page.goto(CLIENT === "browser" ? `${publicUrl}watch` : (await broadcast.startViewer()).url);
+  const recording = await page.locator("#video").evaluateHandle(recordFrames);
   const encoder = spawn("ffmpeg", [...ENCODER_OPTIONS, `${source}/live/key`]);
   context.after(() => encoder.kill("SIGKILL"));
   const startMs = Date.now() + 1000;

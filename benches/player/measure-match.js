@@ -132,7 +132,7 @@ test("a match with faults", async (context) => {
       for (const text of await dashboard.locator("#alarms p").allTextContents()) {
         alarmTimesMs[text.replace(/[\d.]+ %/, "N %")] ??= Date.now() - startMs;
       }
-      const picture = await viewers[0].page.locator("video").evaluate(samplePicture);
+      const picture = await viewers[0].page.locator("#video").evaluate(samplePicture);
       const sentMs = picture && publisher.encoder.sendTimesMs[picture.index];
       if (sentMs) delaysMs.push(Math.round(picture.displayedAtMs - sentMs));
     }
