@@ -145,6 +145,7 @@ test("a match with faults", async (context) => {
         (cause) => ingest[`${cause}_picture_count`] - first[`${cause}_picture_count`],
       ),
       medianDelayMs: computeMedian(delaysMs),
+      ingestDelayMs: ingest.delay_ms,
       shownDelay: await viewers[0].page.textContent("#delay"),
       skipCounts: lines.map((own) => own.filter((line) => line.skip).length),
       meanLayerCounts: lines.map((own) =>

@@ -22,8 +22,10 @@ const REDUCTION_DELAY: u32 = 15;
 const UPGRADE_THRESHOLD: f64 = 0.75;
 /// About the ratio of the loads at two adjacent speed levels.
 const SPEED_LEVEL_RATIO: f64 = 1.2;
-/// Chunks of low load before the format rises. Each reduction doubles it, to stop oscillation.
+/// Chunks of low load before the format rises. Each rise that fails doubles it, to stop oscillation.
 const INITIAL_UPGRADE_DELAY: u32 = 75;
+/// A rise has failed if a reduction follows within this many chunks.
+const UPGRADE_TRIAL_CHUNK_COUNT: u32 = 600;
 /// Chunks between two warnings at the lowest format.
 const WARNING_INTERVAL: u32 = 50;
 
@@ -57,6 +59,8 @@ pub(super) struct LoadGovernor {
     overloaded_chunk_count: u32,
     low_load_chunk_count: u32,
     upgrade_delay: u32,
+    /// The rest of the last rise's trial.
+    trial_chunk_count: u32,
 }
 
 impl LoadGovernor {
@@ -73,6 +77,7 @@ impl LoadGovernor {
             overloaded_chunk_count: 0,
             low_load_chunk_count: 0,
             upgrade_delay: INITIAL_UPGRADE_DELAY,
+            trial_chunk_count: 0,
         }
     }
 
@@ -100,6 +105,7 @@ impl LoadGovernor {
         // The cap keeps a single pause of the process from counting as a lasting overload.
         let sample = (encoding_time.as_secs_f64() / CHUNK_DURATION.as_secs_f64()).min(2.0);
         self.load += SMOOTHING * (sample - self.load);
+        self.trial_chunk_count = self.trial_chunk_count.saturating_sub(1);
         self.adjust_speed();
         if self.load > OVERLOAD_THRESHOLD && self.speed_level == SPEED_LEVEL_COUNT - 1 {
             self.handle_overload(encoded);
@@ -142,7 +148,9 @@ impl LoadGovernor {
         self.higher_formats.push(self.format);
         (self.format, self.overloaded_chunk_count) = (lower, 0);
         self.load = SPEED_THRESHOLDS.1;
-        self.upgrade_delay = self.upgrade_delay.saturating_mul(2);
+        if std::mem::take(&mut self.trial_chunk_count) > 0 {
+            self.upgrade_delay = self.upgrade_delay.saturating_mul(2);
+        }
     }
 
     fn handle_headroom(&mut self, encoded: OutputFormat) {
@@ -156,6 +164,7 @@ impl LoadGovernor {
         if self.low_load_chunk_count >= self.upgrade_delay {
             tracing::info!(format = ?higher, "the encoder has spare CPU time; raising its format");
             self.higher_formats.pop();
+            self.trial_chunk_count = UPGRADE_TRIAL_CHUNK_COUNT;
             (self.format, self.low_load_chunk_count) = (higher, 0);
             (self.speed_level, self.same_speed_chunk_count) = (SPEED_LEVEL_COUNT - 1, 0);
         }
@@ -191,6 +200,29 @@ mod tests {
         assert_eq!(run_chunks(&mut governor, 20, 2000), (720, true));
         assert_eq!((governor.get_speed_level(), governor.is_reduced()), (0, false));
         assert_eq!(run_chunks(&mut governor, 10_000, 100), (ladder::MIN_HEIGHT, false));
+    }
+
+    #[test]
+    fn full_format_returns_about_a_minute_after_an_overload() {
+        let mut governor = LoadGovernor::new(1080, true);
+        for _ in 0..3 {
+            assert_eq!(run_chunks(&mut governor, 10_000, 150), (ladder::MIN_HEIGHT, false));
+            assert_eq!(run_chunks(&mut governor, 60, 350), (1080, true));
+            assert_eq!(run_chunks(&mut governor, 60, 1000), (1080, true));
+        }
+    }
+
+    #[test]
+    fn rises_that_fail_become_rare() {
+        let mut governor = LoadGovernor::new(720, true);
+        let (mut is_high_frame_rate, mut change_count) = (true, 0);
+        // For an hour, the high frame rate costs far more than its estimate.
+        for _ in 0..18_000 {
+            let format = run_chunks(&mut governor, if is_high_frame_rate { 500 } else { 50 }, 1);
+            change_count += u32::from(format.1 != is_high_frame_rate);
+            is_high_frame_rate = format.1;
+        }
+        assert!((3..=16).contains(&change_count), "{change_count}");
     }
 
     #[test]
