@@ -19,7 +19,7 @@ use tollbridge_proto::{
 
 use crate::cpu::OriginCpu;
 use crate::engine::RuntimeSetup;
-use crate::webrtc::{EndpointKind, TIMESTAMP_NOISE};
+use crate::webrtc::{EndpointKind, TIMESTAMP_NOISE, WORKER_TICK};
 use crate::{Options, ReadTiming, SimulatedSuite, SimulationError};
 
 /// What a process gets at its start.
@@ -127,7 +127,11 @@ impl Broadcast {
             }
             let timestamp_noise = self.read_timing.timestamp_noise.max(TIMESTAMP_NOISE);
             setup.runtime = RuntimeSetup::LateReader {
-                timing: ReadTiming { timestamp_noise, ..ReadTiming::default() },
+                timing: ReadTiming {
+                    interval: WORKER_TICK,
+                    timestamp_noise,
+                    lacks_timestamps: false,
+                },
                 seed: derive_peer_seed(SeedPurpose::Timestamps),
             };
         }

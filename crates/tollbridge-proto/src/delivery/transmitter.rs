@@ -4,7 +4,10 @@ use super::UploadScheduler;
 use crate::connection::{ControlShare, Endpoint};
 use crate::link::{PacketKind, Priority};
 use crate::wire::{Block, TreePath};
-use crate::{Instant, PacketBuffer, Suite, Transmit};
+use crate::{Duration, Instant, PacketBuffer, Suite, Transmit};
+
+/// While only deferred transfers wait, the driver is woken this often to report its buffers.
+const BUFFER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Transmitter {
@@ -12,18 +15,11 @@ pub struct Transmitter {
     /// When the pacer lets the next block leave.
     transmit_at: Instant,
     control_share: ControlShare,
-    /// Whether the blocks of the current transfer are dropped.
-    is_dropping: bool,
 }
 
 impl Transmitter {
     pub fn new(is_paced: bool) -> Self {
-        Self {
-            is_paced,
-            transmit_at: Instant::NEVER,
-            control_share: ControlShare::default(),
-            is_dropping: false,
-        }
+        Self { is_paced, transmit_at: Instant::NEVER, control_share: ControlShare::default() }
     }
 
     /// Sets whether the pacer applies to blocks.
@@ -73,14 +69,6 @@ impl Transmitter {
             let outgoing = uploads.pop_block()?;
             let (transfer, index) = (outgoing.transfer, outgoing.index);
             let segment = &transfer.segment;
-            // The receiver then takes the stripe elsewhere, and its base layer waits behind nothing.
-            let is_enhancement = segment.get_stripe() > 0;
-            if is_enhancement && outgoing.is_first {
-                self.is_dropping = endpoint.is_backlogged(transfer.id);
-            }
-            if is_enhancement && self.is_dropping {
-                continue;
-            }
             let block = Block {
                 stripe: segment.get_stripe() as u8,
                 chunk: segment.get_chunk(),
@@ -109,12 +97,15 @@ impl Transmitter {
     /// Returns whether the pacer lets the next block leave, and arms the timer if it does not.
     fn is_block_due<S: Suite>(
         &mut self,
-        endpoint: &Endpoint<S>,
-        uploads: &UploadScheduler,
+        endpoint: &mut Endpoint<S>,
+        uploads: &mut UploadScheduler,
         now: Instant,
     ) -> bool {
+        defer_transfers(endpoint, uploads);
+        let has_deferred = uploads.get_backlog_bytes() > 0;
+        let idle_until = if has_deferred { now + BUFFER_POLL_INTERVAL } else { Instant::NEVER };
         self.transmit_at =
-            uploads.peek_transfer().map_or(Instant::NEVER, |(transfer, is_continuation)| {
+            uploads.peek_transfer().map_or(idle_until, |(transfer, is_continuation)| {
                 let priority = match transfer.segment.get_stripe() {
                     _ if !self.is_paced => None,
                     0 => Some(Priority::Base),
@@ -123,5 +114,19 @@ impl Transmitter {
                 endpoint.get_send_time(now, priority, is_continuation)
             });
         self.transmit_at <= now
+    }
+}
+
+/// Keeps enhancement segments in the queue while their connections buffer too much. There they keep
+/// their order behind the base layer, can be cancelled, and are stamped when they really leave.
+fn defer_transfers<S: Suite>(endpoint: &mut Endpoint<S>, uploads: &mut UploadScheduler) {
+    while let Some(id) = endpoint.poll_drained_connection() {
+        uploads.set_deferred(id, false);
+    }
+    while let Some((transfer, false)) = uploads.peek_transfer()
+        && transfer.segment.get_stripe() > 0
+        && endpoint.defer_connection(transfer.id)
+    {
+        uploads.set_deferred(transfer.id, true);
     }
 }

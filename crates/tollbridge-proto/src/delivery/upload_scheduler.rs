@@ -59,8 +59,8 @@ pub struct OutgoingBlock<'a> {
     pub is_last: bool,
 }
 
-/// The advanced deadline in milliseconds, and then the order of arrival.
-type QueueKey = (i64, u64);
+/// Whether the transfer is deferred, the advanced deadline in milliseconds, and the order of arrival.
+type QueueKey = (bool, i64, u64);
 
 /// A waiting transfer, in the index of its receiver.
 #[derive(Debug, Clone, Copy)]
@@ -139,7 +139,8 @@ impl UploadScheduler {
         } else {
             let advance_ms = (f64::from(value) * ADVANCE_MS_PER_VALUE) as i64;
             self.transfer_count += 1;
-            let key = (get_chunk_time(chunk).as_millis() as i64 - advance_ms, self.transfer_count);
+            let key =
+                (false, get_chunk_time(chunk).as_millis() as i64 - advance_ms, self.transfer_count);
             entries.push(QueueEntry { key, chunk, stripe, is_requested: transfer.is_requested });
             self.oldest_chunks.schedule_session(id, chunk);
             self.waiting_bytes += transfer.get_wire_bytes();
@@ -185,6 +186,22 @@ impl UploadScheduler {
         }
     }
 
+    /// Sets whether the transfers that now wait for `id` above the base layer are passed over.
+    pub fn set_deferred(&mut self, id: SessionId, is_deferred: bool) {
+        if !self.has_waiting_transfers(id) {
+            return;
+        }
+        for entry in self.entries_by_receiver.get_mut(id) {
+            if entry.stripe > 0
+                && entry.key.0 != is_deferred
+                && let Some(transfer) = self.waiting.remove(&entry.key)
+            {
+                entry.key.0 = is_deferred;
+                self.waiting.insert(entry.key, transfer);
+            }
+        }
+    }
+
     /// Drops every waiting transfer.
     pub fn cancel_all_transfers(&mut self) {
         (self.waiting, self.entries_by_receiver, self.oldest_chunks) = Default::default();
@@ -225,7 +242,8 @@ impl UploadScheduler {
     /// layer interrupts a transfer.
     pub fn peek_transfer(&self) -> Option<(&Transfer, bool)> {
         let current = self.current.as_ref().filter(|transfer| transfer.blocks != 0);
-        let first_waiting = self.waiting.first_key_value().map(|(_, transfer)| transfer);
+        let first_waiting = self.waiting.first_key_value().filter(|(key, _)| !key.0);
+        let first_waiting = first_waiting.map(|(_, transfer)| transfer);
         let is_base = |transfer: &Transfer| transfer.segment.get_stripe() == 0;
         match current.or(self.interrupted.as_ref()) {
             Some(started) if is_base(started) || !first_waiting.is_some_and(is_base) => {

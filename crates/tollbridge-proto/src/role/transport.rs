@@ -14,8 +14,9 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Records the bytes that wait in the transport's connection to `destination`. Call it after
-    /// each change, and with 0 when that connection closes. While too many wait, only the base
-    /// layer and control messages are added.
+    /// each change and soon after each datagram, which counts as buffered until then, and with 0
+    /// when that connection closes or does not exist. While too many wait, only the base layer and
+    /// control messages are added.
     pub fn set_buffered_bytes(&mut self, destination: Locator, buffered_bytes: usize) {
         self.endpoint.set_buffered_bytes(destination, buffered_bytes);
     }

@@ -65,6 +65,10 @@ pub struct TransportProperties {
     pub id: TransportId,
     /// The bytes that a datagram takes on the link beyond its size and the IP and UDP headers.
     pub overhead_bytes: usize,
+    /// The mean bytes that the transport sends back for each datagram that it receives.
+    pub acknowledgement_bytes: usize,
+    /// While a connection buffers more, its segments above the base layer wait in the peer.
+    pub max_buffered_bytes: usize,
     /// The time that a new connection may take to open. Handshake timers start after it.
     pub setup_time: Duration,
     /// The resolution of the arrival times. Smaller differences are no evidence of a queue.
@@ -78,15 +82,20 @@ impl TransportProperties {
     pub const UDP: Self = Self {
         id: TransportId::UDP,
         overhead_bytes: 0,
+        acknowledgement_bytes: 0,
+        max_buffered_bytes: 16_000,
         setup_time: Duration::ZERO,
         timestamp_precision: Duration::ZERO,
         connects_viewers: true,
     };
     /// A data channel. A DTLS 1.3 record adds 22 bytes, and SCTP 28. The tickets, ICE, DTLS and SCTP
-    /// take about seven round trips.
+    /// take about seven round trips. SCTP acknowledges every second packet. Its congestion window
+    /// holds about one segment on a lossy path, so a second one would only wait there.
     pub const WEBRTC: Self = Self {
         id: TransportId::WEBRTC,
         overhead_bytes: 50,
+        acknowledgement_bytes: 44,
+        max_buffered_bytes: 1_200,
         setup_time: Duration::from_millis(700),
         ..Self::UDP
     };
@@ -95,6 +104,7 @@ impl TransportProperties {
     pub const WEBSOCKET: Self = Self {
         id: TransportId::WEBSOCKET,
         overhead_bytes: 50,
+        acknowledgement_bytes: 26,
         setup_time: Duration::from_millis(300),
         connects_viewers: false,
         ..Self::UDP

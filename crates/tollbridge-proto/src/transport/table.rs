@@ -1,24 +1,31 @@
 //! The transports of one peer, and the bytes that wait in them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
 use super::{Locator, TransportProperties, TransportSet};
 use crate::Duration;
+use crate::session::SessionId;
 
-/// A connection that holds more than about two segments has reached its own rate limit.
-const MAX_BUFFERED_BYTES: usize = 16_000;
+/// The bytes that a connection has reported, and those that it has been given since.
+#[derive(Debug, Default)]
+struct SendBuffer {
+    byte_count: usize,
+    /// The session whose segments wait for this buffer to drain.
+    waiter: Option<SessionId>,
+}
 
 #[derive(Debug)]
 pub struct TransportTable {
     transports: SmallVec<[TransportProperties; 1]>,
-    backlogged: BTreeSet<Locator>,
+    buffers: BTreeMap<Locator, SendBuffer>,
+    drained_ids: Vec<SessionId>,
 }
 
 impl TransportTable {
     pub fn new(transports: &[TransportProperties]) -> Self {
-        Self { transports: transports.into(), backlogged: BTreeSet::new() }
+        Self { transports: transports.into(), buffers: BTreeMap::new(), drained_ids: Vec::new() }
     }
 
     /// Returns the transports over which the peer connects to viewers.
@@ -33,8 +40,7 @@ impl TransportTable {
 
     /// Returns the bytes that a datagram to or from `locator` takes on the link beyond its size.
     pub fn get_overhead_bytes(&self, locator: Locator) -> usize {
-        locator.get_header_bytes()
-            + self.find_transport(locator).map_or(0, |own| own.overhead_bytes)
+        locator.get_header_bytes() + self.get_properties(locator).overhead_bytes
     }
 
     /// Returns the set-up time of a connection to `locator`, or `None` without its transport.
@@ -42,16 +48,38 @@ impl TransportTable {
         self.find_transport(locator).map(|own| own.setup_time)
     }
 
-    pub fn set_buffered_bytes(&mut self, locator: Locator, buffered_bytes: usize) {
-        match buffered_bytes > MAX_BUFFERED_BYTES {
-            true => self.backlogged.insert(locator),
-            false => self.backlogged.remove(&locator),
-        };
+    /// Returns the properties of the transport to `locator`, or UDP's without it.
+    pub fn get_properties(&self, locator: Locator) -> &TransportProperties {
+        self.find_transport(locator).unwrap_or(&TransportProperties::UDP)
     }
 
-    /// Returns whether the connection to `locator` carries less than it is given.
-    pub fn is_backlogged(&self, locator: Locator) -> bool {
-        self.backlogged.contains(&locator)
+    pub fn set_buffered_bytes(&mut self, locator: Locator, buffered_bytes: usize) {
+        let mut buffer = self.buffers.remove(&locator).unwrap_or_default();
+        if buffered_bytes <= self.get_properties(locator).max_buffered_bytes {
+            self.drained_ids.extend(buffer.waiter.take());
+        }
+        if buffered_bytes > 0 {
+            self.buffers.insert(locator, SendBuffer { byte_count: buffered_bytes, ..buffer });
+        }
+    }
+
+    /// Counts a datagram as buffered until its connection next reports. UDP has no connections.
+    pub fn record_datagram(&mut self, locator: Locator, datagram_bytes: usize) {
+        if locator.needs_signalling() {
+            self.buffers.entry(locator).or_default().byte_count += datagram_bytes;
+        }
+    }
+
+    /// Returns whether the connection to `locator` buffers too much. If it does,
+    /// [`Self::poll_drained_session`] returns `id` once it no longer does.
+    pub fn defer_session(&mut self, locator: Locator, id: SessionId) -> bool {
+        let max_bytes = self.get_properties(locator).max_buffered_bytes;
+        let buffer = self.buffers.get_mut(&locator).filter(|own| own.byte_count > max_bytes);
+        buffer.map(|buffer| buffer.waiter = Some(id)).is_some()
+    }
+
+    pub fn poll_drained_session(&mut self) -> Option<SessionId> {
+        self.drained_ids.pop()
     }
 
     fn find_transport(&self, locator: Locator) -> Option<&TransportProperties> {

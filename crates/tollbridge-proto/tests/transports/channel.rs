@@ -12,7 +12,7 @@ pub const CHANNEL: TransportProperties = TransportProperties {
     // This exceeds the timeout of a handshake over UDP.
     setup_time: Duration::from_millis(1_800),
     timestamp_precision: Duration::from_millis(5),
-    connects_viewers: true,
+    ..TransportProperties::UDP
 };
 /// The part of the set-up time that follows the exchange of tickets.
 const OPENING_DURATION: Duration = Duration::from_millis(1_600);

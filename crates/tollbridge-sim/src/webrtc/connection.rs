@@ -49,8 +49,6 @@ pub struct Connection {
     active_at: Instant,
     held_messages: Vec<(Vec<u8>, usize)>,
     association: Association,
-    /// The buffered bytes that the peer has last been told.
-    reported_bytes: usize,
 }
 
 impl Connection {
@@ -69,7 +67,6 @@ impl Connection {
             active_at: now,
             held_messages: Vec::new(),
             association: Association::new(implementation),
-            reported_bytes: 0,
         }
     }
 
@@ -94,11 +91,8 @@ impl Connection {
         is_due
     }
 
-    /// Returns the buffered bytes if they have changed since the last call.
-    pub fn poll_buffered_bytes(&mut self) -> Option<usize> {
-        let buffered_bytes = self.association.get_buffered_bytes();
-        (std::mem::replace(&mut self.reported_bytes, buffered_bytes) != buffered_bytes)
-            .then_some(buffered_bytes)
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.association.get_buffered_bytes()
     }
 
     /// Queues `message`. Before the connection opens, only the newest ones are held.

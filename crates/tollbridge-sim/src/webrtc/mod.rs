@@ -22,14 +22,16 @@ use crate::SimulatedSuite;
 
 /// A browser's Worker reads its clock when a message's task runs, up to this long after the arrival.
 pub const TIMESTAMP_NOISE: Duration = Duration::from_millis(2);
+/// A browser runs the peer's timers, and reports its send buffers, at most this often.
+pub const WORKER_TICK: Duration = Duration::from_millis(4);
 /// The resolution of the connections' timers.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const UDP_HEADER_BYTES: usize = 28;
 const MAX_VIEWER_CONNECTION_COUNT: usize = 100;
 const MAX_ORIGIN_CONNECTION_COUNT: f64 = 8192.0;
-/// A full-size origin accepts 200 connections per second, and 16 at once.
-const ACCEPT_INTERVAL_S: f64 = 0.005;
-const ACCEPT_BURST: Duration = Duration::from_millis(80);
+/// A full-size origin accepts 1,000 connections per second, and 16 at once.
+const ACCEPT_INTERVAL_S: f64 = 0.001;
+const ACCEPT_BURST: Duration = Duration::from_millis(16);
 
 /// The program at one end of the connections.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -45,7 +47,6 @@ pub enum EndpointKind {
 /// A call that the transport owes the peer.
 enum PeerCall {
     SendSignal(Locator, Ticket),
-    SetBufferedBytes(Locator, usize),
     RemoveSessions(Locator),
 }
 
@@ -71,6 +72,9 @@ pub struct WebRtcTransport {
     candidate: Option<SocketAddrV4>,
     outgoing: VecDeque<Outgoing>,
     peer_calls: Vec<PeerCall>,
+    /// The connections whose buffered bytes the peer does not know.
+    unreported: Vec<Locator>,
+    report_at: Instant,
     tick_at: Instant,
     next_accept_at: Instant,
 }
@@ -95,6 +99,8 @@ impl WebRtcTransport {
             candidate: None,
             outgoing: VecDeque::new(),
             peer_calls: Vec::new(),
+            unreported: Vec::new(),
+            report_at: Instant::ZERO,
             tick_at: Instant::ZERO,
             next_accept_at: Instant::ZERO,
         }
@@ -152,6 +158,7 @@ impl WebRtcTransport {
 
     /// Queues the peer's `datagram`, and dials its destination if necessary.
     pub fn send_datagram(&mut self, now: Instant, transmit: Transmit, datagram: Vec<u8>) {
+        self.unreported.push(transmit.destination);
         let Some(id) = self.find_or_dial(now, transmit.destination) else { return };
         let overhead_bytes = UDP_HEADER_BYTES + TransportProperties::WEBRTC.overhead_bytes;
         if let Some(connection) = self.connections.get_mut(&id) {
@@ -179,16 +186,26 @@ impl WebRtcTransport {
         while let Some(signal) = peer.poll_signal() {
             self.handle_signal(now, &signal);
         }
-        let has_calls = !self.peer_calls.is_empty();
+        let mut has_calls = !self.peer_calls.is_empty();
+        if now >= self.report_at {
+            if self.kind == EndpointKind::Browser {
+                self.report_at = now + WORKER_TICK;
+            }
+            for locator in self.unreported.drain(..) {
+                let connection = self.ids.get(&locator).map(|id| &self.connections[id]);
+                peer.set_buffered_bytes(
+                    locator,
+                    connection.map_or(0, Connection::get_buffered_bytes),
+                );
+                has_calls = true;
+            }
+        }
         for call in self.peer_calls.drain(..) {
             match call {
                 PeerCall::SendSignal(locator, ticket) => {
                     let payload = postcard::to_stdvec(&ticket).expect("every field has a size");
                     // Without an introducer, the signal counts as lost.
                     let _ = peer.send_signal(get_local_time(), locator, &payload);
-                }
-                PeerCall::SetBufferedBytes(locator, bytes) => {
-                    peer.set_buffered_bytes(locator, bytes)
                 }
                 PeerCall::RemoveSessions(locator) => {
                     peer.remove_sessions(get_local_time(), |own| own == locator);
@@ -276,7 +293,7 @@ impl WebRtcTransport {
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
         let connection = self.connections.remove(&id)?;
         self.ids.remove(&connection.locator);
-        self.peer_calls.push(PeerCall::SetBufferedBytes(connection.locator, 0));
+        self.unreported.push(connection.locator);
         Some(connection)
     }
 
@@ -292,9 +309,10 @@ impl WebRtcTransport {
 
     fn poll_connection(&mut self, now: Instant, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        let buffered_bytes = connection.get_buffered_bytes();
         self.outgoing.extend(std::iter::from_fn(|| connection.poll_packet(now)));
-        if let Some(buffered_bytes) = connection.poll_buffered_bytes() {
-            self.peer_calls.push(PeerCall::SetBufferedBytes(connection.locator, buffered_bytes));
+        if connection.get_buffered_bytes() != buffered_bytes {
+            self.unreported.push(connection.locator);
         }
         if connection.poll_signal(now) {
             self.send_ticket(id);

@@ -25,6 +25,9 @@ impl<S: Suite> Endpoint<S> {
         datagram: &'a mut [u8],
     ) -> Option<Packet<'a>> {
         let packet_bytes = datagram.len() + self.transports.get_overhead_bytes(source);
+        if let reply_bytes @ 1.. = self.transports.get_properties(source).acknowledgement_bytes {
+            self.link.handle_unstamped_packet(now, reply_bytes);
+        }
         let result = self.sessions.handle_datagram(now, source, datagram);
         self.process_session_events(now);
         let is_malformed = result.is_err_and(|reason| reason.is_malformed());

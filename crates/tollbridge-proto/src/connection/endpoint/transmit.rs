@@ -174,6 +174,7 @@ impl<S: Suite> Endpoint<S> {
         buffer.edit_plaintext(start + HEADER_BYTES);
         self.send_limit.record_packet(now, wire_bytes);
         let destination = self.sessions.seal(now, id, buffer.get_bytes(), start)?;
+        self.transports.record_datagram(destination, wire_bytes - header_bytes);
         Some(Transmit { destination, wire_bytes })
     }
 }

@@ -13,15 +13,21 @@ fn transmit_segments(
     transmitter: &mut Transmitter,
     stripes: &[usize],
 ) -> Vec<Option<u8>> {
-    let (mut uploads, mut datagram, mut sent) =
-        (UploadScheduler::default(), Vec::new(), Vec::new());
+    let mut uploads = UploadScheduler::default();
     for &stripe in stripes {
         uploads.push_transfer(Transfer::for_push(pair.ids[0], get_segment(0, stripe)), 0);
     }
+    transmit_queue(pair, transmitter, &mut uploads)
+}
+
+fn transmit_queue(
+    pair: &mut EndpointPair,
+    transmitter: &mut Transmitter,
+    uploads: &mut UploadScheduler,
+) -> Vec<Option<u8>> {
+    let (mut datagram, mut sent) = (Vec::new(), Vec::new());
     while transmitter
-        .poll_transmit(&mut pair.ends[0], &mut uploads, START, &mut datagram, |_| {
-            TreePath::default()
-        })
+        .poll_transmit(&mut pair.ends[0], uploads, START, &mut datagram, |_| TreePath::default())
         .is_some()
     {
         sent.extend(pair.receive_datagram(1, &mut std::mem::take(&mut datagram), |message| {
@@ -52,6 +58,23 @@ fn backlogged_connection_gets_only_the_base_layer() {
     pair.ends[0].set_buffered_bytes(EndpointPair::get_locator(1), 100_000);
     let sent = transmit_segments(&mut pair, &mut Transmitter::new(false), &[1, 0, 2]);
     assert_eq!(sent, list_blocks(0));
+}
+
+#[test]
+fn deferred_segments_leave_in_order_once_the_connection_drains() {
+    let (mut pair, mut transmitter) = (EndpointPair::connect(), Transmitter::new(false));
+    let mut uploads = UploadScheduler::default();
+    for stripe in [1, 2, 3] {
+        uploads.push_transfer(Transfer::for_push(pair.ids[0], get_segment(0, stripe)), 0);
+    }
+    pair.ends[0].set_buffered_bytes(EndpointPair::get_locator(1), 100_000);
+    assert_eq!(transmit_queue(&mut pair, &mut transmitter, &mut uploads), []);
+    assert!(transmitter.poll_timeout() <= START + Duration::from_millis(10));
+    uploads.cancel_pushes(pair.ids[0], 2, None);
+    pair.ends[0].set_buffered_bytes(EndpointPair::get_locator(1), 0);
+    let sent = transmit_queue(&mut pair, &mut transmitter, &mut uploads);
+    assert_eq!(sent, [list_blocks(1), list_blocks(3)].concat());
+    assert_eq!(transmitter.poll_timeout(), Instant::NEVER);
 }
 
 #[test]

@@ -40,6 +40,19 @@ fn run_updates(
 }
 
 #[test]
+fn deferred_receiver_delays_neither_others_nor_its_own_base_layer() {
+    let mut scheduler = UploadScheduler::default();
+    for (index, chunk, stripe) in [(0, 0, 1), (1, 1, 1), (0, 2, 0)] {
+        queue_push(&mut scheduler, index, chunk, stripe);
+    }
+    scheduler.set_deferred(SessionId::from_index(0), true);
+    assert_eq!(drain_receivers(&mut scheduler), [0, 1]);
+    scheduler.set_deferred(SessionId::from_index(0), false);
+    assert_eq!(drain_receivers(&mut scheduler), [0]);
+    assert_eq!(scheduler.get_backlog_bytes(), 0);
+}
+
+#[test]
 fn order_is_base_layer_then_deadline_then_value_then_arrival() {
     let mut scheduler = UploadScheduler::default();
     for (index, chunk, stripe) in [(3, 5, 15), (4, 5, 15), (2, 5, 1), (1, 0, 1), (0, 5, 0)] {

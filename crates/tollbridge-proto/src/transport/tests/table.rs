@@ -1,5 +1,6 @@
 use super::{CHANNEL, parse_locator};
 use crate::Duration;
+use crate::session::SessionId;
 use crate::transport::{TransportProperties, TransportSet, TransportTable};
 
 const SERVER_CHANNEL: TransportProperties = TransportProperties {
@@ -8,6 +9,7 @@ const SERVER_CHANNEL: TransportProperties = TransportProperties {
     setup_time: Duration::from_secs(1),
     timestamp_precision: Duration::from_millis(5),
     connects_viewers: false,
+    ..TransportProperties::UDP
 };
 
 #[test]
@@ -37,7 +39,22 @@ fn backlog_belongs_to_one_connection_and_ends_with_its_buffer() {
     let locators = ["192.0.2.1:1", "192.0.2.1:2"].map(parse_locator);
     table.set_buffered_bytes(locators[0], 20_000);
     table.set_buffered_bytes(locators[1], 8_000);
-    assert_eq!(locators.map(|locator| table.is_backlogged(locator)), [true, false]);
+    let id = SessionId::from_index(3);
+    assert_eq!(locators.map(|locator| table.defer_session(locator, id)), [true, false]);
+    table.set_buffered_bytes(locators[0], 17_000);
+    assert_eq!(table.poll_drained_session(), None);
     table.set_buffered_bytes(locators[0], 0);
-    assert!(!table.is_backlogged(locators[0]));
+    assert_eq!([table.poll_drained_session(), table.poll_drained_session()], [Some(id), None]);
+    assert!(!table.defer_session(locators[0], id));
+}
+
+#[test]
+fn datagram_counts_as_buffered_until_its_connection_reports() {
+    let mut table = TransportTable::new(&[TransportProperties::UDP, TransportProperties::WEBRTC]);
+    let (udp, id) = (parse_locator("192.0.2.1:1"), SessionId::from_index(0));
+    let locators = [udp, udp.convert_to(TransportProperties::WEBRTC.id).unwrap()];
+    locators.into_iter().for_each(|locator| table.record_datagram(locator, 20_000));
+    assert_eq!(locators.map(|locator| table.defer_session(locator, id)), [false, true]);
+    table.set_buffered_bytes(locators[1], 0);
+    assert!(!table.defer_session(locators[1], id));
 }
