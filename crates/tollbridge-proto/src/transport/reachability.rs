@@ -51,6 +51,8 @@ pub struct ReachabilityTester {
     tested_at: Instant,
     test_interval: Duration,
     failed_connection_count: u32,
+    /// Whether a neighbour has seen this peer over a transport other than UDP.
+    has_signalled_observer: bool,
 }
 
 #[derive(Debug, Default)]
@@ -71,6 +73,8 @@ impl ReachabilityTester {
         let ports = || observations.iter().map(|(_, address)| address.port());
         let is_unique = |port| ports().filter(|&other| other == port).count() == 1;
         let is_symmetric = match observations.len() {
+            // Without UDP, nothing would correct a wrong guess, which hides the peer from most others.
+            0 if self.has_signalled_observer => false,
             // Until a second neighbour has voted, failed connections alternate the guess.
             0 | 1 => self.failed_connection_count % 4 >= 2,
             _ => ports().all(is_unique),
@@ -86,6 +90,7 @@ impl ReachabilityTester {
     /// that the public address has changed, which makes the results void.
     pub fn record_observation(&mut self, observer: [u8; 32], locator: Locator, is_origin: bool) {
         if locator.needs_signalling() {
+            self.has_signalled_observer = true;
             return;
         }
         let address = locator.get_address();

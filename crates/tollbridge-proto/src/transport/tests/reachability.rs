@@ -170,3 +170,14 @@ fn connections_of_another_transport_show_nothing_about_the_nat() {
     }
     assert_eq!(tester.get_reachability(START), Reachability::Cone);
 }
+
+#[test]
+fn failed_connections_do_not_make_a_peer_without_udp_symmetric() {
+    let mut tester = ReachabilityTester::default();
+    let locator = super::parse_locator("192.0.2.1:4000").convert_to(super::CHANNEL).unwrap();
+    tester.record_observation([0; 32], locator, true);
+    for _ in 0..4 {
+        tester.record_failed_connection();
+        assert_eq!(tester.get_reachability(Instant::ZERO), Reachability::Cone);
+    }
+}
