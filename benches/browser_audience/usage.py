@@ -29,6 +29,13 @@ def read_proportional_mib(host: str) -> float:
     return sum(map(int, re.findall(r"^Pss: +(\d+)", text, re.MULTILINE))) / 1024
 
 
+def read_idle_s() -> float:
+    """Returns the idle time of the cores that this process may use."""
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    return sum(int(row[4]) for row in rows if row[0] in names) / os.sysconf("SC_CLK_TCK")
+
+
 def print_usage(broadcast: Broadcast, duration_s: float) -> None:
     """Waits for `duration_s`, and prints the means of each origin and viewer over that time."""
     hosts = [*broadcast.list_hosts("origin"), *broadcast.list_hosts("viewer")]
@@ -40,9 +47,9 @@ def print_usage(broadcast: Broadcast, duration_s: float) -> None:
             host: (read_cpu_s(host) * 100, received[host] / 125, sent[host] / 125) for host in hosts
         }
 
-    first = read_counters()
+    first, first_idle_s = read_counters(), read_idle_s()
     broadcast.wait_seconds(duration_s)
-    last = read_counters()
+    last, idle_core_count = read_counters(), (read_idle_s() - first_idle_s) / duration_s
     print("host       client    NAT        CPU %  in kbit/s  out kbit/s  of uplink    MiB")
     for host in hosts:
         state = broadcast.hosts[host]
@@ -53,4 +60,5 @@ def print_usage(broadcast: Broadcast, duration_s: float) -> None:
             f"{host:10} {state.client:9} {state.nat:9} {cpu:6.1f} {received:10.0f} {sent:11.0f}"
             f" {state.uplink_kbps or '':>10} {read_proportional_mib(host):6.0f}"
         )
+    print(f"{idle_core_count:.1f} of the run's {len(os.sched_getaffinity(0))} cores idle")
     print(f"load average {os.getloadavg()[0]:.1f} on {os.cpu_count()} cores", flush=True)

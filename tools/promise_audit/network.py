@@ -27,7 +27,13 @@ def build_host_command(host: str, *command: str) -> list[str]:
 
 
 def list_process_ids(host: str) -> list[int]:
-    return list(map(int, subprocess.check_output(["ip", "netns", "pids", host]).split()))
+    """Includes the descendants that have left the namespace, as Firefox's sandboxed ones do."""
+    process_ids = set(map(int, subprocess.check_output(["ip", "netns", "pids", host]).split()))
+    table = subprocess.check_output(["ps", "-e", "-o", "pid=,ppid=", "--sort=start_time"])
+    for process_id, parent_id in (map(int, row.split()) for row in table.splitlines()):
+        if parent_id in process_ids:
+            process_ids.add(process_id)
+    return sorted(process_ids)
 
 
 class Network:

@@ -68,6 +68,7 @@ fn two_viewers_connect_if_their_nats_allow_it() {
         ([(BROWSER, "cone"), (BROWSER, "cone")], true),
         ([(BROWSER, "cone"), (NATIVE, "cone")], true),
         ([(BROWSER, "symmetric"), (NATIVE, "open")], true),
+        ([(BROWSER, "symmetric"), (BROWSER, "open")], true),
         ([(BROWSER, "symmetric"), (BROWSER, "cone")], false),
         ([(BROWSER, "symmetric"), (NATIVE, "cone")], false),
     ] {

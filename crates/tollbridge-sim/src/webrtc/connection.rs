@@ -38,9 +38,11 @@ pub struct Connection {
     is_browser: bool,
     /// The remote connection and its address, once a ticket or a check has named them.
     remote: Option<(ConnectionId, SocketAddrV4)>,
+    /// The source of a check, which may arrive before the remote ticket.
+    checked_address: Option<SocketAddrV4>,
     /// Whether this end sends the requests of DTLS and SCTP.
     is_client: bool,
-    /// The requests of this end that have been answered. A native node sends none.
+    /// The requests of this end that have been answered. A native node counts none.
     step: usize,
     is_open: bool,
     request_at: Instant,
@@ -59,6 +61,7 @@ impl Connection {
             locator,
             is_browser,
             remote: None,
+            checked_address: None,
             is_client: false,
             step: 0,
             is_open: false,
@@ -75,6 +78,7 @@ impl Connection {
     }
 
     pub fn set_remote(&mut self, id: ConnectionId, address: SocketAddrV4, is_client: bool) {
+        let address = self.checked_address.unwrap_or(address);
         (self.remote, self.is_client) = (Some((id, address)), is_client);
     }
 
@@ -113,6 +117,9 @@ impl Connection {
         source: SocketAddrV4,
         frame: Frame,
     ) -> (bool, Option<Outgoing>) {
+        if let Frame::Request { .. } = frame {
+            self.checked_address = Some(source);
+        }
         let Some((_, address)) = &mut self.remote else { return (false, None) };
         match frame {
             Frame::Request { step } => {
@@ -125,7 +132,7 @@ impl Connection {
                     self.build_packet(Frame::Response { step, observed_address: source }),
                 );
             }
-            Frame::Response { step, .. } if step == self.step => {
+            Frame::Response { step, .. } if self.is_browser && step == self.step => {
                 self.step += 1;
                 self.request_at = if self.is_in_setup() { now } else { now + KEEP_ALIVE_INTERVAL };
                 if self.step == SETUP_BYTES.len() {

@@ -39,8 +39,6 @@ pub enum Fragment {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame {
-    /// Opens the sender's NAT, and is not answered.
-    Indication,
     /// `step` is an index of [`SETUP_BYTES`].
     Request {
         step: usize,
@@ -72,7 +70,6 @@ impl Frame {
     /// Returns the size of the IP packet.
     pub fn get_wire_bytes(&self) -> usize {
         match *self {
-            Self::Indication => 48,
             Self::Request { step } => SETUP_BYTES[step][0],
             Self::Response { step, .. } => SETUP_BYTES[step][1],
             Self::Data { payload_bytes, acknowledgement, .. } => {

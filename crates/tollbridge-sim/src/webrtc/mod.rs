@@ -29,9 +29,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const UDP_HEADER_BYTES: usize = 28;
 const MAX_VIEWER_CONNECTION_COUNT: usize = 100;
 const MAX_ORIGIN_CONNECTION_COUNT: f64 = 8192.0;
-/// A full-size origin accepts 1,000 connections per second, and 16 at once.
+/// A full-size origin accepts 1,000 connections per second, and 32 at once.
 const ACCEPT_INTERVAL_S: f64 = 0.001;
-const ACCEPT_BURST: Duration = Duration::from_millis(16);
+const ACCEPT_BURST: Duration = Duration::from_millis(32);
 
 /// The program at one end of the connections.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -234,8 +234,9 @@ impl WebRtcTransport {
             let address = ticket.candidate.unwrap_or(get_address(*source));
             let is_client = is_browser && (ticket.candidate.is_none() || id < ticket.id);
             connection.set_remote(ticket.id, address, is_client);
-            self.outgoing
-                .extend(connection.build_packet(Frame::Indication).filter(|_| !is_browser));
+            // A native viewer sends one check, which opens its NAT.
+            let check = connection.build_packet(Frame::Request { step: 0 });
+            self.outgoing.extend(check.filter(|_| !is_browser));
         }
         if ticket.answered_id.is_none() {
             self.send_ticket(id);
