@@ -10,18 +10,19 @@ const [URL, COUNT] = process.argv.slice(2);
 /** A random pause up to this long decouples the joins from the keyframes. */
 const MAX_PAUSE_MS = 2000;
 
-/** Runs in the page: stores the times of the first played chunk and of the first picture. */
+/** Runs in the page: stores the times of the steps up to the second picture. */
 async function recordTimes() {
   /** @type {Record<string, number>} */
   const times = {};
-  addEventListener("tollbridge-chunk", () => (times.chunk ??= performance.now()));
   await customElements.whenDefined("tollbridge-player");
   times.player = performance.now();
   const video = document.querySelector("tollbridge-player")?.shadowRoot?.querySelector("video");
   video?.requestVideoFrameCallback((picture) => {
     const entries = performance.getEntriesByType("resource");
     const download = Math.max(...entries.map((entry) => entry.startTime + entry.duration));
-    Reflect.set(window, "times", { ...times, download, picture });
+    video.requestVideoFrameCallback((motion) =>
+      Reflect.set(window, "times", { ...times, download, picture, motion }),
+    );
   });
 }
 
@@ -32,12 +33,12 @@ while (runs.length < Number(COUNT)) {
   const { page } = await openPage(browser);
   await page.addInitScript(recordTimes);
   await sleep(Math.random() * MAX_PAUSE_MS);
-  await page.goto(`${URL}?chunks`);
+  await page.goto(URL);
   runs.push(await (await page.waitForFunction(() => Reflect.get(window, "times"))).jsonValue());
   await page.close();
 }
 await browser.close();
-for (const name of ["player", "download", "chunk", "picture"]) {
+for (const name of ["player", "download", "picture", "motion"]) {
   const times = runs.map((run) => Math.round(run[name])).sort((a, b) => a - b);
   console.log(`${name.padEnd(8)} median ${times[times.length >> 1]} ms of ${times.join(" ")}`);
 }

@@ -31,10 +31,12 @@ export async function createPeerSource({ originUrls, token, isSharingEnabled }) 
   }
 }
 
-/** A Worker's own script must have the page's origin, but its imports need not. */
+/** A Worker's own script must have the page's origin, but its imports need not. They load at once. */
 function createWorker() {
-  const script = `import ${JSON.stringify(new URL("worker.js", import.meta.url))};`;
-  const url = URL.createObjectURL(new Blob([script], { type: "text/javascript" }));
+  const imports = ["worker.js", "listener.js", "generated/viewer.js"].map(
+    (path) => `import ${JSON.stringify(new URL(path, import.meta.url))};`,
+  );
+  const url = URL.createObjectURL(new Blob(imports, { type: "text/javascript" }));
   const worker = new Worker(url, { type: "module", name: "tollbridge" });
   URL.revokeObjectURL(url);
   return worker;

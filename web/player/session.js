@@ -55,6 +55,7 @@ export class Session extends EventTarget {
     for (const eventType of ["play", "seeking"]) {
       video.addEventListener(eventType, () => this.#handleUserAction(eventType), { signal });
     }
+    video.addEventListener("loadeddata", () => this.#checkPicture(), { signal });
     this.#pollStatus();
   }
 

@@ -15,7 +15,8 @@ const SETUP_ERROR_TITLE = "The player is not set up correctly";
  */
 export async function selectSource(element, isSharingEnabled) {
   const { originUrls, token, mode } = parseAttributes(element);
-  if (mode === "auto" && isWebmSupported() && globalThis.WebAssembly && globalThis.Worker) {
+  const canRunPeer = globalThis.WebAssembly && globalThis.Worker && "any" in AbortSignal;
+  if (mode === "auto" && isWebmSupported() && canRunPeer) {
     try {
       const { createPeerSource } = await import(PEER_MODULE_URL);
       return await createPeerSource({ originUrls, token, isSharingEnabled: isSharingEnabled() });

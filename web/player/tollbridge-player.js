@@ -138,7 +138,15 @@ export class TollbridgePlayer extends HTMLElement {
     setText(this.#root, "badge", state.badge);
     setText(this.#root, "notice-title", state.title);
     setText(this.#root, "notice-detail", state.detail);
-    getElement(this.#root, "notice", HTMLElement).classList.toggle("empty", !state.title);
+    // A browser peer shows its first picture before playback starts.
+    const hasPreview =
+      state.name === "joining" &&
+      this.#video.readyState >= this.#video.HAVE_CURRENT_DATA &&
+      this.#video.played.length === 0;
+    getElement(this.#root, "notice", HTMLElement).classList.toggle(
+      "empty",
+      !state.title || hasPreview,
+    );
     setHidden(this.#root, "reclaim", this.status?.phase !== "displaced" || !!this.#assignedSource);
     this.#controls.showPosition(this.status?.phase === "ended");
     if (!hasChanged) return;

@@ -192,6 +192,14 @@ impl BrowserViewer {
         while let Some(event) = self.driver.peer.poll_event() {
             self.report_event(event);
         }
+        // The page shows this picture for up to a keyframe interval, until playback starts.
+        if !self.media.has_started()
+            && let Some(segment) = self.driver.peer.find_start_segment()
+        {
+            let bytes =
+                self.media.push_chunk(segment.get_chunk(), std::slice::from_ref(segment), 1);
+            self.write_media(bytes);
+        }
     }
 
     /// Starts a new WebM stream at the latest keyframe.
@@ -232,7 +240,8 @@ impl BrowserViewer {
                 if self.reports_chunks {
                     self.host.report_chunk(&format_played_line(&played, PayloadEncoding::Sha256));
                 }
-                let bytes = self.media.push_chunk(played);
+                let bytes =
+                    self.media.push_chunk(played.chunk, &played.segments, played.layer_count);
                 self.write_media(bytes);
             }
             Event::Skipped { chunk, reason } => {

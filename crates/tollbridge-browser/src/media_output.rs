@@ -1,17 +1,24 @@
 //! The WebM stream for the page's player.
 
+use std::sync::Arc;
+
 use tollbridge_media::{WebmMuxer, is_video_payload, read_ingest_delay_ms};
-use tollbridge_proto::PlayedChunk;
-use tollbridge_proto::stream::join_layer;
+use tollbridge_proto::stream::{Segment, join_layer};
 
 /// The chunks that are kept for the start of a stream, which covers a keyframe interval of 2 s.
 const MAX_RETAINED_CHUNK_COUNT: usize = 11;
+
+struct Chunk {
+    number: u32,
+    layers: Vec<Vec<u8>>,
+}
 
 /// Muxes played chunks while the player has a stream open.
 #[derive(Default)]
 pub struct MediaOutput {
     /// The latest keyframe and the chunks after it, unless one of them was skipped.
-    retained: Vec<PlayedChunk>,
+    retained: Vec<Chunk>,
+    last_number: Option<u32>,
     muxer: Option<WebmMuxer>,
     is_video: Option<bool>,
     ingest_delay_ms: Option<u16>,
@@ -23,6 +30,10 @@ impl MediaOutput {
         self.is_video
     }
 
+    pub fn has_started(&self) -> bool {
+        self.last_number.is_some()
+    }
+
     /// Returns the ingest delay in the last video chunk.
     pub fn get_ingest_delay_ms(&self) -> Option<u16> {
         self.ingest_delay_ms
@@ -31,7 +42,7 @@ impl MediaOutput {
     /// Starts a new stream at the latest keyframe, and returns its first bytes.
     pub fn open_stream(&mut self) -> Vec<u8> {
         let muxer = self.muxer.insert(WebmMuxer::default());
-        self.retained.iter().flat_map(|played| mux_chunk(muxer, played)).collect()
+        self.retained.iter().flat_map(|chunk| mux_chunk(muxer, chunk)).collect()
     }
 
     /// Returns whether a stream was open.
@@ -39,30 +50,39 @@ impl MediaOutput {
         self.muxer.take().is_some()
     }
 
-    /// Returns the bytes that `played` adds to the open stream.
-    pub fn push_chunk(&mut self, played: PlayedChunk) -> Vec<u8> {
-        let base_payload = join_layer(&played.segments, 0);
-        if !base_payload.is_empty() {
-            self.is_video = Some(is_video_payload(&base_payload));
-            self.ingest_delay_ms = read_ingest_delay_ms(&base_payload);
+    /// Returns the bytes that the chunk `number` adds to the open stream: none if it is not newer
+    /// than the last one, as when the first chunk was pushed ahead of its playout.
+    pub fn push_chunk(
+        &mut self,
+        number: u32,
+        segments: &[Arc<Segment>],
+        layer_count: usize,
+    ) -> Vec<u8> {
+        if self.last_number >= Some(number) {
+            return Vec::new();
         }
-        let bytes = self.muxer.as_mut().map_or_else(Vec::new, |muxer| mux_chunk(muxer, &played));
-        let is_keyframe = played.segments[0].get_header().is_keyframe();
+        self.last_number = Some(number);
+        let layers = (0..layer_count).map(|layer| join_layer(segments, layer)).collect();
+        let chunk = Chunk { number, layers };
+        if let Some(payload) = chunk.layers.first().filter(|payload| !payload.is_empty()) {
+            self.is_video = Some(is_video_payload(payload));
+            self.ingest_delay_ms = read_ingest_delay_ms(payload);
+        }
+        let bytes = self.muxer.as_mut().map_or_else(Vec::new, |muxer| mux_chunk(muxer, &chunk));
+        let is_keyframe = segments[0].get_header().is_keyframe();
         let is_continuation = self.retained.len() < MAX_RETAINED_CHUNK_COUNT
-            && self.retained.last().is_some_and(|last| last.chunk + 1 == played.chunk);
+            && self.retained.last().is_some_and(|last| last.number + 1 == number);
         if is_keyframe || !is_continuation {
             self.retained.clear();
         }
         if is_keyframe || is_continuation {
-            self.retained.push(played);
+            self.retained.push(chunk);
         }
         bytes
     }
 }
 
-fn mux_chunk(muxer: &mut WebmMuxer, played: &PlayedChunk) -> Vec<u8> {
-    let layers: Vec<_> =
-        (0..played.layer_count).map(|layer| join_layer(&played.segments, layer)).collect();
+fn mux_chunk(muxer: &mut WebmMuxer, chunk: &Chunk) -> Vec<u8> {
     // The muxer treats a chunk that it refuses as a skip.
-    muxer.push_chunk(played.chunk, &layers).unwrap_or_default()
+    muxer.push_chunk(chunk.number, &chunk.layers).unwrap_or_default()
 }

@@ -158,6 +158,13 @@ impl<S: Suite> Peer<S> {
         dispatch!(&mut self.role, role => role.poll_transmit(&mut self.endpoint, now, buffer))
     }
 
+    /// Returns the verified base segment with which playback will start, until that is due. A player
+    /// can show its first picture meanwhile.
+    pub fn find_start_segment(&self) -> Option<&std::sync::Arc<crate::stream::Segment>> {
+        let RoleState::Viewer(viewer) = &self.role else { return None };
+        self.stream.get_store().get_segment(viewer.find_start_chunk(&self.stream)?, 0)
+    }
+
     /// Returns the next output for the player.
     pub fn poll_event(&mut self) -> Option<Event> {
         match &mut self.role {

@@ -124,6 +124,11 @@ impl Playout {
         (self.state != State::WaitingForKeyframe).then_some(self.next_chunk)
     }
 
+    /// Returns the keyframe chunk with which playback will start, while it waits for its due time.
+    pub fn find_start_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
+        (self.state == State::WaitingForKeyframe).then(|| self.find_keyframe(store))?
+    }
+
     /// Returns the number of layers that the next chunk can play without a switch point.
     pub fn get_decodable_layer_count(&self) -> usize {
         self.decodable_layer_count
