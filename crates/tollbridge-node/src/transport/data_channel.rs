@@ -16,6 +16,8 @@ use super::Certificate;
 const MTU_BYTES: usize = MAX_DATAGRAM_BYTES + 88;
 /// A connection closes when it has received no datagram for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same before its first datagram. At the highest rate, such connections cannot fill an origin.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The datagrams that wait for the channel to open.
 const MAX_HELD_COUNT: usize = 4;
 
@@ -81,7 +83,7 @@ impl DataChannel {
             held_datagrams: Vec::new(),
             unsent_bytes: 0,
             timeout_at: now,
-            expires_at: now + IDLE_TIMEOUT,
+            expires_at: now + SETUP_TIMEOUT,
         })
     }
 
