@@ -17,7 +17,7 @@ export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/node_modules/.bin:$(PATH)
 .PHONY: build demo test lint lint-rust lint-scripts test-rust test-real-time test-web deb side-by-side
 .PHONY: browser-peer install-build-packages install-test-packages
 # The real-time tests need the machine to themselves. Only `lint` runs its parts in parallel.
-ifneq ($(MAKECMDGOALS),lint-rust lint-scripts)
+ifeq ($(filter lint-scripts,$(MAKECMDGOALS)),)
 .NOTPARALLEL:
 endif
 
@@ -39,10 +39,12 @@ side-by-side: build $(BENCH_MODULES)
 
 # Incremental compilation only adds time and gigabytes to a build from scratch.
 test: export CARGO_INCREMENTAL := 0
+# The module's link takes one core for a minute, so it runs beside the linters.
+test: BESIDE_LINT := browser-peer
 test: lint test-rust test-real-time test-web
 
 lint: install-test-packages
-	$(MAKE) --jobs 2 --output-sync lint-rust lint-scripts
+	$(MAKE) --jobs 3 --output-sync lint-rust lint-scripts $(BESIDE_LINT)
 
 lint-rust: install-build-packages
 	cargo fmt --all --check

@@ -12,6 +12,8 @@ mod host;
 mod media_output;
 mod origin_directory;
 mod sdp;
+#[cfg(test)]
+mod tests;
 mod transport_selector;
 
 pub use bindings::{BrowserViewer, WorkerHost};

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Broadcast, killNode, PROGRAM } from "../../player/test/broadcast.js";
+import { Broadcast, PROGRAM } from "../../player/test/broadcast.js";
 import {
   assertMovingPictures,
   openBrowserPage,
@@ -19,24 +19,11 @@ import {
   startPublicOrigin,
   TEST_OPTIONS,
   waitForStatus,
+  waitForTransport,
   waitUntil,
 } from "./pages.js";
 
 const MAX_DOWNLOAD_BYTES = 500_000;
-
-/**
- * Waits until media has arrived over `transport`.
- * @param {import("playwright-core").Page} page
- * @param {string} transport
- */
-async function waitForTransport(page, transport) {
-  const { counters } = await waitForStatus(page, (status) => status.transport === transport);
-  const minBytes = counters.received_bytes + 100_000;
-  return waitForStatus(
-    page,
-    (status) => status.transport === transport && status.counters.received_bytes > minBytes,
-  );
-}
 
 test(
   "/watch plays over WebRTC, follows the sharing switch, and ends",
@@ -55,6 +42,13 @@ test(
     await page.goto(`${publicUrl}watch?chunks`);
     await waitForTransport(page, "webrtc");
     await assertMovingPictures(page);
+    const unlisted = await page.evaluate(() => {
+      const tags = [...document.querySelectorAll("link, script")];
+      const listed = tags.map((tag) => Reflect.get(tag, "href") ?? Reflect.get(tag, "src"));
+      const urls = performance.getEntriesByType("resource").map(({ name }) => name);
+      return urls.filter((url) => /player\/.*\.js$/.test(url) && !listed.includes(url));
+    });
+    assert.deepEqual(unlisted, [], "watch.html does not preload these modules");
     context.diagnostic(`the page has downloaded ${downloadBytes} bytes`);
     assert.ok(
       downloadBytes > 100_000 && downloadBytes < MAX_DOWNLOAD_BYTES,
@@ -111,33 +105,6 @@ test("a browser relays to a metered browser and a native viewer", TEST_OPTIONS, 
     assert.equal(digest, expected);
   }
 });
-
-test(
-  "without UDP, a page uses WebSockets, changes origins, and returns to WebRTC",
-  TEST_OPTIONS,
-  async (context) => {
-    const broadcast = await Broadcast.create(context, 2);
-    const second = await startPublicOrigin(broadcast, 1);
-    const first = await startPublicOrigin(broadcast, 0, ["--public-url", second.publicUrl]);
-    await broadcast.startPublisher("synthetic");
-    const { page } = await openBrowserPage(context);
-    // Without a TURN server, the policy "relay" sends no UDP.
-    await page.addInitScript(`
-    window.iceTransportPolicy = "relay";
-    window.RTCPeerConnection = class extends RTCPeerConnection {
-      constructor(options) { super({ ...options, iceTransportPolicy }); }
-    };`);
-    const lines = await recordChunks(page);
-    await page.goto(`${first.publicUrl}watch?chunks`);
-    assert.equal((await waitForTransport(page, "websocket")).sharing, "unavailable");
-    await killNode(first);
-    await waitForStatus(page, (status) => status.connections.open === 1);
-    await waitForTransport(page, "websocket");
-    await page.evaluate(`window.iceTransportPolicy = "all"`);
-    await waitForTransport(page, "webrtc");
-    await assertPlaying(lines);
-  },
-);
 
 test("over HTTPS, a stream with tokens plays only with one", TEST_OPTIONS, async (context) => {
   const broadcast = await Broadcast.create(context, 1, ["--require-token"]);

@@ -92,3 +92,17 @@ export async function assertPlaying(lines) {
     assert.notEqual(!line.layers, !line.skip, JSON.stringify(line));
   }
 }
+
+/**
+ * Waits until media has arrived over `transport`.
+ * @param {Page} page
+ * @param {string} transport
+ */
+export async function waitForTransport(page, transport) {
+  const { counters } = await waitForStatus(page, (status) => status.transport === transport);
+  const minBytes = counters.received_bytes + 100_000;
+  return waitForStatus(
+    page,
+    (status) => status.transport === transport && status.counters.received_bytes > minBytes,
+  );
+}

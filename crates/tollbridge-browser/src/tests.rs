@@ -1,0 +1,134 @@
+//! The connection table on a recording host, and the choice of transport.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use tollbridge_proto::transport::{Ticket, TransportId};
+use tollbridge_proto::{Duration, Instant, Locator};
+
+use crate::connection::IDLE_TIMEOUT;
+use crate::connection_table::{ConnectionTable, MAX_CONNECTION_COUNT, Route, SPARE_COUNT};
+use crate::host::{ConnectionId, Host};
+use crate::transport_selector::{Preferences, Sharing, TransportSelector};
+
+#[derive(Default)]
+struct RecordingHost {
+    unclosed: RefCell<BTreeSet<ConnectionId>>,
+    answers: RefCell<Vec<(ConnectionId, String)>>,
+    sent: RefCell<Vec<Vec<u8>>>,
+}
+
+impl Host for &RecordingHost {
+    fn create_peer_connection(&self, id: ConnectionId, _stun_addresses: &[SocketAddr]) {
+        assert!(self.unclosed.borrow_mut().insert(id));
+    }
+
+    fn set_answer(&self, id: ConnectionId, sdp: &str) {
+        self.answers.borrow_mut().push((id, sdp.into()));
+    }
+
+    fn open_websocket(&self, id: ConnectionId, _url: &str) {
+        self.create_peer_connection(id, &[]);
+    }
+
+    fn close_connection(&self, id: ConnectionId) {
+        assert!(self.unclosed.borrow_mut().remove(&id));
+    }
+
+    fn send_datagram(&self, _id: ConnectionId, datagram: &[u8]) {
+        self.sent.borrow_mut().push(datagram.to_vec());
+    }
+
+    fn get_buffered_bytes(&self, _id: ConnectionId) -> usize {
+        0
+    }
+}
+
+fn get_time(millis: u64) -> Instant {
+    Instant::ZERO + Duration::from_secs(3_600) + Duration::from_millis(millis)
+}
+
+fn get_locator(port: u16) -> Locator {
+    Locator::new(TransportId::WEBRTC, ([203, 0, 113, 1], port).into())
+}
+
+fn create_ticket(ufrag: &str) -> Ticket {
+    let address = get_locator(5_000).get_address();
+    Ticket { is_ice_lite: false, ..Ticket::for_origin(ufrag.into(), [1; 32], address) }
+}
+
+#[test]
+fn two_hours_of_dials_stay_within_the_limit_and_leave_no_connection() {
+    let host = RecordingHost::default();
+    let mut table = ConnectionTable::new(&host, [0; 8]);
+    table.set_stun_addresses(vec![get_locator(1).get_address()]);
+    let mut now = get_time(0);
+    for step in 0..180_000_u32 {
+        now += Duration::from_millis(40);
+        let locator = get_locator(step as u16 % 1_000);
+        match step % 3 {
+            0 if table.needs_dial(locator) => table.dial_locator(now, locator, Route::Viewer),
+            _ => table.handle_remote_ticket(now, locator, create_ticket(&format!("{step:04}"))),
+        }
+        if step % 50 == 0 {
+            table.handle_close(now, table.count_connections().created.saturating_sub(9));
+        }
+        table.handle_timeout(now);
+        assert!(host.unclosed.borrow().len() <= MAX_CONNECTION_COUNT + SPARE_COUNT);
+    }
+    assert!(table.count_connections().created > 100_000);
+    table.set_stun_addresses(Vec::new());
+    table.handle_timeout(now + IDLE_TIMEOUT);
+    assert_eq!(*host.unclosed.borrow(), BTreeSet::new());
+}
+
+#[test]
+fn viewers_that_dial_each_other_at_once_open_one_connection_with_opposite_roles() {
+    let hosts = [RecordingHost::default(), RecordingHost::default()];
+    let mut tables = hosts.each_ref().map(|host| ConnectionTable::new(host, [0; 8]));
+    let (now, locator) = (get_time(0), get_locator(2));
+    let tickets = [0, 1].map(|index| {
+        let table = &mut tables[index];
+        table.dial_locator(now, locator, Route::Viewer);
+        table.send_datagram(locator, b"initiation");
+        table.handle_local_ticket(1, create_ticket(["aaaa", "bbbb"][index]));
+        table.poll_signals(now).next().unwrap().1
+    });
+    for (table, ticket) in tables.iter_mut().rev().zip(tickets) {
+        table.handle_remote_ticket(now, locator, ticket);
+        assert_eq!(table.handle_arrival(now, 1), Some(locator));
+    }
+    for (host, role) in hosts.iter().zip(["passive", "active"]) {
+        let [(1, answer)] = &host.answers.borrow()[..] else { panic!("expected one answer") };
+        assert!(answer.contains(&format!("a=setup:{role}")), "{answer}");
+        assert_eq!(*host.sent.borrow(), [b"initiation"]);
+    }
+}
+
+#[test]
+fn unanswered_dial_selects_the_websocket_sooner_if_udp_has_never_worked() {
+    for (has_udp_worked, timeout_ms) in [(false, 800), (true, 5_000)] {
+        let mut selector =
+            TransportSelector::new(Preferences { is_sharing_enabled: true, is_metered: false });
+        if has_udp_worked {
+            selector.record_stun_answer();
+        }
+        selector.record_dial(get_time(0));
+        assert!(!selector.poll_udp_test(get_time(timeout_ms - 1)));
+        assert_eq!(selector.get_sharing(), Sharing::On);
+        assert!(selector.poll_udp_test(get_time(timeout_ms)));
+        assert_eq!(selector.get_sharing(), Sharing::Unavailable);
+        selector.record_arrival(get_time(9_000), TransportId::WEBRTC);
+        assert_eq!(selector.get_sharing(), Sharing::On);
+    }
+}
+
+#[test]
+fn viewer_that_does_not_share_never_tests_udp() {
+    let mut selector =
+        TransportSelector::new(Preferences { is_sharing_enabled: false, is_metered: false });
+    selector.record_dial(get_time(0));
+    assert!(!selector.poll_udp_test(get_time(60_000)));
+    assert_eq!(selector.get_sharing().get_transport().id, TransportId::WEBSOCKET);
+}

@@ -1,0 +1,100 @@
+// A broadcaster's site whose page posts its state. It needs no driver, which would keep it visible.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { json } from "node:stream/consumers";
+
+import { reservePort } from "../../player/test/ports.js";
+
+const REPORT_SCRIPT = `addEventListener("tollbridge-chunk", ({ detail }) => {
+  const { status, shadowRoot } = document.querySelector("tollbridge-player");
+  const frameCount = shadowRoot.querySelector("video").getVideoPlaybackQuality().totalVideoFrames;
+  const body = JSON.stringify({ line: detail, status, frameCount, isHidden: document.hidden });
+  window.pending = Promise.resolve(window.pending).then(async () => {
+    const response = await fetch("/", { method: "POST", body });
+    if ((await response.text()) === "hide") window.cover ??= open("about:blank");
+  });
+});`;
+/** Firefox uses only the default route's interface, unless the page may use a microphone. */
+const FIREFOX_PREFERENCES = {
+  "media.peerconnection.ice.loopback": true,
+  "media.peerconnection.ice.force_interface": "lo",
+  "permissions.default.microphone": 1,
+  "dom.disable_open_during_load": false,
+  "network.dns.disabled": true,
+};
+const CHROMIUM_FLAGS = [
+  ...[
+    "--disable-gpu",
+    "--no-first-run",
+    "--disable-popup-blocking",
+    "--disable-background-networking",
+  ],
+  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+  ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+];
+
+/**
+ * Serves a page that embeds the player of the origin at `publicUrl`.
+ * @param {import("node:test").TestContext} context
+ * @param {string} publicUrl
+ */
+export async function startReportingSite(context, publicUrl) {
+  const port = await reservePort();
+  let command = "";
+  const site = {
+    url: `http://127.0.0.1:${port}/?chunks`,
+    /** @type {import("./pages.js").Line[]} */
+    lines: [],
+    /** @type {any} The page's last report. */
+    report: {},
+    /** Makes the page open another tab in front of itself. */
+    hidePage: () => void (command = "hide"),
+  };
+  const server = createServer(async (request, response) => {
+    if (request.method === "POST") {
+      site.report = await json(request).catch(() => site.report);
+      site.lines.push(site.report.line);
+      return response.end(command);
+    }
+    response.setHeader("content-type", "text/html").end(`<!doctype html>
+      <script type="module" src="${publicUrl}player/tollbridge-player.js"></script>
+      <tollbridge-player src="${publicUrl}"></tollbridge-player>
+      <script>${REPORT_SCRIPT}</script>`);
+  }).listen(port, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  return site;
+}
+
+/**
+ * Opens `url` in a browser with a new profile, for the length of a test.
+ * @param {import("node:test").TestContext} context
+ * @param {"chromium" | "firefox"} name
+ * @param {string} url
+ */
+export function launchUndrivenBrowser(context, name, url) {
+  const profile = mkdtempSync(join(tmpdir(), `tollbridge-${name}-`));
+  const lines = Object.entries(FIREFOX_PREFERENCES).map(
+    ([key, value]) => `user_pref("${key}", ${JSON.stringify(value)});\n`,
+  );
+  writeFileSync(join(profile, "user.js"), lines.join(""));
+  const [program, ...flags] =
+    name === "firefox"
+      ? ["firefox-esr", "--no-remote", "--profile", profile]
+      : ["chromium", `--user-data-dir=${profile}`, ...CHROMIUM_FLAGS];
+  const child = spawn(program, ["--headless", ...flags, url], {
+    stdio: "ignore",
+    env: { ...process.env, HOME: profile },
+  });
+  context.after(async () => {
+    // After SIGTERM, a browser ends its own child processes.
+    if (child.kill("SIGTERM")) await once(child, "exit");
+    rmSync(profile, { recursive: true, maxRetries: 5 });
+  });
+  return child;
+}
