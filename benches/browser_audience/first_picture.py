@@ -1,4 +1,4 @@
-"""The time to the first picture of /watch: `sudo python3 -m benches.browser_audience.first_picture`."""
+"""The first picture of /watch: `sudo python3 -m benches.browser_audience.first_picture`."""
 
 import argparse
 import subprocess
