@@ -146,7 +146,16 @@ impl<P: SimulatedPeer> Node<P> {
                 header.side == self.side || source.is_publisher() || self.link.is_publisher();
             let is_addressed = header.destination.ip() == self.address.ip();
             if is_connected && is_addressed && header.sent_at >= self.created_at {
-                self.downlink.push_packet(time, header.wire_bytes, packet);
+                let is_queued = self.downlink.push_packet(time, header.wire_bytes, packet);
+                tracing::trace!(
+                    link = self.link.0,
+                    ms = time.as_micros() / 1_000,
+                    source = source.0,
+                    bytes = header.wire_bytes,
+                    is_queued,
+                    queue_ms = self.downlink.get_queue_delay(time).as_millis(),
+                    "downlink"
+                );
             }
         }
         while let now = self.get_next_input()
@@ -203,6 +212,12 @@ impl<P: SimulatedPeer> Node<P> {
                     now,
                     wire_bytes,
                     (destination_link, router.take_packet(header)),
+                );
+                tracing::trace!(
+                    destination = destination_link.0,
+                    bytes = wire_bytes,
+                    queue_ms = self.uplink.get_queue_delay(now).as_millis(),
+                    "uplink"
                 );
             }
             router.datagram.clear();
