@@ -49,6 +49,18 @@ fn timeout_counts_only_without_a_later_packet() {
 }
 
 #[test]
+fn packet_from_before_a_timeout_neither_prevents_nor_ends_it() {
+    let (connection, second) = (&mut create_table()[ID], Duration::from_secs(1));
+    connection.record_packet(START + second * 3, second * 3);
+    connection.record_timeout(START + second);
+    assert!(!connection.is_responsive());
+    connection.record_packet(START + second * 4, second * 4);
+    assert!(!connection.is_responsive());
+    connection.record_packet(START + second * 5, second * 3);
+    assert!(connection.is_responsive());
+}
+
+#[test]
 fn feedback_age_includes_the_queue_delay() {
     let (connection, now) = (&mut create_table()[ID], START + Duration::from_secs(1));
     connection.record_packet(now, Duration::from_millis(300));
