@@ -140,9 +140,8 @@ are large relays, whose request leaves their uplink after 1.7 s and then meets w
 | No acknowledgement to a silent parent | No change | |
 | Repairs count toward a closed window, and the first request waits 300 ms | 330, 89, 19 | |
 
-Former children still send about 20 kB/s of requests, bids and renewals to a collapsed relay, because its stale packets count as
-signs of life. That adds 0.4 s. A backoff on all packets to an unanswering neighbour, and deferring pushes at 350 ms in place of dropping
-them, are the untried next steps.
+Former children sent about 20 kB/s of requests, bids and renewals to a collapsed relay, which added 0.4 s.
+[Collapsed relays](collapsed-relays.md) continues with that. Deferring pushes at 350 ms in place of dropping them is untried.
 
 **40,000 viewers.** Before these changes, a partition of 38 % with two origins had one gap above 2.2 s, and a partition of 6 % had
 two, one of 3.35 s. With the changes up to the suspended base credit, the latter had six, the longest 2.97 s. I traced none of them.

@@ -96,10 +96,13 @@ impl Subscriptions {
         self.has_credit(stripe) && self.parents.has_working_parent(stripe)
     }
 
-    /// Returns the stripes that can take children.
+    /// Returns the stripes that can take children. Below a relay with the same tag, a child would
+    /// make the path look like a loop.
     pub fn get_subscribable_stripes(&self) -> StripeSet {
-        let is_subscribable =
-            |&stripe: &usize| self.is_pushed(stripe) && !self.parents.get_path(stripe).is_full();
+        let is_subscribable = |&stripe: &usize| {
+            let path = self.parents.get_path(stripe);
+            self.is_pushed(stripe) && !path.is_full() && !path.contains(self.tag)
+        };
         self.get_received_stripes().iter().filter(is_subscribable).collect()
     }
 
@@ -148,7 +151,9 @@ impl Subscriptions {
 
     /// Records the `path` that the parent of `stripe` reports.
     pub fn set_path(&mut self, now: Instant, stripe: usize, path: &TreePath) {
-        self.parents.set_path(now, stripe, path, path.contains(self.tag));
+        let is_loop =
+            |need: &Need| need.stripe == stripe && path.is_loop(self.tag, need.subtree_size);
+        self.parents.set_path(now, stripe, path, self.stripes.get_needs().iter().any(is_loop));
     }
 
     /// Records that the parent of `stripe` has pushed all of `chunk`.

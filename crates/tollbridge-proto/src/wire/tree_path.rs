@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::session::PublicKey;
 
-/// Two bytes of a session key. A collision only makes a viewer avoid a usable parent.
+/// Two bytes of a session key. In a large audience, many viewers share theirs with another.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerTag([u8; 2]);
 
@@ -49,6 +49,12 @@ impl TreePath {
 
     pub fn contains(&self, tag: PeerTag) -> bool {
         self.0.contains(&tag)
+    }
+
+    /// Returns whether the stripe would return to the viewer `tag`. One with a `subtree_size` of 1
+    /// relays to nobody, so its tag on the path is another viewer's.
+    pub fn is_loop(&self, tag: PeerTag, subtree_size: u16) -> bool {
+        subtree_size > 1 && self.contains(tag)
     }
 
     /// Returns the path for the children of `tag`. A full path loses its oldest entry.

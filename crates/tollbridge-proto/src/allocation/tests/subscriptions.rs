@@ -121,6 +121,21 @@ fn enhancement_is_no_unmet_demand_while_the_base_layer_is_silent() {
 }
 
 #[test]
+fn own_tag_on_the_path_is_a_loop_only_for_a_viewer_with_children() {
+    let advertisements = [Advertisement::for_idle_uplink(0)];
+    for (subtree, keeps_parent) in [(Subtree(1), true), (Subtree(2), false)] {
+        let mut context = create_context(1, &subtree, &advertisements);
+        let mut subscriptions = run_upgrades(&mut context);
+        subscriptions.set_credit(&context, Credit { has_base: true, layer_count: 1 }, |_| None);
+        assert!(subscriptions.get_subscribable_stripes().contains(0));
+        let path = subscriptions.get_child_path(0);
+        subscriptions.set_path(context.now, 0, &path);
+        assert_eq!(subscriptions.parents.is_parent(0, PARENT), keeps_parent);
+        assert!(!subscriptions.get_subscribable_stripes().contains(0));
+    }
+}
+
+#[test]
 fn dropped_layer_stays_only_for_a_subtree() {
     let advertisements = [Advertisement::for_idle_uplink(0)];
     for (subtree_size, expected_count) in [(1, 2), (5, 3)] {

@@ -16,7 +16,7 @@ impl Relay {
         now: Instant,
         id: SessionId,
         bids: &[Bid],
-        get_path: impl Fn(usize) -> Option<TreePath>,
+        get_path: impl Fn(&Bid) -> Option<TreePath>,
     ) {
         let stripes: StripeSet = bids.iter().map(|bid| usize::from(bid.demand.stripe)).collect();
         for stripe in (self.allocator.get_stripes(id) - stripes).iter() {
@@ -30,7 +30,7 @@ impl Relay {
             let stripe = bid.demand.stripe;
             let is_subscribable = subscribable.contains(stripe.into());
             let previous = self.allocator.renew_child(now, id, bid);
-            let path = get_path(stripe.into());
+            let path = get_path(bid);
             let is_held = previous.is_some()
                 || (path.is_some()
                     && is_subscribable

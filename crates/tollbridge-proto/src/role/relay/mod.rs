@@ -24,7 +24,7 @@ use crate::membership::{Advertiser, Introducer, Neighbours};
 use crate::parameters::{Deadlines, NEIGHBOUR_SAMPLE_COUNT, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::Segment;
-use crate::wire::{Demand, Message, Reachability, StripeSet, TreePath};
+use crate::wire::{Bid, Demand, Message, Reachability, StripeSet, TreePath};
 use crate::{
     Bitrate, Duration, Instant, PacketBuffer, PeerConfig, Role, Status, Suite, Transmit,
     ViewerLimits,
@@ -254,7 +254,7 @@ impl Relay {
     }
 
     /// Handles the messages that ask something of this peer's uplink or neighbours, and ignores the
-    /// others. `get_path` returns the path for a child of a stripe, or `None` if `id` is on it.
+    /// others. `get_path` returns the path to grant a bid with, or `None` if that would form a loop.
     pub fn handle_message<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
@@ -262,7 +262,7 @@ impl Relay {
         now: Instant,
         id: SessionId,
         message: Message<'_>,
-        get_path: impl Fn(usize) -> Option<TreePath>,
+        get_path: impl Fn(&Bid) -> Option<TreePath>,
     ) {
         if self.is_origin {
             self.allocator.set_fallback(id, endpoint.is_fallback_session(id));

@@ -1,0 +1,46 @@
+# Collapsed relays, and colliding tags
+
+All figures are from the simulator, on top of `74285ca`.
+
+## Problem
+
+`search --minimum-links --first-seed 2000 --count 400` failed 18 schedules. I traced 13 gaps with `--log-level trace`, which now
+prints each packet with its link's true queue.
+
+| Gaps | Kind |
+|---|---|
+| 8 | Both links of a fibre relay collapse. Up to 40 neighbours keep sending 10 to 30 kB/s of small packets into its 50 kB/s, for 1.5 s. |
+| 4 | Base segments keep arriving that the viewer cannot use. Three follow a change of ports, probably the parent's, after which no release reaches it. |
+| 1 | Nothing reaches the viewer in a partition, while two origins are paused. |
+
+About half of the first kind's packets were acknowledgements and renewals. A timeout silenced a neighbour only until the relay's
+next packet, and its uplink delivered old packets for 1.5 s.
+
+## Options
+
+The workload takes the links of those 18 schedules, and three times cuts the four busiest or largest relays to 400 kbit/s down and
+200 up. Counts are the gaps above 2.6, 2.8 and 3 s.
+
+| Change | 432 collapses | 1,296 others |
+|---|---|---|
+| None | 57, 31, 13 | 202, 97, 46 |
+| 1. No acknowledgement to a parent with a late heartbeat, and slower renewals | 51, 22, 9 | |
+| 1, and 2. a packet from before a timeout does not end it | 62, 24, 6 | |
+| **1, 2, and 3. no periodic packet to an unresponsive neighbour** | | 149, 62, 23 |
+| Those, and the relay closes its sessions 0.4 s later | 45, 18, 4 | 142, 64, 25 |
+| 1 to 3, and no request to a parent with a late heartbeat | 54, 22, 7 | |
+
+That halves the failures, and does not end them.
+
+A second workload paused the largest relays, and cut 30 % of the downlinks 0.2 to 0.9 s later. I expected a retry timer for the base
+layer to beat its growing window, which sends a burst and then nothing for over a second. It did not: 17 gaps above 2.8 s became 21, 13
+and 11 in three variants, and those above 3 s stayed at one or two. None is kept.
+
+## Colliding tags
+
+The change flipped one seed of a fault test, in which a viewer stayed with an origin that had no feed. Its 208 other bids were all
+refused. It shared its two-byte tag with a relay high in the tree, so each of that relay's descendants saw a loop. Among 40,000 viewers,
+nearly half share a tag with another.
+
+Three-byte tags would move the block boundaries. A viewer without children cannot be on a loop, so the check now applies only to one
+with children, and a leaf below its own tag takes none.
