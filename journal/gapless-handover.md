@@ -48,6 +48,9 @@ trace why; probably base children stay on the small origin, which the orphans ne
 
 On 66 new seeds with the final core, no exit or stop fails, and three lower upload limits do, with gaps of up to 0.56 s.
 
+In one such gap, the new parent's own lag was within the tolerance, and its hop added the rest. A handover therefore also pays for the
+square of the predicted rise in lag. On seeds 301 to 400, six lower upload limits failed without that cost and three with it, which is within the noise.
+
 The 10 s were not varied. Other voluntary moves can still form a loop or add to a lag, but no common event aligns them.
 Sending paths at once would shorten such loops, but lets a hostile parent make a subtree send packets.
 

@@ -37,6 +37,17 @@ fn only_a_relay_gets_the_discount_of_an_unseeded_stripe() {
 }
 
 #[test]
+fn pause_cost_counts_the_hop_and_is_zero_without_a_higher_lag() {
+    let advertisement = Advertisement::for_idle_uplink(0);
+    let near = create_supplier(&advertisement);
+    let distant = Supplier { round_trip: Duration::from_millis(200), ..near };
+    let need = Need { lag: near.predict_lag(&Need::for_leaf(0)).unwrap(), ..Need::for_leaf(0) };
+    assert_eq!(near.get_pause_cost(&need), 0.0);
+    assert!(distant.get_pause_cost(&need) > 0.0);
+    assert_eq!(distant.get_pause_cost(&Need { lag: PLAYOUT_DELAY, ..need }), 0.0);
+}
+
+#[test]
 fn cost_grows_with_price_lag_round_trip_and_a_slow_uplink() {
     let get_cost =
         |supplier: Supplier<'_>| supplier.get_cost(&Need::for_leaf(1), PLAYOUT_DELAY).unwrap();
