@@ -6,10 +6,10 @@ use crate::parameters::{COMMON_AGE_SHARE, Deadlines};
 use crate::{Duration, Instant};
 
 /// The share of the horizon that is left of a chunk when its missing segments count as lost.
-const EVALUATION_SLACK_SHARE: f64 = 0.3;
-/// That share, and the age at which a new layer may start, after a pause:
-/// the backlog of a downlink that recovers may use more of the horizon.
-const PAUSED_EVALUATION_SLACK_SHARE: f64 = 0.1;
+/// Until then, a request may still complete them.
+const EVALUATION_SLACK_SHARE: f64 = 0.1;
+/// The age at which a new layer may start after a pause: the backlog of a downlink that recovers
+/// may use more of the horizon.
 const PAUSED_UPGRADE_AGE_SHARE: f64 = 0.5;
 /// The time after a pause for which `PAUSED_UPGRADE_AGE_SHARE` applies.
 const RECOVERY_DURATION: Duration = Duration::from_secs(10);
@@ -44,8 +44,7 @@ impl ChunkEvaluator {
             paused_count == layer_count
                 && now - paused_at < deadlines.scale_horizon(1.0 - EVALUATION_SLACK_SHARE)
         });
-        let share = if was_paused { PAUSED_EVALUATION_SLACK_SHARE } else { EVALUATION_SLACK_SHARE };
-        let due = deadlines.list_chunks_within_slack(share);
+        let due = deadlines.list_chunks_within_slack(EVALUATION_SLACK_SHARE);
         let start = self.next_chunk.max(due.start);
         self.next_chunk = self.next_chunk.max(due.end);
         (start..self.next_chunk, was_paused)

@@ -183,7 +183,8 @@ impl Subscriptions {
             if let Some(header) = store.get_header(chunk) {
                 self.pulls.retain_stripes(complete);
                 let count = header.layout.count_complete_layers(store.get_playable_mask(chunk));
-                self.layers.record_chunk(now, chunk, count, was_paused);
+                let chunks = (chunk, deadlines.get_live_chunk());
+                self.layers.record_chunk(now, chunks, count, was_paused);
             }
             for stripe in (received - complete).iter() {
                 let parent = self.parents.get_parent(stripe);

@@ -282,16 +282,39 @@ fn late_repair_of_a_hedged_segment_also_goes_to_another_holder_before_its_timeou
 }
 
 #[test]
-fn hedged_segment_of_a_late_parent_is_overdue_earlier() {
+fn only_a_hedged_base_segment_of_a_late_parent_is_overdue_earlier() {
     let deadlines = create_deadlines(Duration::ZERO);
-    let compute_ages = |lag_share| {
-        let need = Need { lag: deadlines.scale_horizon(lag_share), ..Need::for_leaf(1) };
+    let compute_ages = |stripe, lag_share| {
+        let need = Need { lag: deadlines.scale_horizon(lag_share), ..Need::for_leaf(stripe) };
         [false, true].map(|is_hedged| {
             StripePlan::compute_overdue_age(&need, &deadlines, None, false, is_hedged)
         })
     };
-    let ([punctual, hedged_punctual], [late, hedged_late]) = (compute_ages(0.1), compute_ages(0.5));
+    let ([punctual, hedged_punctual], [late, hedged_late]) =
+        (compute_ages(0, 0.1), compute_ages(0, 0.5));
     assert!(hedged_punctual == punctual && hedged_late < late);
+    let [enhancement, hedged_enhancement] = compute_ages(1, 0.5);
+    assert_eq!(hedged_enhancement, enhancement);
+}
+
+#[test]
+fn only_a_hole_in_a_pushed_enhancement_is_requested_when_the_answer_is_predicted_late() {
+    for (stripe, is_pushed, is_requested) in [(1, true, true), (1, false, false), (0, true, false)]
+    {
+        let mut viewer = Viewer::new(&[stripe]);
+        viewer.receive_segment(0, 2);
+        viewer.plans[0].push = is_pushed.then_some((0, OVERDUE_AGE));
+        let mut suppliers = Supplier::from_advertisements(&viewer.advertisements);
+        suppliers.iter_mut().for_each(|supplier| supplier.round_trip = PLAYOUT_DELAY);
+        let schedule = viewer.scheduler.schedule_requests(
+            START + OVERDUE_AGE,
+            &create_deadlines(OVERDUE_AGE),
+            (&viewer.store, &viewer.plans),
+            &mut suppliers,
+            viewer.window_bytes,
+        );
+        assert_eq!(!schedule.requests.is_empty(), is_requested, "{stripe}, {is_pushed}");
+    }
 }
 
 #[test]
