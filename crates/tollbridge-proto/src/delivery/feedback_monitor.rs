@@ -23,6 +23,7 @@ const MAX_BASE_SILENCE: Duration = Duration::from_millis(1_200);
 pub struct FeedbackMonitor {
     checks: SessionTimers,
     queue_delay: Duration,
+    delay_tolerance: Duration,
 }
 
 impl FeedbackMonitor {
@@ -31,13 +32,20 @@ impl FeedbackMonitor {
         self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
     }
 
+    /// Sets the result of [`Link::get_delay_tolerance`].
+    pub fn set_delay_tolerance(&mut self, delay_tolerance: Duration) {
+        self.delay_tolerance = delay_tolerance;
+    }
+
     /// Returns the stripes for which `receiver` is silent. Its downlink may have collapsed since
     /// its last packet, and then has room for the base layer only.
     pub fn get_silent_stripes(&self, now: Instant, receiver: &Connection) -> StripeSet {
         let all = StripeSet::from_count(StripeSet::CAPACITY);
         if receiver.get_silence(now) > MAX_BASE_SILENCE {
             all
-        } else if receiver.get_feedback_age(now) > MAX_FEEDBACK_AGE + self.queue_delay {
+        } else if receiver.get_feedback_age(now)
+            > MAX_FEEDBACK_AGE + self.queue_delay.max(self.delay_tolerance)
+        {
             all - StripeSet::from_count(1)
         } else {
             StripeSet::EMPTY

@@ -30,6 +30,16 @@ fn enhancements_are_silent_before_the_base_layer_and_later_behind_a_queue() {
     }
 }
 
+#[test]
+fn delay_tolerance_extends_the_credit_of_enhancements() {
+    let (mut monitor, connections) = (FeedbackMonitor::default(), create_connections());
+    monitor.set_delay_tolerance(Duration::from_millis(500));
+    let is_silent = |millis| {
+        monitor.get_silent_stripes(Instant::from_test_millis(millis), &connections[ID]).contains(1)
+    };
+    assert_eq!([1_000, 1_001].map(is_silent), [false, true]);
+}
+
 proptest! {
     #[test]
     fn receiver_is_due_whenever_it_is_silent_and_rarely_otherwise(packet_ticks in btree_set(0..60_u64, 0..40)) {

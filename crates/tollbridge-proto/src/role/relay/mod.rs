@@ -194,6 +194,7 @@ impl Relay {
     ) {
         let Some(deadlines) = stream.get_deadlines(now) else { return };
         self.feedback.set_queue_delay(supply.queue_delay);
+        self.feedback.set_delay_tolerance(endpoint.get_link().get_delay_tolerance(now));
         for id in self.feedback.take_due_receivers(now) {
             self.check_receiver(endpoint, now, id);
         }

@@ -155,7 +155,7 @@ impl Reception {
         let downlink = DownlinkState {
             capacity: link.get_downlink_capacity(),
             queue_delay: self.window.get_own_queue_delay(),
-            silence: link.get_downlink_silence(now),
+            silence: link.get_downlink_silence(now) - link.get_delay_tolerance(now),
             is_congested: link.is_downlink_congested(now),
         };
         downlink.count_deliverable_layers(&stream.get_layout())

@@ -120,9 +120,10 @@ impl Reception {
             (self.get_queue_delay(endpoint), self.subscriptions.list_parents());
         let (answer_lag, base) = (endpoint.get_answer_lag(now), stream.get_base_layer(now));
         let cross_traffic_delay = endpoint.get_link().get_cross_traffic_delay(now);
+        let tolerance = endpoint.get_link().get_delay_tolerance(now);
         // A parent is silent once it has missed two heartbeats.
-        let max_silence =
-            HEARTBEAT_INTERVAL * 5 / 2 + self.window.get_queue_delay().max(answer_lag);
+        let max_silence = HEARTBEAT_INTERVAL * 5 / 2
+            + self.window.get_queue_delay().max(answer_lag).max(tolerance);
         let suppliers = &mut context.suppliers;
         self.epochs.set_base_epoch(stream.get_store().get_epoch_tag(), base.age);
         suppliers.retain(|other| self.epochs.admit_supplier(now, other.advertisement.epoch));
