@@ -46,6 +46,45 @@ their requests waited for the holders, and that wait kept them paused until they
 On eight new seeds of the whole audience, today's core scores 0.953 with episodes and 0.977 without, with 2 violators and 5.7 steady parent
 changes a minute against 1.0. Before, it was 0.947 with 12 violators and 10.5 changes. That comparison includes other changes to the core.
 
+## Tolerance where episodes recur
+
+Audience 50001 without faults, 90 s, steady from 40 s, three or four seeds. Each sender and each receiver has these episodes. They cost about
+three times the efficiency that the full-size run lost.
+
+| `share` | `interval_s` | `delay_ms` | `duration_ms` |
+|---|---|---|---|
+| 1 | 0.5 | 3 to 30 | 0 to 200 |
+| 1 | 3 | 20 to 160 | 0 to 150 |
+| 0.15 | 3 | 30 to 300 | 0 to 300 |
+| 0.07 | 2 | 30 to 400 | 0 to 500 |
+| 0.03 | 2 | 60 to 800 | 0 to 600 |
+
+Each row adds to the one above. Differences of 0.01, of three changes or of one violator are noise.
+
+| Change | Efficiency | Steady parent changes a minute | Violators of promise 4 per run |
+|---|---|---|---|
+| No episodes | 0.954 | 2.3 | 0 |
+| Episodes | 0.825 | 27 | 8.3 |
+| A stall at the receiver is not its own queue, and reports say so | 0.848 | 27 | 4.3 |
+| A longer limit on the silence of children and parents | 0.857 | 23 | 0.7 |
+| The offset of a whole burst is noise | 0.882 | 13 | 0.7 |
+| A longer envelope and report timeout, and the rollback | 0.894 | 11 | 0.8 |
+| All of it only where stalls recur | 0.887 | 12 | 0 |
+| **A stall expires, and an overload or a standing queue clears the history** | 0.885 | 14 | 1.3 |
+
+From the row before the last, removing the burst offset alone gave 0.874 and 18 changes, the rollback 0.882 and 12, and the parents'
+longer limit 0.886 and 16.
+
+- **Wrong guess: the receiver's episodes cost most.** With faults, 300 viewers and a further series of short episodes, the senders' alone cost 0.057
+  and the receivers' 0.033. Few parents were left for being late or silent: relays shed children, and each of those outbid another.
+- **Always on, the tolerance broke seven tests,** among them those of a halving uplink and of a short queue. Without episodes, the detector is on for 0.1 % of the time.
+- **Without the last row it broke promise 3.** The gaps of a slow or cellular link added up to a stall that never ended. At 150 viewers, audience 7 with
+  `--real-links` had 15 violators a run, against 2.3 without any tolerance and 2.7 with the last row.
+- **A collapse during episodes may still cost more.** `downlink-collapse` with these episodes had 4 violators of promise 3 in nine runs of 150 viewers,
+  against 2 without any tolerance, and 2 without the longer limit on a child's feedback. Its efficiency rose from 0.690 to 0.734.
+- No gain: shedding only after 2 s, which turned revocations into late parents; keeping forwarded stripes during a pause; discounting single samples.
+  Discounting the growth of a burst too cost 0.046 without episodes.
+
 ## Cellular uplinks: no gain
 
 Audience 7001 with `--real-links` and without cross traffic, first 70 s, up to four seeds. Its `4g` class has 42 % of the uplink.
