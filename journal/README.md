@@ -27,6 +27,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Link measurement](link-measurement.md) | How does a peer estimate its links from media timing? |
 | [Base protection](base-protection.md) | Standby parents, neighbour repair, or two base stripes? |
 | [Base recovery](base-recovery.md) | How does the base layer return behind a collapsed link, and at a full origin? |
+| [Dropped layers](dropped-layers.md) | Why does a viewer on a narrow downlink give up a layer that it would have played, and does pacing its keyframes help? |
 | [Collapsed relays](collapsed-relays.md) | What keeps a large relay's downlink full after a collapse, and why did one viewer find no parent? |
 | [Slow convergence](slow-convergence.md) | What do the poorest audiences lose, and what would faster moves gain and cost? |
 | [Base holes](base-holes.md) | Why did viewers skip one base segment while later ones arrived? |

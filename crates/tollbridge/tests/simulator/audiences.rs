@@ -165,6 +165,11 @@ fn violators_are_few_with_misbehaving_peers() {
 }
 
 #[test]
+fn gates_hold_on_narrow_downlinks() {
+    assert_no_failure(&evaluate_gates("scenarios/narrow-downlinks.toml", 150, Tolerance::NONE).1);
+}
+
+#[test]
 fn gates_hold_with_near_base_scarcity() {
     assert_gates("--near-base", Tolerance::NONE);
 }
