@@ -106,8 +106,7 @@ impl DataChannel {
             return false;
         };
         let input = Input::Receive(SystemInstant::now(), receive);
-        (super::stun::is_dtls(packet) || self.rtc.accepts(&input))
-            && self.rtc.handle_input(input).is_ok()
+        (super::is_dtls(packet) || self.rtc.accepts(&input)) && self.rtc.handle_input(input).is_ok()
     }
 
     pub fn queue_datagram(&mut self, datagram: Vec<u8>) {

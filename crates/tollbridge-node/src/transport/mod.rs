@@ -4,6 +4,7 @@
 mod certificate;
 #[cfg(feature = "webrtc")]
 mod data_channel;
+mod demultiplexer;
 #[cfg(feature = "webrtc")]
 mod stun;
 #[cfg(test)]
@@ -19,7 +20,8 @@ use std::net::SocketAddr;
 
 #[cfg(feature = "webrtc")]
 pub(crate) use certificate::Certificate;
-use tollbridge_proto::transport::TransportProperties;
+use demultiplexer::{is_dtls, is_stun};
+use tollbridge_proto::transport::{Signal, TransportProperties};
 use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
 #[cfg(feature = "public")]
 pub(crate) use websocket::{WebSocketEvent, WebSocketQueue, WebSocketTransport};
@@ -36,14 +38,20 @@ pub(crate) trait Transport: Send {
     /// Passes on the datagrams that arrived by `time`, other than through the UDP socket.
     fn receive_until(&mut self, _time: Instant, _handle_datagram: DatagramHandler<'_>) {}
 
-    /// Returns whether `packet`, from the UDP socket, belongs to this transport.
+    /// Handles a STUN or DTLS `packet` from the UDP socket.
     fn handle_packet(
         &mut self,
         _arrival: Instant,
         _source: SocketAddr,
         _packet: &[u8],
         _handle_datagram: DatagramHandler<'_>,
-    ) -> bool {
+    ) {
+    }
+
+    fn handle_signal(&mut self, _now: Instant, _peer: &mut Peer<StandardSuite>, _signal: &Signal) {}
+
+    /// Returns whether only a packet, a signal or a datagram to send can give it work.
+    fn is_idle(&self) -> bool {
         false
     }
 
@@ -70,7 +78,12 @@ pub(crate) trait Transport: Send {
 }
 
 /// A node's transports besides UDP.
-pub(crate) struct Transports(Vec<Box<dyn Transport>>);
+#[derive(Default)]
+pub(crate) struct Transports {
+    transports: Vec<Box<dyn Transport>>,
+    /// While it is false, no transport is called. Calls on cold caches cost a viewer 3 % of its CPU time.
+    is_active: bool,
+}
 
 impl Transports {
     /// Starts with WebRTC at an origin or a viewer, and tells `peer` of it.
@@ -82,7 +95,7 @@ impl Transports {
     ) -> Self {
         use tollbridge_proto::Role;
 
-        let mut transports = Self(Vec::new());
+        let mut transports = Self::default();
         if let role @ (Role::Origin | Role::Viewer) = node.get_role()
             && socket.is_reachable_by_browsers()
         {
@@ -101,7 +114,7 @@ impl Transports {
         _socket: &dyn DatagramSocket,
         _peer: &mut Peer<StandardSuite>,
     ) -> Self {
-        Self(Vec::new())
+        Self::default()
     }
 
     /// Adds `transport`, and tells `peer` of it.
@@ -111,24 +124,28 @@ impl Transports {
         transport: impl Transport + 'static,
         peer: &mut Peer<StandardSuite>,
     ) {
-        self.0.push(Box::new(transport));
+        self.transports.push(Box::new(transport));
+        self.is_active = true;
         let mut properties = vec![TransportProperties::UDP];
-        properties.extend(self.0.iter().map(|transport| transport.get_properties()));
+        properties.extend(self.transports.iter().map(|transport| transport.get_properties()));
         peer.set_transports(&properties);
     }
 
     /// Passes the datagrams of all transports to `handle_datagram`, oldest first.
     pub fn receive_datagrams(
         &mut self,
-        socket: &mut dyn DatagramSocket,
+        socket: &mut impl DatagramSocket,
         now: Instant,
-        handle_datagram: DatagramHandler<'_>,
+        handle_datagram: &mut impl FnMut(Instant, Locator, &mut [u8]),
     ) -> io::Result<()> {
         socket.receive(now, &mut |arrival, source, packet| {
             self.receive_until(arrival, handle_datagram);
-            let mut transports = self.0.iter_mut();
-            if !transports.any(|own| own.handle_packet(arrival, source, packet, handle_datagram)) {
-                handle_datagram(arrival, source.into(), packet);
+            if !is_stun(packet) && !is_dtls(packet) {
+                return handle_datagram(arrival, source.into(), packet);
+            }
+            self.is_active = true;
+            for transport in &mut self.transports {
+                transport.handle_packet(arrival, source, packet, handle_datagram);
             }
         })?;
         self.receive_until(now, handle_datagram);
@@ -143,25 +160,41 @@ impl Transports {
         destination: Locator,
         datagram: Vec<u8>,
     ) -> usize {
-        (self.0.iter_mut().find(|own| own.get_properties().id == destination.get_transport()))
-            .map_or(0, |transport| transport.send_datagram(socket, now, destination, datagram))
+        self.is_active = true;
+        (self
+            .transports
+            .iter_mut()
+            .find(|own| own.get_properties().id == destination.get_transport()))
+        .map_or(0, |transport| transport.send_datagram(socket, now, destination, datagram))
     }
 
-    /// See [`Transport::update_connections`].
+    /// Passes on the signals of `peer`, and calls [`Transport::update_connections`].
     pub fn update_connections(
         &mut self,
-        socket: &mut dyn DatagramSocket,
+        socket: &mut impl DatagramSocket,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
     ) {
-        self.0.iter_mut().for_each(|transport| transport.update_connections(socket, now, peer));
+        while let Some(signal) = peer.poll_signal() {
+            self.is_active = true;
+            self.transports.iter_mut().for_each(|own| own.handle_signal(now, peer, &signal));
+        }
+        if self.is_active {
+            self.transports.iter_mut().for_each(|own| own.update_connections(socket, now, peer));
+            self.is_active = !self.transports.iter().all(|own| own.is_idle());
+        }
     }
 
+    #[inline]
     pub fn poll_timeout(&self) -> Instant {
-        self.0.iter().map(|transport| transport.poll_timeout()).fold(Instant::NEVER, Instant::min)
+        let transports = if self.is_active { &self.transports[..] } else { &[] };
+        transports.iter().map(|own| own.poll_timeout()).fold(Instant::NEVER, Instant::min)
     }
 
+    #[inline]
     fn receive_until(&mut self, time: Instant, handle_datagram: DatagramHandler<'_>) {
-        self.0.iter_mut().for_each(|transport| transport.receive_until(time, handle_datagram));
+        if self.is_active {
+            self.transports.iter_mut().for_each(|own| own.receive_until(time, handle_datagram));
+        }
     }
 }

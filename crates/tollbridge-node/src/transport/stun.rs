@@ -1,4 +1,4 @@
-//! Tells WebRTC's packets from the peer's own, and answers plain STUN requests (RFC 8489).
+//! The STUN messages (RFC 8489) that str0m does not write.
 
 use std::net::SocketAddr;
 
@@ -6,22 +6,10 @@ use str0m::IceCreds;
 use str0m::ice::{StunMessage, TransId};
 use tollbridge_proto::MAX_DATAGRAM_BYTES;
 
-const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
-const HEADER_BYTES: usize = 20;
+use super::demultiplexer::STUN_HEADER_BYTES;
+
 /// The highest priority of a peer-reflexive candidate (RFC 8445, section 5.1.2.1).
 const CHECK_PRIORITY: u32 = 0x6eff_ffff;
-
-/// An initiation also starts with 1, but its second byte has the high bit set.
-pub(super) fn is_stun(packet: &[u8]) -> bool {
-    matches!(packet, [0 | 1, ..0x80, ..])
-        && packet.len() >= HEADER_BYTES
-        && packet[4..8] == MAGIC_COOKIE
-}
-
-/// RFC 7983, section 7.
-pub(super) fn is_dtls(packet: &[u8]) -> bool {
-    matches!(packet, [20..=63, ..])
-}
 
 /// Returns a connectivity check to the ICE agent `remote`. It opens the local NAT, and shows that
 /// agent the address that a symmetric NAT has chosen for it.
@@ -41,7 +29,7 @@ pub(super) fn encode_check(local_ufrag: &str, remote: &IceCreds) -> Option<Vec<u
 /// Returns the answer that tells `source` its address, if `request` is a binding request. str0m
 /// parses only requests with ICE credentials.
 pub(super) fn encode_answer(request: &[u8], source: SocketAddr) -> Option<Vec<u8>> {
-    let mask = request.get(4..HEADER_BYTES).filter(|_| request.starts_with(&[0, 1]))?;
+    let mask = request.get(4..STUN_HEADER_BYTES).filter(|_| request.starts_with(&[0, 1]))?;
     let (family, ip) = match source {
         SocketAddr::V4(address) => (1, address.ip().octets().to_vec()),
         SocketAddr::V6(address) => (2, address.ip().octets().to_vec()),

@@ -117,7 +117,7 @@ fn stun_answer_has_the_masked_source_address() {
     assert_eq!(stun::encode_answer(&request, source), None);
     request[1] = 1;
     let answer = stun::encode_answer(&request, source).unwrap();
-    assert!(stun::is_stun(&request) && answer.starts_with(&[1, 1, 0, 12]));
+    assert!(is_stun(&request) && answer.starts_with(&[1, 1, 0, 12]));
     assert_eq!(answer[20..], [0, 0x20, 0, 8, 0, 1, 0xa1, 0x47, 0xe1, 0x12, 0xa6, 0x43]);
 }
 

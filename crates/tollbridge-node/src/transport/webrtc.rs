@@ -7,11 +7,11 @@ use std::net::SocketAddr;
 use str0m::IceCreds;
 use str0m::ice::StunMessage;
 use tollbridge_proto::stream::VerifyingKey;
-use tollbridge_proto::transport::{Ticket, TransportId, TransportProperties};
+use tollbridge_proto::transport::{Signal, Ticket, TransportId, TransportProperties};
 use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
 
 use super::data_channel::{ChannelOutput, DataChannel};
-use super::{Certificate, DatagramHandler, Transport, stun};
+use super::{Certificate, DatagramHandler, Transport, is_dtls, stun};
 use crate::{DatagramBatch, DatagramSocket};
 
 const MAX_ORIGIN_CONNECTION_COUNT: usize = 8_192;
@@ -62,18 +62,48 @@ impl Transport for WebRtcTransport {
         TransportProperties::WEBRTC
     }
 
+    fn is_idle(&self) -> bool {
+        self.connections.is_empty() && self.dials.is_empty()
+    }
+
     fn handle_packet(
         &mut self,
-        arrival: Instant,
+        now: Instant,
         source: SocketAddr,
         packet: &[u8],
         handle_datagram: DatagramHandler<'_>,
-    ) -> bool {
-        let is_webrtc = stun::is_stun(packet) || stun::is_dtls(packet);
-        if is_webrtc {
-            self.route_packet(arrival, source, packet, handle_datagram);
+    ) {
+        let locator = if is_dtls(packet) {
+            self.locators_by_address.get(&source)
+        } else if let Some((local_ufrag, _)) = parse_ufrags(packet) {
+            let locator = self.locators_by_ufrag.get(&local_ufrag);
+            if locator.is_none() && self.is_origin && self.first_checks.len() < ACCEPT_BURST_COUNT {
+                self.first_checks.push_back((source, packet.to_vec()));
+            }
+            locator
+        } else {
+            let answer = stun::encode_answer(packet, source).filter(|_| self.is_origin);
+            return self.output.packets.extend(answer.map(|answer| (source, answer)));
+        };
+        let Some(&locator) = locator else { return };
+        let Some(connection) = self.connections.get_mut(&locator) else { return };
+        if connection.channel.handle_packet(source, packet)
+            && !connection.addresses.contains(&source)
+            && connection.addresses.len() < MAX_ADDRESS_COUNT
+        {
+            connection.addresses.push(source);
+            self.locators_by_address.insert(source, locator);
         }
-        is_webrtc
+        self.poll_connection(now, locator);
+        for mut datagram in self.output.datagrams.drain(..) {
+            handle_datagram(now, locator, &mut datagram);
+        }
+    }
+
+    fn handle_signal(&mut self, now: Instant, peer: &mut Peer<StandardSuite>, signal: &Signal) {
+        if let Some(ticket) = Ticket::decode(&signal.payload).filter(|ticket| !ticket.is_ice_lite) {
+            self.handle_ticket(now, peer, signal.source, ticket);
+        }
     }
 
     /// Without a connection, a viewer starts a dial.
@@ -107,13 +137,6 @@ impl Transport for WebRtcTransport {
     ) {
         while let Some((source, packet)) = self.first_checks.pop_front() {
             self.accept_first_check(now, peer, source, &packet);
-        }
-        while let Some(signal) = peer.poll_signal() {
-            if let Some(ticket) =
-                Ticket::decode(&signal.payload).filter(|ticket| !ticket.is_ice_lite)
-            {
-                self.handle_ticket(now, peer, signal.source, ticket);
-            }
         }
         self.repeat_dials(now, peer);
         let due: Vec<_> =
@@ -154,41 +177,6 @@ impl WebRtcTransport {
         }
     }
 
-    /// Passes a STUN or DTLS `packet` to its connection.
-    fn route_packet(
-        &mut self,
-        now: Instant,
-        source: SocketAddr,
-        packet: &[u8],
-        handle_datagram: DatagramHandler<'_>,
-    ) {
-        let locator = if stun::is_dtls(packet) {
-            self.locators_by_address.get(&source)
-        } else if let Some((local_ufrag, _)) = parse_ufrags(packet) {
-            let locator = self.locators_by_ufrag.get(&local_ufrag);
-            if locator.is_none() && self.is_origin && self.first_checks.len() < ACCEPT_BURST_COUNT {
-                self.first_checks.push_back((source, packet.to_vec()));
-            }
-            locator
-        } else {
-            let answer = stun::encode_answer(packet, source).filter(|_| self.is_origin);
-            return self.output.packets.extend(answer.map(|answer| (source, answer)));
-        };
-        let Some(&locator) = locator else { return };
-        let Some(connection) = self.connections.get_mut(&locator) else { return };
-        if connection.channel.handle_packet(source, packet)
-            && !connection.addresses.contains(&source)
-            && connection.addresses.len() < MAX_ADDRESS_COUNT
-        {
-            connection.addresses.push(source);
-            self.locators_by_address.insert(source, locator);
-        }
-        self.poll_connection(now, locator);
-        for mut datagram in self.output.datagrams.drain(..) {
-            handle_datagram(now, locator, &mut datagram);
-        }
-    }
-
     fn accept_first_check(
         &mut self,
         now: Instant,
@@ -204,7 +192,7 @@ impl WebRtcTransport {
             let credentials = [local, remote]
                 .map(|ufrag| IceCreds { ufrag, pass: Ticket::ORIGIN_PASSWORD.into() });
             if self.insert_connection(now, peer, locator, credentials).is_some() {
-                self.route_packet(now, source, packet, &mut |_, _, _| {});
+                self.handle_packet(now, source, packet, &mut |_, _, _| {});
             }
         }
     }
