@@ -69,7 +69,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? |
 | [Benchmarks of the second core](second-core-benchmarks.md) | What did release `d4570e1` measure? |
 | [Scale](scale.md) | What happens with the full audience? |
-| [Browser transports](browser-transports.md) | How does a page learn the origins' DTLS fingerprint? |
+| [The browser peer](browser-peer.md) | How does a page start within 1.5 s and 500 kB, and what may a WebSocket viewer take? |
 | [HLS](hls.md) | Where is H.264 encoded, and what does it cost the overlay? |
 | [One device per token](single-use-tokens.md) | How do origins without a database admit one viewer per ticket? |
 | [The full-size run](full-size-run.md) | What happens with the full audience on real processes? |

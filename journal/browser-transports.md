@@ -15,3 +15,20 @@ that DTLS handshakes need a rate limit of their own.
 
 str0m's buffered amount includes the bytes in flight, which exceed the peer's threshold of 16,000 on any connection
 above 3.2 Mbit/s at 40 ms. The transport therefore reports the bytes written less the bytes sent.
+
+That limit was 200 per second at first. In the simulator, 32,000 browsers then had a first picture after 21 s at p95, against 6 s
+without a limit, so it is 1,000. A join also waited only 400 ms before it probed all other origins, each with a DTLS handshake. It now waits for the set-up time.
+
+A native viewer first opened its NAT with a STUN indication, from which a browser learns no address. Behind a symmetric NAT it
+was unreachable even for an open browser. It now sends a connectivity check with the ticket's credentials.
+
+With either of its portable providers, str0m depends on aws-lc, since `rust-crypto` enables dimpl's `rcgen`. WebRTC is therefore a cargo feature.
+
+## Cost to a native audience
+
+Four viewers of each build received 4.5 Mbit/s from one origin at the same time, for 40 s, without LTO.
+
+| Build | CPU time against `c25e069` |
+|---|---|
+| Every wake-up calls the idle transport | +4.3 %, and +2.7 % under `perf`. The calls do nothing, but on cold caches. |
+| One flag skips them until a packet, a signal or a send | −1 %, within the spread of 4 % |

@@ -4,6 +4,7 @@ const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
 pub(super) const STUN_HEADER_BYTES: usize = 20;
 
 /// An initiation also starts with 1, but its second byte has the high bit set.
+#[inline]
 pub(super) fn is_stun(packet: &[u8]) -> bool {
     matches!(packet, [0 | 1, ..0x80, ..])
         && packet.len() >= STUN_HEADER_BYTES
