@@ -58,6 +58,7 @@ function samplePicture(video) {
     setTimeout(resolve, 1000, null);
     video.requestVideoFrameCallback((_, { expectedDisplayTime, width }) => {
       const context = new OffscreenCanvas(16, 1).getContext("2d");
+      if (context) context.imageSmoothingEnabled = false;
       context?.drawImage(video, 0, 0, width, 4, 0, 0, 16, 1);
       const bars = context?.getImageData(0, 0, 16, 1).data.filter((_, offset) => offset % 4 === 0);
       const index = bars?.reduce((sum, value, bit) => sum + (Number(value > 128) << bit), 0) ?? 0;
@@ -144,7 +145,7 @@ test("a match with faults", async (context) => {
       repeatCounts: ["missing", "late", "rate_limited"].map(
         (cause) => ingest[`${cause}_picture_count`] - first[`${cause}_picture_count`],
       ),
-      medianDelayMs: computeMedian(delaysMs),
+      delaysMs: [Math.min(...delaysMs), computeMedian(delaysMs), Math.max(...delaysMs)],
       ingestDelayMs: ingest.delay_ms,
       shownDelay: await viewers[0].page.textContent("#delay"),
       skipCounts: lines.map((own) => own.filter((line) => line.skip).length),

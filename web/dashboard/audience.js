@@ -120,7 +120,7 @@ function describeMeanRate({ audience, layer_kbps }) {
   const counts = audience.layer_counts;
   const peerCount = counts.reduce((sum, count) => sum + count);
   const totalKbps = layer_kbps.reduce((sum, kbps, layer) => sum + kbps * counts[layer + 1], 0);
-  return peerCount > 0 ? `Playing ${formatRate(totalKbps / peerCount)} on average` : "";
+  return peerCount > 0 ? `, mean ${formatRate(totalKbps / peerCount)}` : "";
 }
 
 /** @param {Overview} overview */

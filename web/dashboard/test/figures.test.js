@@ -106,7 +106,7 @@ test("the dashboard formats its figures, and shows each state of the node", asyn
     "0 (base)\t300 kbit/s\t1,800\t4.5 %\t",
     "No picture\t–\t200\t0.5 %\t",
   ]);
-  assert.equal(await page.textContent("#layers .detail"), "Playing 3.19 Mbit/s on average");
+  assert.equal(await page.textContent("#layers h2"), "Peers by highest layer, mean 3.19 Mbit/s");
   const originCells = ["a.example:7400", "Live", "40,500", "42 % of 950 Mbit/s"];
   assert.deepEqual(await listTexts("#origins td"), originCells);
   await page.locator("#node-fields", { hasText: "Epoch: 71Takeovers: 2" }).waitFor();

@@ -20,7 +20,10 @@ const OVERLOAD_THRESHOLD: f64 = 0.95;
 const REDUCTION_DELAY: u32 = 15;
 /// The format rises again only if the load predicted for it is below this value.
 const UPGRADE_THRESHOLD: f64 = 0.75;
-/// About the ratio of the loads at two adjacent speed levels.
+/// The first speed level, and the lowest while the format is reduced. The levels below it cost
+/// several times as much, which would hide the headroom for a higher format.
+const MIDDLE_SPEED_LEVEL: usize = SPEED_LEVEL_COUNT / 2;
+/// About the ratio of the loads at two adjacent speed levels from there on.
 const SPEED_LEVEL_RATIO: f64 = 1.2;
 /// Chunks of low load before the format rises. Each rise that fails doubles it, to stop oscillation.
 const INITIAL_UPGRADE_DELAY: u32 = 75;
@@ -38,8 +41,10 @@ pub(super) struct OutputFormat {
 }
 
 impl OutputFormat {
+    /// The time grows only with the height, because taller pictures have more threads and the lower
+    /// layers keep their size.
     fn get_relative_cost(self) -> f64 {
-        f64::from(self.height).powi(2) * if self.is_high_frame_rate { 1.6 } else { 1.0 }
+        f64::from(self.height) * if self.is_high_frame_rate { 1.6 } else { 1.0 }
     }
 
     fn get_lower_format(self) -> Self {
@@ -71,7 +76,7 @@ impl LoadGovernor {
                 is_high_frame_rate,
             },
             higher_formats: Vec::new(),
-            speed_level: SPEED_LEVEL_COUNT / 2,
+            speed_level: MIDDLE_SPEED_LEVEL,
             load: SPEED_THRESHOLDS.0,
             same_speed_chunk_count: 0,
             overloaded_chunk_count: 0,
@@ -118,7 +123,8 @@ impl LoadGovernor {
         self.same_speed_chunk_count += 1;
         let count = self.same_speed_chunk_count;
         if self.load < SPEED_THRESHOLDS.0 && count >= SPEED_HOLD_COUNTS.0 {
-            self.speed_level = self.speed_level.saturating_sub(1);
+            let min_level = if self.is_reduced() { MIDDLE_SPEED_LEVEL } else { 0 };
+            self.speed_level = self.speed_level.saturating_sub(1).max(min_level);
             self.same_speed_chunk_count = 0;
         } else if self.load > SPEED_THRESHOLDS.1 && count >= SPEED_HOLD_COUNTS.1 {
             self.speed_level = (self.speed_level + 1).min(SPEED_LEVEL_COUNT - 1);
@@ -185,7 +191,8 @@ mod tests {
         for _ in 0..chunk_count {
             let format = governor.get_format();
             let speed = SPEED_LEVEL_RATIO.powi(governor.get_speed_level() as i32);
-            let factor = format.get_relative_cost() / (720.0 * 720.0) / speed;
+            let rate_factor = if format.is_high_frame_rate { 1.6 } else { 1.0 };
+            let factor = (f64::from(format.height) / 720.0).powi(2) * rate_factor / speed;
             governor.record_chunk(format, Duration::from_millis(millis_at_720p).mul_f64(factor));
         }
         (governor.format.height, governor.format.is_high_frame_rate)
@@ -210,6 +217,17 @@ mod tests {
             assert_eq!(run_chunks(&mut governor, 60, 350), (1080, true));
             assert_eq!(run_chunks(&mut governor, 60, 1000), (1080, true));
         }
+    }
+
+    #[test]
+    fn costly_speed_levels_do_not_hide_the_headroom_for_the_full_format() {
+        let mut governor = LoadGovernor::new(1080, false);
+        assert_eq!(run_chunks(&mut governor, 10_000, 150).0, ladder::MIN_HEIGHT);
+        for _ in 0..1000 {
+            let cost_factor = if governor.get_speed_level() < MIDDLE_SPEED_LEVEL { 2 } else { 1 };
+            run_chunks(&mut governor, 100 * cost_factor, 1);
+        }
+        assert!(!governor.is_reduced());
     }
 
     #[test]
