@@ -22,7 +22,7 @@ const FRAME_COUNT = 500;
 const FAULT_SECONDS = 20;
 /** Draws each picture's index as 16 bars along the top edge, over two different tones. */
 const FEED_GRAPH = `color=s=16x2:r=50,format=gray,geq='255*mod(floor(N/pow(2,X)),2)',
-  scale=1920:40:flags=neighbor[bars];[0:v][bars]overlay=shortest=1;
+  scale=1920:40:flags=neighbor[bars];[0:v][bars]overlay=shortest=1,setsar=1;
   aevalsrc='0.2*sin(880*PI*t)|0.2*sin(1320*PI*t)':s=48000`;
 const FEED_OPTIONS = `-t 10 -c:v libx264 -preset veryfast -bf 0 -g 50 -b:v 12M -c:a aac`.split(" ");
 
@@ -58,7 +58,6 @@ function samplePicture(video) {
     setTimeout(resolve, 1000, null);
     video.requestVideoFrameCallback((_, { expectedDisplayTime, width }) => {
       const context = new OffscreenCanvas(16, 1).getContext("2d");
-      if (context) context.imageSmoothingEnabled = false;
       context?.drawImage(video, 0, 0, width, 4, 0, 0, 16, 1);
       const bars = context?.getImageData(0, 0, 16, 1).data.filter((_, offset) => offset % 4 === 0);
       const index = bars?.reduce((sum, value, bit) => sum + (Number(value > 128) << bit), 0) ?? 0;

@@ -65,7 +65,7 @@ def build_camera_graph(frame_rate: int) -> str:
         )
     ]
     return (
-        f"[scene{PLAYER_COUNT}]perspective={':'.join(corners)}:eval=frame,scale=1920:1080,"
+        f"[scene{PLAYER_COUNT}]perspective={':'.join(corners)}:eval=frame,scale=1920:1080,setsar=1,"
         f"tmix=2:weights='1 4',framestep={50 // frame_rate},noise=c0s=2:c0f=t,format=yuv420p"
     )
 
