@@ -41,7 +41,7 @@ They rank options, and are not comparable with the result below.
 The wrong guess was that prediction between layers is worth one point everywhere. The step from 540 to 1080 rows
 loses six without it.
 
-## Result
+## First result
 
 `benches/video/measure_quality.py CLIP --heights 1080 --cores 8`, single runs on a host with a load average above 40.
 
@@ -57,8 +57,48 @@ loses six without it.
 | Bird | Speed level 0 | 52.8 | 67.3 | 77.6 | 93.6 | 92.9 | 1.93 | 3.7 |
 
 The low layers gain and the top layer loses 4 to 7 points, so the aim of 1.4 is missed. On the bird, whose source has
-720 rows, layer 4 scores below layer 3. Speed 5 and thorough keyframes in the top layer are the next step. The serial
+720 rows, layer 4 scores below layer 3. The serial
 encoder is in `74285ca`.
+
+## The top layer
+
+The same command on whole clips, single runs. The mosaic is a new one of the same kind, so its scores differ from those above.
+
+| Change at speed level 0 | Pitch, layers 0 to 4 | Penalty: pitch, mosaic, bird |
+|---|---|---|
+| `e71ec7e`, at 4.2 cores | 53.5 61.6 71.8 88.4 96.2 | 1.64, 1.53, 1.90 |
+| None | 58.7 69.1 76.1 87.7 91.2 | 1.50, 1.57, 1.94 |
+| Thorough keyframes in the top layer | 58.7 69.1 76.1 87.7 93.6 | 1.45 |
+| And speed 5 there (adopted) | 58.7 69.1 76.1 87.7 95.0 | 1.43 |
+| Heights 540, 540, 540, 1080, 1080 | 58.7 69.1 76.1 87.9 94.8 | 1.43 |
+| 540, 720, 720, 720, 1080 | 58.7 68.1 78.1 89.6 91.2 | 1.45 |
+| 540, 720, 720, 720, 720 | 58.7 68.1 78.1 89.6 94.5 | 1.39 |
+| 720, 720, 720, 1080, 1080 | 60.4 70.9 78.9 87.9 94.8 | 1.34, 1.51, 2.04 |
+| 720 five times | not run | mosaic 1.50, bird 1.67 |
+
+| Change at speed level 2 | Pitch, layers 0 to 4 | Penalty |
+|---|---|---|
+| None | 54.2 62.7 71.4 82.4 89.1 | 1.91 |
+| 720 five times | 52.5 60.5 72.1 85.1 93.4 | 1.81 |
+| 720, 720, 720, 1080, 1080, for a third more CPU time | 52.5 60.5 72.1 80.7 93.1 | 1.91 |
+| Loop filter sharpness 7 | 55.4 62.5 70.4 82.4 89.9 | 1.89 |
+| **D:** twice the threads and tiles (the threads are adopted) | 54.2 62.7 71.4 81.4 89.1 | 1.93 |
+| D, and the frame after a keyframe at most 1.5 steps finer (adopted) | 56.7 64.3 72.3 82.5 90.4 | 1.79 |
+| That limit for every frame (the mosaic loses 0.02) | 56.6 64.5 72.6 82.7 90.6 | 1.77 |
+
+A trace explained the gain of the limit. A keyframe that its size limit had made coarse was followed by a much finer frame,
+which broke the base layer's rate, and the discard forced keyframes in all layers for three chunks.
+
+Taller low layers win only at level 0, which these cores do not reach in real time, so the heights stay. A top layer of 720 rows
+scored higher than one of 1080 on all three clips: 1,900 kbit/s without a shared keyframe is too little for 1080 rows. The default
+stays at 1080, because VMAF favours the sharpening of the downscaler and no real match was measured. Untried: encoding a keyframe while the
+rest of its chunk arrives, which would give thorough keyframes 160 ms more.
+
+## Returning to the full format
+
+In a rehearsal on a busy host, 1080p50 fell to 360p25 and stayed. Each step down had doubled the wait, to 4 minutes for each
+step up. Now only a step up that fails doubles it. In a second run 720p25 stayed, with the spare time spent on
+slower speed levels, whose cost the prediction underestimates. A reduced format now stops at level 2.
 
 ## Sound
 
@@ -71,3 +111,8 @@ The last packet of a chunk therefore has no prediction either.
 The buffer was 0.8 s and the encoder's lead 0.6 s. The buffer is now one chunk plus the worst lateness of the last minute,
 and the lead is 0.24 s, with late publication in place of the rest. The median to `/live.webm` over RTMP fell from about 4.35 s
 to 3.40 s. The cost is that the first network stall above 0.18 s holds the picture once, where 0.6 s was absorbed before.
+
+SRT took 3.57 s. The lead now follows the slowest recent chunk, which gives 3.44 s at 360p and nothing at 1080p. The buffer's tests had
+kept a minimum of 600 ms. At the default of 20 ms they showed repeats at a start before the first picture, at the second batch of
+sound and when sound starts late, which are fixed. Not built: passing a PES packet on without the parser, which would save one picture
+and corrupt one if a sender splits pictures.

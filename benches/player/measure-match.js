@@ -121,13 +121,13 @@ test("a match with faults", async (context) => {
     /** @type {number[][]} */
     const [delaysMs, loads] = [[], []];
     /** @type {Record<string, number>[]} */
-    const [formatSeconds, alarmTimesMs] = [{}, {}];
+    const [formatCounts, alarmTimesMs] = [{}, {}];
     let ingest = first;
-    for (let second = 1; second <= seconds; second++) {
-      await sleep(Math.max(0, startMs + 1000 * second - Date.now()));
+    while (Date.now() < startMs + 1000 * seconds) {
+      await sleep(1000 - ((Date.now() - startMs) % 1000));
       ingest = await fetchIngest();
       const format = `${ingest.output_height}p${ingest.output_frame_rate}`;
-      formatSeconds[format] = (formatSeconds[format] ?? 0) + 1;
+      formatCounts[format] = (formatCounts[format] ?? 0) + 1;
       loads.push(ingest.encoder_load);
       for (const text of await dashboard.locator("#alarms p").allTextContents()) {
         alarmTimesMs[text.replace(/[\d.]+ %/, "N %")] ??= Date.now() - startMs;
@@ -138,7 +138,7 @@ test("a match with faults", async (context) => {
     }
     const lines = viewers.map((viewer, index) => viewer.lines.slice(lineCounts[index]));
     const figures = {
-      formatSeconds,
+      formatCounts,
       coreCount: ((readCpuSeconds(publisher) - startCpuSeconds) / seconds).toFixed(1),
       medianLoad: computeMedian(loads).toFixed(2),
       repeatCounts: ["missing", "late", "rate_limited"].map(
