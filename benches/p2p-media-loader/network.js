@@ -90,7 +90,10 @@ export class Host {
    */
   async startDelayLine(delayMs, loss) {
     const command = [`${SHARED_DIRECTORY}/delay_line.py`, this.#modem, `${delayMs}`, `${loss}`];
-    const { stdout } = spawn("python3", command, { stdio: ["ignore", "pipe", "inherit"] });
+    const { stdout } = spawn("python3", command, {
+      detached: true,
+      stdio: ["ignore", "pipe", "inherit"],
+    });
     const { done } = await stdout.iterator({ destroyOnReturn: false }).next();
     if (done) throw new Error(`the delay line of ${this.#name} did not start`);
   }

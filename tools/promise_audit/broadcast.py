@@ -165,7 +165,13 @@ class Broadcast:
         environment = os.environ | {"TMPDIR": "/run"}
         with log_path.open("ab") as log:
             process = subprocess.Popen(
-                command, cwd=self.directory, env=environment, stdout=subprocess.PIPE, stderr=log
+                command,
+                cwd=self.directory,
+                env=environment,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                # Linux shares the CPU among sessions, so each host gets its own share.
+                start_new_session=True,
             )
         self._processes[host] = process
         if state.role == "viewer":

@@ -102,7 +102,7 @@ class Network:
     def _start_delay_line(self, host: str, state: HostState) -> None:
         command = [sys.executable, str(SHARED_DIRECTORY / "delay_line.py"), host]
         command += [str(state.delay_ms), str(state.loss)]
-        output = subprocess.Popen(command, stdout=subprocess.PIPE).stdout
+        output = subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True).stdout
         if not (output and output.readline()):
             raise RuntimeError(f"the delay line of {host} did not start")
 
