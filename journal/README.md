@@ -32,6 +32,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Slow convergence](slow-convergence.md) | What do the poorest audiences lose, and what would faster moves gain and cost? |
 | [Base holes](base-holes.md) | Why did viewers skip one base segment while later ones arrived? |
 | [Failover](failover.md) | Which rare failures broke the promises, and what removed them? |
+| [The browser model](browser-model.md) | What do browser peers lose, in the simulator and on real browsers, and which fixes gain? Revises "The transport boundary". |
 | [Sessions](sessions.md) | Which handshake and transport? |
 | [Segment verification](segment-verification.md) | Verify each block, or each segment? |
 | [Publisher state](publisher-state.md) | How is a chunk number never signed twice? |

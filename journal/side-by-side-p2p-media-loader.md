@@ -5,6 +5,8 @@
 Does Tollbridge reach at most half the delay, half the origin share and half the stall time of
 p2p-media-loader, in one run, on the same links? `benches/p2p-media-loader/README.md` has the method.
 
+This entry has native viewers and no delay or loss. [The browser model](browser-model.md) has browser against browser, with both.
+
 ## Results
 
 Real processes: 42 viewers, a 100 Mbit/s origin, 80 s measured, `SEEDS="2 3 4" benches/p2p-media-loader/compare`.

@@ -14,7 +14,7 @@ payload. Every role function took `PeerCore`, a context with eight public fields
 | How does the core reach a transport? | It names a `Locator`, and the driver routes. | A trait object would put I/O into the state machine. |
 | What is in a locator? | A transport's number and a socket address, in one more byte. | Free bytes would defeat the address policy. A fingerprint can travel as a signal. |
 | How large is a signal? | At most 256 bytes, in one message. | Fragments: a WebRTC ticket has about 80 bytes. |
-| What does a full send buffer cause? | The transmitter drops that connection's enhancement transfers. | Waiting would block the one upload queue for all children. |
+| What does a full send buffer cause? | The transmitter drops that connection's enhancement transfers. [Now they wait](browser-model.md#options). | Waiting would block the one upload queue for all children. |
 | Where are faults injected? | In the `PacketBuffer` that the caller passes in. | A cargo feature would be on in the executable, which has the swarm. |
 
 A false uplink budget cannot be made by rewriting packets, so `Peer::set_fixed_budget` remains.
