@@ -41,4 +41,5 @@ origin therefore has a real socket, on loopback, and the emulated viewers do not
 ## Endurance
 
 Two hidden relays served native viewers that joined every 1.5 s. Neither skipped a chunk in 16 minutes. The host's load average then passed 140, and both
-skipped about 1,000 chunks in the same minutes, as a starved publisher would cause. Firefox's memory rose from 454 MiB at minute 5 to 560 at minute 22 and 772 at minute 31. The cause was not traced.
+skipped about 1,000 chunks in the same minutes, as a starved publisher would cause. Firefox's memory rose from 454 MiB at minute 5 to 560 at minute 22 and 772 at minute 31. A page that only creates and closes 600 connections grows by
+0.15 MiB for each, with or without closing the channel in the Worker. The rest was not traced.
