@@ -100,6 +100,9 @@ In a rehearsal on a busy host, 1080p50 fell to 360p25 and stayed. Each step down
 step up. Now only a step up that fails doubles it. In a second run 720p25 stayed, with the spare time spent on
 slower speed levels, whose cost the prediction underestimates. A reduced format now stops at level 2.
 
+Still open: 720p25 from a 1080p50 feed had a load of 0.55 where 1080p50 had 0.63, so the predicted ratio of 2.4 is far too high, and
+the format stayed reduced for the last 40 s of a run with idle cores. The next step is to try a rise whenever the load is normal, and rely on the doubling wait.
+
 ## Sound
 
 Two Opus streams share one decoder, so both use only the transform codec, and a chunk's first packet has no prediction. That
