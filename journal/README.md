@@ -12,6 +12,7 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Joining on a slow downlink](slow-join.md) | How does a viewer with 400 kbit/s start within 4 s and skip nothing? |
 | [Handover without a gap](gapless-handover.md) | How do children leave a relay that exits, or an origin without its feed? |
 | [Idle uplink](idle-uplink.md) | How does a relay use its uplink before, or without, playing a layer? |
+| [Origin CPU limit](origin-cpu-limit.md) | What does an origin grant when its CPU, not its uplink, is the limit? |
 | [Origin price floor](origin-price-floor.md) | What does a higher price at the origins save, and what does it cost? |
 | [Supplier history](supplier-history.md) | What does a late or failed parent cost, and how much may a subtree weigh? |
 | [Steady dips](steady-dips.md) | Why does a viewer fall two layers in a steady period, and what limits the worst audiences? |

@@ -63,6 +63,11 @@ impl UplinkAllocator {
         self.granted
     }
 
+    /// Returns the rate of the base subscriptions.
+    pub fn get_base_rate(&self) -> Bitrate {
+        self.sum_rates(self.children.iter_child_counts().filter(|&(stripe, _)| stripe == 0))
+    }
+
     pub fn get_lowest_value(&self) -> Option<u16> {
         self.lowest_value
     }

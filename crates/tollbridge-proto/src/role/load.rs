@@ -25,8 +25,11 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Sets whether the driver is behind with its sessions' datagrams. While it is, the peer refuses
-    /// every handshake but a publisher's.
+    /// every handshake but a publisher's, and an origin lowers its budget.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        if let RoleState::Origin(origin) = &mut self.role {
+            origin.set_overloaded(is_overloaded);
+        }
         self.endpoint.get_sessions_mut().set_overloaded(is_overloaded);
     }
 

@@ -6,24 +6,30 @@ use smallvec::SmallVec;
 
 use super::{Locator, TransportProperties, TransportSet};
 use crate::Duration;
-use crate::session::SessionId;
 
 /// The bytes that a connection has reported, and those that it has been given since.
-#[derive(Debug, Default)]
-struct SendBuffer {
+#[derive(Debug)]
+struct SendBuffer<Id> {
     byte_count: usize,
     /// The session whose segments wait for this buffer to drain.
-    waiter: Option<SessionId>,
+    waiter: Option<Id>,
 }
 
+impl<Id> Default for SendBuffer<Id> {
+    fn default() -> Self {
+        Self { byte_count: 0, waiter: None }
+    }
+}
+
+/// `Id` identifies a session.
 #[derive(Debug)]
-pub struct TransportTable {
+pub struct TransportTable<Id> {
     transports: SmallVec<[TransportProperties; 1]>,
-    buffers: BTreeMap<Locator, SendBuffer>,
-    drained_ids: Vec<SessionId>,
+    buffers: BTreeMap<Locator, SendBuffer<Id>>,
+    drained_ids: Vec<Id>,
 }
 
-impl TransportTable {
+impl<Id> TransportTable<Id> {
     pub fn new(transports: &[TransportProperties]) -> Self {
         Self { transports: transports.into(), buffers: BTreeMap::new(), drained_ids: Vec::new() }
     }
@@ -72,13 +78,13 @@ impl TransportTable {
 
     /// Returns whether the connection to `locator` buffers too much. If it does,
     /// [`Self::poll_drained_session`] returns `id` once it no longer does.
-    pub fn defer_session(&mut self, locator: Locator, id: SessionId) -> bool {
+    pub fn defer_session(&mut self, locator: Locator, id: Id) -> bool {
         let max_bytes = self.get_properties(locator).max_buffered_bytes;
         let buffer = self.buffers.get_mut(&locator).filter(|own| own.byte_count > max_bytes);
         buffer.map(|buffer| buffer.waiter = Some(id)).is_some()
     }
 
-    pub fn poll_drained_session(&mut self) -> Option<SessionId> {
+    pub fn poll_drained_session(&mut self) -> Option<Id> {
         self.drained_ids.pop()
     }
 

@@ -1,6 +1,7 @@
 //! Tests of each component, and the builders that the tests of other modules share.
 
 mod child_table;
+mod cpu_limit;
 mod forward_selector;
 mod layer_controller;
 mod parent_selector;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 pub use self::introductions::request_dial_backs;
 use crate::allocation::{
-    BudgetController, BudgetInput, Price, UplinkAllocator, estimate_capacity, value,
+    BudgetController, BudgetInput, CpuLimit, Price, UplinkAllocator, estimate_capacity, value,
 };
 use crate::audience::aggregation::UplinkSample;
 use crate::connection::Endpoint;
@@ -65,6 +65,8 @@ pub struct Relay {
     admission: RequestAdmission,
     advertiser: Advertiser,
     budget: BudgetController,
+    cpu_limit: CpuLimit,
+    is_overloaded: bool,
     declines: DeclinePacer,
     feedback: FeedbackMonitor,
     introducer: Introducer,
@@ -92,6 +94,8 @@ impl Relay {
             admission: RequestAdmission::default(),
             advertiser: Advertiser::new(is_origin.then_some(ORIGIN_ADVERTISEMENT_INTERVAL)),
             budget: BudgetController::default(),
+            cpu_limit: CpuLimit::default(),
+            is_overloaded: false,
             declines: DeclinePacer::default(),
             feedback: FeedbackMonitor::default(),
             introducer: Introducer::new(random),
@@ -101,6 +105,11 @@ impl Relay {
 
     pub fn set_limits(&mut self, limits: ViewerLimits) {
         self.limits = limits;
+    }
+
+    /// Sets whether the driver is behind with its sessions' datagrams.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
     }
 
     /// Hands all children over, and takes no others.
@@ -319,6 +328,9 @@ impl Relay {
         is_enabled: bool,
     ) {
         let (measured, horizon) = (endpoint.get_uplink_budget(), deadlines.get_horizon());
+        let rates = (self.allocator.get_granted(), measured.admission_limit);
+        self.cpu_limit.update_rate(elapsed, self.is_overloaded, rates);
+        let measured = self.cpu_limit.limit_budget(measured, self.allocator.get_base_rate());
         let capacity = estimate_capacity(measured);
         let pushed = self.allocator.get_pushed_rate(deadlines.get_live_chunk());
         self.uploads.update_debt(now, elapsed, capacity, pushed);

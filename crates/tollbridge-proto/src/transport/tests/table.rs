@@ -14,7 +14,7 @@ const SERVER_CHANNEL: TransportProperties = TransportProperties {
 
 #[test]
 fn overhead_adds_the_transport_to_the_headers_of_the_address_family() {
-    let table = TransportTable::new(&[TransportProperties::UDP, SERVER_CHANNEL]);
+    let table = TransportTable::<SessionId>::new(&[TransportProperties::UDP, SERVER_CHANNEL]);
     let [ipv4, mapped, ipv6] =
         ["192.0.2.1:1", "[::ffff:192.0.2.1]:1", "[2001:db8::1]:1"].map(parse_locator);
     let locators = [ipv4, mapped, ipv6, ipv4.convert_to(CHANNEL).unwrap()];
@@ -25,7 +25,8 @@ fn overhead_adds_the_transport_to_the_headers_of_the_address_family() {
 
 #[test]
 fn missing_transport_has_no_setup_time() {
-    let (table, udp) = (TransportTable::new(&[SERVER_CHANNEL]), parse_locator("192.0.2.1:1"));
+    let (table, udp) =
+        (TransportTable::<SessionId>::new(&[SERVER_CHANNEL]), parse_locator("192.0.2.1:1"));
     assert_eq!(table.get_setup_time(udp), None);
     assert_eq!(
         table.get_setup_time(udp.convert_to(CHANNEL).unwrap()),
@@ -35,7 +36,7 @@ fn missing_transport_has_no_setup_time() {
 
 #[test]
 fn backlog_belongs_to_one_connection_and_ends_with_its_buffer() {
-    let mut table = TransportTable::new(&[SERVER_CHANNEL]);
+    let mut table = TransportTable::<SessionId>::new(&[SERVER_CHANNEL]);
     let locators = ["192.0.2.1:1", "192.0.2.1:2"].map(parse_locator);
     table.set_buffered_bytes(locators[0], 20_000);
     table.set_buffered_bytes(locators[1], 8_000);
@@ -50,7 +51,8 @@ fn backlog_belongs_to_one_connection_and_ends_with_its_buffer() {
 
 #[test]
 fn datagram_counts_as_buffered_until_its_connection_reports() {
-    let mut table = TransportTable::new(&[TransportProperties::UDP, TransportProperties::WEBRTC]);
+    let mut table =
+        TransportTable::<SessionId>::new(&[TransportProperties::UDP, TransportProperties::WEBRTC]);
     let (udp, id) = (parse_locator("192.0.2.1:1"), SessionId::from_index(0));
     let locators = [udp, udp.convert_to(TransportProperties::WEBRTC.id).unwrap()];
     locators.into_iter().for_each(|locator| table.record_datagram(locator, 20_000));
