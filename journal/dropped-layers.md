@@ -75,3 +75,15 @@ The base layer keeps its rules. With the late requests and the open window there
 | Short, before and after | 225, 153 | 43, 12 | 0.836, 0.844 |
 
 Generated audiences, `herd`, `scarce` and `matchday` changed by at most 0.002.
+
+At `b398a4e`, which also has the [tolerance of delay episodes](delay-variation.md), with `evaluate --viewers 1000`:
+
+| Seeds | Option | Quality, mean / worst | Violators of promise 3 / 4 | The same at `d20312e` |
+|---|---|---|---|---|
+| 9501 to 9548, new | None | 0.947 / 0.888 | 0 / 0 | Not run |
+| 9301 to 9324 | `--distant` | 0.935 / 0.821 | 1 / 4 | 0.931 / 0.813; 2 / 8 |
+| 9301 to 9324 | `--playout-delay-ms 2000` | 0.932 / 0.866 | 1 / 1 | 0.930 / 0.867; 0 / 2 |
+| 9301 to 9324 | `--real-links` | 0.862 / 0.676 | 292 / 0 | 0.860 / 0.677; 539 / 1, on 48 seeds |
+
+The new seeds may simply lack an audience as poor as the worst of 9301 to 9348. `search --first-seed 110001 --count 3000` fails 3 schedules, one
+of them by a loop on an enhancement stripe (110516). With `--minimum-links`, 25 of 500 from 120001 fail. Neither count has moved.

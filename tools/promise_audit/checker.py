@@ -69,6 +69,14 @@ class Checker:
             if line.prefixes
             for layer, digest in enumerate(line.digests)
         }
+        # Where no native viewer played a layer, the browsers must still agree on it.
+        self._browser_digests = {
+            (line.chunk, layer): digest
+            for playback in record.playbacks
+            for line in playback.lines
+            if not line.prefixes
+            for layer, digest in enumerate(line.digests)
+        }
 
     def find_violations(self) -> list[Violation]:
         return [v for playback in self.record.playbacks for v in self.check_playback(playback)]
@@ -129,7 +137,8 @@ class Checker:
                 prefix = line.prefixes[layer] if line.prefixes else None
                 is_end_marker = not prefix and line is playback.lines[-1]
                 seeds = self.record.payload_seeds
-                if digest != self._digests.get((line.chunk, layer), digest):
+                key = (line.chunk, layer)
+                if digest != (self._digests.get(key) or self._browser_digests[key]):
                     problem = "differs between viewers"
                 elif (
                     prefix is not None

@@ -45,6 +45,11 @@ impl Pacer {
         is_admitted
     }
 
+    /// Returns the time of `byte_count` admitted bytes that will not be sent.
+    pub fn cancel_bytes(&mut self, byte_count: usize) {
+        self.admitted_until = self.admitted_until - self.get_transfer_time(byte_count);
+    }
+
     /// Returns the delay before the next `byte_count` bytes of an admitted response, or `None` if the
     /// overlay has taken the uplink back and the response must end.
     pub fn schedule_part(&mut self, now: Instant, byte_count: usize) -> Option<Duration> {
@@ -77,4 +82,21 @@ impl Pacer {
 /// IPv6 and TCP with timestamps add 72 bytes to each 1,428.
 fn add_packet_headers(byte_count: u64) -> u64 {
     byte_count + byte_count / 20
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cancelled_responses_leave_room_for_others() {
+        const SEGMENT_BYTES: usize = 600_000;
+        let (mut pacer, now) = (Pacer::default(), Instant::ZERO + Duration::from_secs(100));
+        pacer.set_allowance(Bitrate::from_kbps(2_000));
+        for _ in 0..10 {
+            assert!(pacer.admit_response(now, SEGMENT_BYTES, MAX_SEGMENT_DELAY));
+            assert!(!pacer.admit_response(now, SEGMENT_BYTES, MAX_SEGMENT_DELAY));
+            pacer.cancel_bytes(SEGMENT_BYTES);
+        }
+    }
 }

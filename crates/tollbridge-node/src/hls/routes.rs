@@ -133,10 +133,31 @@ fn admit_response(hls: &Hls, byte_count: usize, max_delay: Duration) -> Result<(
     }
 }
 
+/// The admitted bytes of a response that are not sent yet. A HEAD request or a closed connection
+/// drops the body, which returns their time to the pacer.
+struct Reservation {
+    hls: Arc<Hls>,
+    byte_count: usize,
+}
+
+impl Reservation {
+    fn schedule_part(&mut self, byte_count: usize) -> Option<Duration> {
+        self.byte_count -= byte_count;
+        self.hls.lock_state().pacer.schedule_part(read_clock(), byte_count)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.hls.lock_state().pacer.cancel_bytes(self.byte_count);
+    }
+}
+
 fn pace_body(hls: Arc<Hls>, bytes: Bytes) -> Body {
+    let mut reservation = Reservation { hls, byte_count: bytes.len() };
     Body::from_stream(stream::iter((0..bytes.len()).step_by(PART_BYTES)).then(move |offset| {
         let part = bytes.slice(offset..bytes.len().min(offset + PART_BYTES));
-        let delay = hls.lock_state().pacer.schedule_part(read_clock(), part.len());
+        let delay = reservation.schedule_part(part.len());
         async move {
             let delay = delay.ok_or_else(|| io::Error::other("the overlay needs the uplink"))?;
             if delay > MAX_BURST {

@@ -13,10 +13,10 @@ use super::data_channel::{ChannelOutput, DataChannel, get_local_address};
 use super::*;
 use crate::{Node, PublicConfig, PublicListener, UdpSocket, create_viewer_config, read_clock};
 
-const STREAM_KEY: VerifyingKey = VerifyingKey([1; 32]);
+pub(super) const STREAM_KEY: VerifyingKey = VerifyingKey([1; 32]);
 const ORIGIN_KEY: SecretKey = SecretKey([7; 32]);
 
-fn build_config(locator: Locator) -> PeerConfig {
+pub(super) fn build_config(locator: Locator) -> PeerConfig {
     let origins = vec![Contact { key: StandardSuite::derive_public_key(&ORIGIN_KEY), locator }];
     create_viewer_config(StreamDescriptor {
         verifying_key: STREAM_KEY,

@@ -87,8 +87,9 @@ impl Transport for WebRtcTransport {
         };
         let Some(&locator) = locator else { return };
         let Some(connection) = self.connections.get_mut(&locator) else { return };
+        // A check may have a forged source, so it takes no address from another connection.
         if connection.channel.handle_packet(source, packet)
-            && !connection.addresses.contains(&source)
+            && !self.locators_by_address.contains_key(&source)
             && connection.addresses.len() < MAX_ADDRESS_COUNT
         {
             connection.addresses.push(source);
@@ -296,9 +297,7 @@ impl WebRtcTransport {
         self.deadlines.remove(&(connection.channel.get_deadline(), locator));
         self.locators_by_ufrag.remove(&connection.local.ufrag);
         for address in &connection.addresses {
-            if self.locators_by_address.get(address) == Some(&locator) {
-                self.locators_by_address.remove(address);
-            }
+            self.locators_by_address.remove(address);
         }
         self.unreported.insert(locator);
     }
@@ -338,4 +337,31 @@ impl WebRtcTransport {
 fn parse_ufrags(packet: &[u8]) -> Option<(String, String)> {
     let message = StunMessage::parse(packet).ok().filter(StunMessage::is_binding_request)?;
     message.split_username().map(|(local, remote)| (local.into(), remote.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::read_clock;
+    use crate::transport::tests::{STREAM_KEY, build_config};
+
+    #[test]
+    fn check_from_the_address_of_another_connection_does_not_take_it() {
+        let [first, second]: [SocketAddr; 2] =
+            ["192.0.2.1:1000", "192.0.2.2:1000"].map(|text| text.parse().unwrap());
+        let now = read_clock();
+        let mut peer = Peer::new(build_config(first.into()), [3; 32], now);
+        let mut transport = WebRtcTransport::new(STREAM_KEY, true);
+        let checks = [(first, "aaaaaaaa"), (second, "bbbbbbbb")].map(|(source, ufrag)| {
+            let origin = IceCreds { ufrag: ufrag.into(), pass: Ticket::ORIGIN_PASSWORD.into() };
+            let check = stun::encode_check("cccccccc", &origin).unwrap();
+            transport.accept_first_check(now, &mut peer, source, &check);
+            check
+        });
+        transport.handle_packet(now, first, &checks[1], &mut |_, _, _| {});
+        for source in [first, second] {
+            let expected = Locator::new(TransportId::WEBRTC, source);
+            assert_eq!(transport.locators_by_address[&source], expected);
+        }
+    }
 }
