@@ -245,9 +245,10 @@ impl NodeHandle {
         *self.0.hls_status.borrow()
     }
 
-    /// Locks the log against the event loop: release it at once.
-    pub(crate) fn borrow_playout_log(&self) -> watch::Ref<'_, PlayoutLog> {
-        self.0.playout.borrow()
+    /// Runs `read` under the log's lock. It is a function pointer, so that it cannot capture a handle:
+    /// a nested read lock deadlocks with the event loop's pending write.
+    pub(crate) fn read_playout_log<T>(&self, read: fn(&PlayoutLog) -> T) -> T {
+        read(&self.0.playout.borrow())
     }
 
     pub(crate) async fn get_status_and_limits(&self) -> (Status, ViewerLimits) {

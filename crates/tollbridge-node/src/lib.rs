@@ -34,6 +34,8 @@ mod resolver;
 mod revocations;
 mod service;
 mod socket;
+#[cfg(test)]
+mod test_config;
 mod token_verifier;
 mod transport;
 mod workers;

@@ -10,6 +10,7 @@ use tollbridge_proto::{FeedSummary, LAYER_COUNT, Phase, Role, SkipReason, Status
 
 use crate::NodeHandle;
 use crate::limits::LimitSet;
+use crate::playout::PlayoutLog;
 
 /// The age of the newest base segment above which the feed counts as stalled: ten chunks.
 const MAX_BASE_AGE_MS: u64 = 2_000;
@@ -34,8 +35,8 @@ pub(super) async fn get_status(State(node): State<NodeHandle>) -> Json<StatusBod
         role: get_role_name(node.get_role()),
         version: env!("CARGO_PKG_VERSION"),
         playout_delay_ms: node.get_playout_delay().as_millis(),
-        ingest_delay_ms: node.borrow_playout_log().get_ingest_delay_ms(),
-        skip_reason: node.borrow_playout_log().get_skip_reason(),
+        ingest_delay_ms: node.read_playout_log(PlayoutLog::get_ingest_delay_ms),
+        skip_reason: node.read_playout_log(PlayoutLog::get_skip_reason),
         limits: limits.into(),
         ingest: node.get_ingest_status(),
         status,
@@ -98,7 +99,35 @@ pub(super) fn get_role_name(role: Role) -> &'static str {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::net::UnixDatagram;
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+    use tokio::sync::{mpsc, watch};
+
     use super::*;
+    use crate::test_config::build_config;
+
+    #[test]
+    fn status_does_not_deadlock_with_writes_to_the_playout_log() {
+        let (log, receiver) = watch::channel(PlayoutLog::default());
+        let config = build_config(std::net::SocketAddr::from(([127, 0, 0, 1], 1)).into());
+        let wake_sender = UnixDatagram::unbound().unwrap();
+        let node = NodeHandle::new(&config, mpsc::channel(1).0, wake_sender, receiver);
+        std::thread::spawn(move || {
+            while !log.is_closed() {
+                log.send_modify(|_| ());
+            }
+        });
+        let (completion_sender, completion) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            for _ in 0..100_000 {
+                assert!(get_status(State(node.clone())).now_or_never().is_some());
+            }
+            completion_sender.send(()).unwrap();
+        });
+        completion.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
 
     #[test]
     fn faulty_feed_fails_the_health_check_until_the_end() {

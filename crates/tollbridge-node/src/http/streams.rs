@@ -29,7 +29,7 @@ pub(super) async fn get_chunks(
 }
 
 pub(super) async fn get_video(State(node): State<NodeHandle>) -> Response {
-    let last_played = node.borrow_playout_log().find_last_played().cloned();
+    let last_played = node.read_playout_log(|log| log.find_last_played().cloned());
     let base_payload = last_played.map(|played| join_layer(&played.segments, 0));
     let base_payload = base_payload.filter(|payload| !payload.is_empty());
     if let Some(Err(error)) = base_payload.map(|payload| check_payload_version(&payload)) {

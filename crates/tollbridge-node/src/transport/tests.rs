@@ -4,29 +4,13 @@ use std::net::SocketAddr;
 
 use str0m::config::Fingerprint;
 use str0m::{Candidate, IceCreds, Rtc};
-use tollbridge_proto::session::{Contact, PublicKey, SecretKey, SessionCrypto};
-use tollbridge_proto::stream::VerifyingKey;
 use tollbridge_proto::transport::Ticket;
-use tollbridge_proto::{Duration, PeerConfig, Phase, Role, StreamDescriptor};
+use tollbridge_proto::{Duration, PeerConfig, Phase, Role};
 
 use super::data_channel::{ChannelOutput, DataChannel, get_local_address};
 use super::*;
-use crate::{Node, PublicConfig, PublicListener, UdpSocket, create_viewer_config, read_clock};
-
-pub(super) const STREAM_KEY: VerifyingKey = VerifyingKey([1; 32]);
-const ORIGIN_KEY: SecretKey = SecretKey([7; 32]);
-
-pub(super) fn build_config(locator: Locator) -> PeerConfig {
-    let origins = vec![Contact { key: StandardSuite::derive_public_key(&ORIGIN_KEY), locator }];
-    create_viewer_config(StreamDescriptor {
-        verifying_key: STREAM_KEY,
-        feed_key: PublicKey([2; 32]),
-        origins,
-        playout_delay: Duration::from_secs(3),
-        token_key: None,
-    })
-    .unwrap()
-}
+use crate::test_config::{ORIGIN_KEY, STREAM_KEY, build_config};
+use crate::{Node, PublicConfig, PublicListener, UdpSocket, read_clock};
 
 fn create_origin() -> (Node, SocketAddr) {
     let socket = UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();

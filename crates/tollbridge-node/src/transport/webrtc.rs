@@ -343,7 +343,7 @@ fn parse_ufrags(packet: &[u8]) -> Option<(String, String)> {
 mod tests {
     use super::*;
     use crate::read_clock;
-    use crate::transport::tests::{STREAM_KEY, build_config};
+    use crate::test_config::{STREAM_KEY, build_config};
 
     #[test]
     fn check_from_the_address_of_another_connection_does_not_take_it() {
