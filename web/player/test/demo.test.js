@@ -8,9 +8,9 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
+import { PROGRAM } from "./broadcast.js";
 import { assertMovingPictures, openBrowserPage } from "./browser.js";
 
-const PROGRAM_PATH = fileURLToPath(new URL("../../../target/debug/tollbridge", import.meta.url));
 const CUT_SCENARIO_PATH = fileURLToPath(new URL("downlink-cut.toml", import.meta.url));
 const TEST_OPTIONS = { timeout: 240_000 };
 
@@ -21,7 +21,7 @@ const TEST_OPTIONS = { timeout: 240_000 };
  * @param {string[]} labels
  */
 async function startDemo(context, flags, labels) {
-  const demo = spawn(PROGRAM_PATH, ["demo", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  const demo = spawn(PROGRAM, ["demo", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(demo, "exit");
   context.after(async () => {
     demo.kill("SIGINT");
