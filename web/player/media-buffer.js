@@ -44,6 +44,12 @@ export class MediaBuffer {
     return { start: Math.max(buffered.start(buffered.length - 1), end - HISTORY_S), end };
   }
 
+  /** @param {number} mediaTime */
+  hasRemoved(mediaTime) {
+    const { buffered } = this.#buffer;
+    return buffered.length > 0 && mediaTime < buffered.start(buffered.length - 1);
+  }
+
   /** Prepares for another WebM stream, whose time 0 follows the buffered media. */
   startStream() {
     this.#buffer.abort();

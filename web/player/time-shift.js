@@ -18,7 +18,7 @@ export class TimeShift {
     this.getSeekWindow = getSeekWindow;
     // A headset, a lock screen or picture-in-picture also pauses and resumes the video element.
     video.addEventListener("pause", () => (this.isLive &&= !video.paused), { signal });
-    video.addEventListener("play", () => this.#leaveRemovedMedia(), { signal });
+    video.addEventListener("play", () => this.leaveRemovedMedia(), { signal });
     video.addEventListener("timeupdate", () => this.#detectLivePosition(), { signal });
   }
 
@@ -64,9 +64,9 @@ export class TimeShift {
     this.#startPlayback();
   }
 
-  /** After a pause longer than the history, playback resumes at the oldest media. */
-  #leaveRemovedMedia() {
-    if (this.isLive) return;
+  /** Continues rewound playback at the oldest media, if its position has left the history. */
+  leaveRemovedMedia() {
+    if (this.isLive || this.#video.paused) return;
     const start = this.getSeekWindow()?.start ?? 0;
     if (this.#video.currentTime < start) this.#video.currentTime = start;
     this.#video.playbackRate = 1;

@@ -65,6 +65,7 @@ export class WebmPlayback {
         this.discardMedia();
         throw error;
       });
+      if (buffer.hasRemoved(this.#video.currentTime)) this.#timeShift.leaveRemovedMedia();
       // A chunk can arrive in several parts, and only its last one shows the buffer.
       const seconds = (buffer.getRange()?.end ?? 0) - streamStart + END_TOLERANCE_S;
       if (Math.floor(seconds / CHUNK_S) > chunkCount) this.#holdDelay();

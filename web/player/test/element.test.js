@@ -15,6 +15,7 @@ import { MockSite } from "./mock-site.js";
 /** @import { JSHandle, Page } from "playwright-core" */
 
 const TEST_OPTIONS = { timeout: 180_000 };
+const WAIT_TIMEOUT_MS = 60_000;
 const site = await MockSite.create({ after });
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -46,6 +47,7 @@ async function waitForPeer(page) {
  * @param {(times: { position: number, start: number, end: number }) => boolean} predicate
  */
 async function waitForTimes(page, predicate = () => true) {
+  const deadlineMs = performance.now() + WAIT_TIMEOUT_MS;
   for (;;) {
     const times = await page.$eval("video", ({ currentTime, buffered, seeking }) =>
       buffered.length > 0 && !seeking
@@ -57,6 +59,7 @@ async function waitForTimes(page, predicate = () => true) {
         : null,
     );
     if (times && predicate(times)) return times;
+    assert.ok(performance.now() < deadlineMs, `not ${predicate}: ${JSON.stringify(times)}`);
     await page.waitForTimeout(50);
   }
 }
@@ -120,6 +123,10 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
       assert.ok(resumed.position < start + 15, `it resumed at ${resumed.position}, not ${start}`);
       await waitForTimes(page, ({ position }) => position > resumed.position + 5);
       await waitForState(page, "rewound");
+      // The media that it plays is removed.
+      await peer.evaluate((peer) => peer.advanceStream(100));
+      await waitForTimes(page, ({ start, end, position }) => end > 300 && position >= start);
+      await assertPlayback(page, "rewound");
       assert.deepEqual(errors, []);
     });
   }
