@@ -1,4 +1,4 @@
-//! Runs one child process at the lowest priority for each segment and rendition that is needed.
+//! Runs one child process at a lower priority for each segment and rendition that is needed.
 
 use std::io;
 use std::process::Stdio;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
-use rustix::process::{Pid, setpriority_process};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::sync::Semaphore;
@@ -22,7 +22,9 @@ use super::{RENDITIONS, Rendition};
 
 const LIVE_PROCESS_COUNT: usize = 4;
 const BACKLOG_PROCESS_COUNT: usize = 3;
-const LOWEST_PRIORITY: i32 = 19;
+/// A process gets a third of the CPU weight of the origin's threads. At nice 19 it would get 1.5 %,
+/// and any busy process on the host would stop HLS.
+const NICE_INCREMENT: i32 = 5;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -82,7 +84,7 @@ async fn run_process(job: &TranscodeJob) -> io::Result<Bytes> {
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().map_err(|error| create_error(error.to_string()))?;
     if let Some(process_id) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
-        setpriority_process(Some(process_id), LOWEST_PRIORITY)?;
+        setpriority_process(Some(process_id), getpriority_process(None)? + NICE_INCREMENT)?;
     }
     if let Some(mut stdin) = child.stdin.take() {
         // The write fails only if the process has exited, and its output then has the cause.
