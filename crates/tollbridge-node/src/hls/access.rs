@@ -12,6 +12,10 @@ use tollbridge_proto::tokens::{Claim, DeviceId, Refusal, TokenLedger};
 use super::routes::Rejection;
 use crate::{NodeHandle, generate_random_bytes, read_unix_time};
 
+/// Another origin's clock may be this far ahead. The ledger would count a later claim as a new one
+/// whenever it has no record of the device.
+const MAX_CLAIM_LEAD_MS: u64 = 30_000;
+
 /// The query of a playlist's URL. A stream without tokens ignores it.
 #[derive(Deserialize)]
 pub(super) struct AccessQuery {
@@ -73,7 +77,8 @@ fn parse_claim(text: &str) -> Result<Claim, Rejection> {
         let device = DeviceId(hex::FromHex::from_hex(device).ok()?);
         Some(Claim { time_ms: time_ms.parse().ok()?, device })
     });
-    claim.ok_or_else(|| {
+    let max_time_ms = read_unix_time().as_millis() + MAX_CLAIM_LEAD_MS;
+    claim.filter(|claim| claim.time_ms <= max_time_ms).ok_or_else(|| {
         Rejection::new(StatusCode::BAD_REQUEST, "claim: expected the value in /hls/live.m3u8")
     })
 }

@@ -145,6 +145,7 @@ fn token_admits_one_player_and_segments_stay_cacheable() {
     assert_eq!(origins[0].wait_for_uris(&other, "no-store", 1)[0], name);
     origins[0].wait_for_file(&format!("360p/{name}"), "public");
     let number = name.split('-').next().unwrap();
+    let device = first.rsplit('-').next().unwrap();
     for (path, expected) in [
         ("live.m3u8".into(), 401),
         ("360p/index.m3u8".into(), 401),
@@ -152,6 +153,7 @@ fn token_admits_one_player_and_segments_stay_cacheable() {
         (format!("live.m3u8?token={}", String::from_utf8_lossy(&expired_token).trim()), 401),
         (format!("360p/index.m3u8?token={token}"), 400),
         (format!("live.m3u8?token={token}&claim=%0A"), 400),
+        (format!("360p/index.m3u8?token={token}&claim={}-{device}", u64::MAX), 400),
         (format!("360p/{number}-{:032}.ts", 0), 404),
     ] {
         assert_eq!(origins[0].fetch_file(&path).0, expected, "{path}");
