@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::str::FromStr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -11,6 +11,8 @@ use std::time::Duration;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use ipnet::IpNet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::transport::get_client_network;
 
 /// A carrier's NAT puts dozens of fans behind one address, and a browser opens six connections.
 pub(super) const MAX_CLIENT_CONNECTION_COUNT: usize = 256;
@@ -36,6 +38,8 @@ impl FromStr for ProxyNetwork {
 pub(super) struct Admission {
     proxies: Vec<ProxyNetwork>,
     connections: Arc<SlotPool>,
+    /// Counts them by the forwarded address too, which a connection does not have yet.
+    websockets: Arc<SlotPool>,
     requests: DefaultKeyedRateLimiter<IpAddr>,
 }
 
@@ -46,6 +50,7 @@ impl Admission {
         let admission = Arc::new(Self {
             proxies,
             connections: SlotPool::new(max_connection_count, MAX_CLIENT_CONNECTION_COUNT),
+            websockets: SlotPool::new(max_connection_count, MAX_CLIENT_CONNECTION_COUNT),
             requests: DefaultKeyedRateLimiter::keyed(quota),
         });
         let shared = admission.clone();
@@ -64,14 +69,15 @@ impl Admission {
 
     /// Returns what the limits per client count `ip` under: IPv6 by its /64, and a proxy not at all.
     pub fn get_client_key(&self, ip: IpAddr) -> Option<IpAddr> {
-        (!self.is_proxy(ip)).then(|| match ip {
-            IpAddr::V4(_) => ip,
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & (u128::MAX << 64)).into(),
-        })
+        (!self.is_proxy(ip)).then(|| get_client_network(ip))
     }
 
     pub fn admit_connection(&self, ip: IpAddr) -> Option<Slot> {
         self.connections.take_slot(self.get_client_key(ip))
+    }
+
+    pub fn admit_websocket(&self, ip: IpAddr) -> Option<Slot> {
+        self.websockets.take_slot(self.get_client_key(ip))
     }
 
     pub fn admit_request(&self, ip: IpAddr) -> bool {

@@ -105,7 +105,7 @@ fn build_router<S: DatagramSocket>(
 ) -> Router {
     Router::new()
         .merge(manifest::build_router(node.get_handle(), &config))
-        .merge(websocket::build_router(node))
+        .merge(websocket::build_router(node, admission.clone()))
         .merge(crate::hls::build_router(node.get_handle()))
         .merge(config.routes)
         .merge(watch::build_router())

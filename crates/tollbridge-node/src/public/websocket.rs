@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::response::Response;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use futures_util::{SinkExt, StreamExt};
@@ -19,6 +20,7 @@ use tollbridge_proto::transport::TransportId;
 use tollbridge_proto::{Locator, MAX_DATAGRAM_BYTES};
 
 use super::PublicClient;
+use super::admission::{Admission, MAX_CLIENT_CONNECTION_COUNT};
 use crate::transport::{WebSocketEvent, WebSocketQueue, WebSocketTransport};
 use crate::{DatagramSocket, Node, NodeHandle, read_clock};
 
@@ -30,15 +32,20 @@ const MESSAGE_RATE: NonZeroU32 = NonZeroU32::new(1_000).unwrap();
 
 struct Gateway {
     node: NodeHandle,
+    admission: Arc<Admission>,
     events: mpsc::Sender<WebSocketEvent>,
     /// Takes the place of the port in a locator, since a proxy hides the client's.
     next_number: AtomicU16,
 }
 
-pub(super) fn build_router<S: DatagramSocket>(node: &mut Node<S>) -> Router {
+pub(super) fn build_router<S: DatagramSocket>(
+    node: &mut Node<S>,
+    admission: Arc<Admission>,
+) -> Router {
     let (transport, events) = WebSocketTransport::new();
     node.add_transport(transport);
-    let gateway = Gateway { node: node.get_handle(), events, next_number: AtomicU16::new(1) };
+    let gateway =
+        Gateway { node: node.get_handle(), admission, events, next_number: AtomicU16::new(1) };
     Router::new().route("/ws", get(upgrade_connection)).with_state(Arc::new(gateway))
 }
 
@@ -47,11 +54,19 @@ async fn upgrade_connection(
     Extension(client): Extension<PublicClient>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
+    let Some(slot) = gateway.admission.admit_websocket(client.ip) else {
+        let reason = format!("over {MAX_CLIENT_CONNECTION_COUNT} WebSockets from one address\n");
+        return (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "2")], reason)
+            .into_response();
+    };
     upgrade
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_DATAGRAM_BYTES)
         .max_message_size(MAX_DATAGRAM_BYTES)
-        .on_upgrade(move |socket| forward_datagrams(gateway, client, socket))
+        .on_upgrade(move |socket| async move {
+            forward_datagrams(gateway, client, socket).await;
+            drop(slot);
+        })
 }
 
 /// Sending an event fails only after the node has stopped, which ends this thread too.

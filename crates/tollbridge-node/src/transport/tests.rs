@@ -95,6 +95,22 @@ fn viewer_joins_over_a_websocket() {
 }
 
 #[test]
+fn websockets_are_limited_by_the_address_that_a_proxy_forwards() {
+    let (mut origin, _) = create_origin();
+    let config = PublicConfig::new("127.0.0.1:0".parse().unwrap());
+    let address = PublicListener::start(&mut origin, config).unwrap().get_address();
+    let open_socket = |client_ip: &str| {
+        let request =
+            tungstenite::ClientRequestBuilder::new(format!("ws://{address}/ws").parse().unwrap())
+                .with_header("x-forwarded-for", client_ip);
+        tungstenite::client(request, std::net::TcpStream::connect(address).unwrap()).ok()
+    };
+    let sockets: Vec<_> = (0..300).map_while(|_| open_socket("192.0.2.1")).collect();
+    assert_eq!(sockets.len(), 256);
+    assert!(open_socket("192.0.2.2").is_some());
+}
+
+#[test]
 fn stun_answer_has_the_masked_source_address() {
     let mut request = [&[0, 0x11, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
     let source = "192.0.2.1:32853".parse().unwrap();

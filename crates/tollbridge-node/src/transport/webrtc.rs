@@ -1,8 +1,9 @@
 //! The WebRTC connections on a node's UDP socket, and their signalling.
 
 use std::cell::OnceCell;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use str0m::IceCreds;
 use str0m::ice::StunMessage;
@@ -11,11 +12,14 @@ use tollbridge_proto::transport::{Signal, Ticket, TransportId, TransportProperti
 use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
 
 use super::data_channel::{ChannelOutput, DataChannel};
-use super::{Certificate, DatagramHandler, Transport, is_dtls, stun};
+use super::{Certificate, DatagramHandler, Transport, get_client_network, is_dtls, stun};
 use crate::{DatagramBatch, DatagramSocket};
 
 const MAX_ORIGIN_CONNECTION_COUNT: usize = 8_192;
 const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
+/// A client address gets a further connection only while this many are free for each that it holds.
+/// A large NAT can then fill a fifth of an idle origin, and a new address gets the last connection.
+const FREE_COUNT_PER_HELD_CONNECTION: usize = 4;
 /// DTLS handshakes run on the event loop, so at most 1,000 start per second, and 32 at once.
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
 const ACCEPT_BURST_COUNT: usize = 32;
@@ -32,6 +36,7 @@ pub(crate) struct WebRtcTransport {
     connections: HashMap<Locator, Box<Connection>>,
     locators_by_ufrag: HashMap<String, Locator>,
     locators_by_address: HashMap<SocketAddr, Locator>,
+    counts_by_client: HashMap<IpAddr, usize>,
     deadlines: BTreeSet<(Instant, Locator)>,
     dials: BTreeMap<Locator, Dial>,
     /// An origin's connectivity checks that belong to no connection yet.
@@ -169,6 +174,7 @@ impl WebRtcTransport {
             connections: HashMap::new(),
             locators_by_ufrag: HashMap::new(),
             locators_by_address: HashMap::new(),
+            counts_by_client: HashMap::new(),
             deadlines: BTreeSet::new(),
             dials: BTreeMap::new(),
             first_checks: VecDeque::new(),
@@ -273,7 +279,9 @@ impl WebRtcTransport {
     ) -> Option<&mut DataChannel> {
         let capacity =
             if self.is_origin { MAX_ORIGIN_CONNECTION_COUNT } else { MAX_VIEWER_CONNECTION_COUNT };
-        if self.connections.len() >= capacity
+        let client = get_client_network(locator.get_address().ip());
+        let held_count = self.counts_by_client.get(&client).copied().unwrap_or(0);
+        if self.connections.len() + held_count * FREE_COUNT_PER_HELD_CONNECTION >= capacity
             || self.next_accept_at >= now + ACCEPT_INTERVAL * ACCEPT_BURST_COUNT as u64
             || !peer.admit_transport_handshake(now)
         {
@@ -288,6 +296,7 @@ impl WebRtcTransport {
         self.remove_connection(locator);
         self.deadlines.insert((channel.get_deadline(), locator));
         self.locators_by_ufrag.insert(local.ufrag.clone(), locator);
+        *self.counts_by_client.entry(client).or_default() += 1;
         let connection = Connection { channel, local, remote_ufrag, addresses: Vec::new() };
         Some(&mut self.connections.entry(locator).or_insert(Box::new(connection)).channel)
     }
@@ -298,6 +307,13 @@ impl WebRtcTransport {
         self.locators_by_ufrag.remove(&connection.local.ufrag);
         for address in &connection.addresses {
             self.locators_by_address.remove(address);
+        }
+        let client = get_client_network(locator.get_address().ip());
+        if let Entry::Occupied(count) =
+            self.counts_by_client.entry(client).and_modify(|count| *count -= 1)
+            && *count.get() == 0
+        {
+            count.remove();
         }
         self.unreported.insert(locator);
     }
@@ -344,6 +360,30 @@ mod tests {
     use super::*;
     use crate::read_clock;
     use crate::test_config::{STREAM_KEY, build_config};
+
+    #[test]
+    fn one_client_address_holds_at_most_a_fifth_of_the_connections() {
+        let mut now = read_clock();
+        let origin: SocketAddr = "192.0.2.9:1000".parse().unwrap();
+        let mut peer = Peer::new(build_config(origin.into()), [3; 32], now);
+        let mut transport = WebRtcTransport::new(STREAM_KEY, false);
+        let mut count_admitted = |format_address: fn(usize) -> String| {
+            let is_admitted = |&index: &usize| {
+                now += Duration::from_secs(1);
+                let locator =
+                    Locator::new(TransportId::WEBRTC, format_address(index).parse().unwrap());
+                let credentials = [IceCreds::new(), IceCreds::new()];
+                transport.insert_connection(now, &mut peer, locator, credentials).is_some()
+            };
+            (1..=MAX_VIEWER_CONNECTION_COUNT).filter(is_admitted).count()
+        };
+        assert_eq!(count_admitted(|index| format!("192.0.2.1:{index}")), 52);
+        assert_eq!(count_admitted(|index| format!("[2001:db8::{index}]:1000")), 41);
+        assert_eq!(count_admitted(|index| format!("[2001:db8:{index}::1]:1000")), 163);
+        let locators: Vec<_> = transport.connections.keys().copied().collect();
+        locators.into_iter().for_each(|locator| transport.remove_connection(locator));
+        assert!(transport.counts_by_client.is_empty());
+    }
 
     #[test]
     fn check_from_the_address_of_another_connection_does_not_take_it() {
