@@ -101,7 +101,7 @@ def main() -> None:
     parser.add_argument("--encoder", default="target/release/examples/encode_layers")
     parser.add_argument("--heights", type=int, nargs="+", choices=HEIGHTS, default=HEIGHTS)
     parser.add_argument("--cores", type=int, default=4)
-    parser.add_argument("--speed-level", type=int, choices=range(5), default=0)
+    parser.add_argument("--speed-level", type=int, choices=range(8), default=0)
     parser.add_argument("--codecs", nargs="*", choices=CODEC_OPTIONS, default=list(CODEC_OPTIONS))
     arguments = parser.parse_args()
 

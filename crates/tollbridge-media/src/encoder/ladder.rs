@@ -18,14 +18,23 @@ pub(super) const MIN_HIGH_FRAME_RATE_CORE_COUNT: usize = 4;
 const ROWS_PER_THREAD: usize = 135;
 /// The number of settings of [`ChunkPlan::speed_level`](super::ChunkPlan::speed_level).
 pub const SPEED_LEVEL_COUNT: usize = SPEEDS.len();
-/// libvpx's speed for each layer, from the best picture to the least CPU time.
-const SPEEDS: [[u8; LAYER_COUNT]; 5] =
-    [[5, 5, 5, 5, 5], [5, 5, 7, 7, 7], [5, 7, 7, 7, 8], [7, 8, 8, 8, 8], [8, 9, 9, 9, 9]];
+/// libvpx's speed for each layer, from the best picture to the least CPU time. The top layer takes
+/// longest, so its speed rises first. Speed 5 gains 3 to 6 VMAF points over speed 7.
+const SPEEDS: [[u8; LAYER_COUNT]; 8] = [
+    [5, 5, 5, 5, 5],
+    [5, 5, 5, 5, 5],
+    [5, 5, 5, 5, 5],
+    [5, 5, 5, 5, 7],
+    [5, 5, 5, 5, 8],
+    [5, 7, 7, 7, 8],
+    [7, 8, 8, 8, 8],
+    [8, 9, 9, 9, 9],
+];
 /// The highest of libvpx's speeds that compares modes by their true rate and distortion. A keyframe
 /// takes several times as long, and the pictures up to the next one gain 2 to 3 VMAF points.
 const THOROUGH_SPEED: u8 = 4;
 /// For each speed level, the number of layers from the base on with such keyframes.
-const THOROUGH_LAYER_COUNTS: [usize; SPEED_LEVEL_COUNT] = [5, 3, 0, 0, 0];
+const THOROUGH_LAYER_COUNTS: [usize; SPEED_LEVEL_COUNT] = [5, 3, 0, 0, 0, 0, 0, 0];
 
 /// Returns the largest height of each layer, for a top layer of `height` rows.
 pub(super) fn get_max_heights(height: u32) -> [u32; LAYER_COUNT] {

@@ -12,19 +12,15 @@ use super::ladder::{self, SPEED_LEVEL_COUNT};
 /// Weight of one chunk in the smoothed load, for a time constant of 1.3 s.
 const SMOOTHING: f64 = 0.15;
 /// The speed falls below the first load, and rises above the second.
-const SPEED_THRESHOLDS: (f64, f64) = (0.5, 0.75);
+const SPEED_THRESHOLDS: (f64, f64) = (0.65, 0.8);
 /// Chunks at one speed before it may fall, and before it may rise.
-const SPEED_HOLD_COUNTS: (u32, u32) = (50, 5);
+const SPEED_HOLD_COUNTS: (u32, u32) = (25, 3);
 const OVERLOAD_THRESHOLD: f64 = 0.95;
 /// Chunks of overload at the highest speed before the format is reduced.
 const REDUCTION_DELAY: u32 = 15;
-/// The format rises again only if the load predicted for it is below this value.
-const UPGRADE_THRESHOLD: f64 = 0.75;
-/// The first speed level, and the lowest while the format is reduced. The levels below it cost
-/// several times as much, which would hide the headroom for a higher format.
+/// The first speed level, and the lowest while the format is reduced. The levels below it would
+/// hide the headroom for a higher format.
 const MIDDLE_SPEED_LEVEL: usize = SPEED_LEVEL_COUNT / 2;
-/// About the ratio of the loads at two adjacent speed levels from there on.
-const SPEED_LEVEL_RATIO: f64 = 1.2;
 /// Chunks of low load before the format rises. Each rise that fails doubles it, to stop oscillation.
 const INITIAL_UPGRADE_DELAY: u32 = 75;
 /// A rise has failed if a reduction follows within this many chunks.
@@ -41,12 +37,6 @@ pub(super) struct OutputFormat {
 }
 
 impl OutputFormat {
-    /// The time grows only with the height, because taller pictures have more threads and the lower
-    /// layers keep their size.
-    fn get_relative_cost(self) -> f64 {
-        f64::from(self.height) * if self.is_high_frame_rate { 1.6 } else { 1.0 }
-    }
-
     fn get_lower_format(self) -> Self {
         let height = self.height - u32::from(!self.is_high_frame_rate);
         Self { height: ladder::round_height_down(height), is_high_frame_rate: false }
@@ -115,20 +105,24 @@ impl LoadGovernor {
         if self.load > OVERLOAD_THRESHOLD && self.speed_level == SPEED_LEVEL_COUNT - 1 {
             self.handle_overload(encoded);
         } else {
-            self.handle_headroom(encoded);
+            self.handle_headroom();
         }
     }
 
     fn adjust_speed(&mut self) {
         self.same_speed_chunk_count += 1;
         let count = self.same_speed_chunk_count;
-        if self.load < SPEED_THRESHOLDS.0 && count >= SPEED_HOLD_COUNTS.0 {
+        let speed_level = if self.load < SPEED_THRESHOLDS.0 && count >= SPEED_HOLD_COUNTS.0 {
             let min_level = if self.is_reduced() { MIDDLE_SPEED_LEVEL } else { 0 };
-            self.speed_level = self.speed_level.saturating_sub(1).max(min_level);
-            self.same_speed_chunk_count = 0;
+            self.speed_level.saturating_sub(1).max(min_level)
         } else if self.load > SPEED_THRESHOLDS.1 && count >= SPEED_HOLD_COUNTS.1 {
-            self.speed_level = (self.speed_level + 1).min(SPEED_LEVEL_COUNT - 1);
-            self.same_speed_chunk_count = 0;
+            (self.speed_level + 1).min(SPEED_LEVEL_COUNT - 1)
+        } else {
+            self.speed_level
+        };
+        if speed_level != self.speed_level {
+            tracing::debug!(speed_level, load = self.load, "the encoder changes its speed level");
+            (self.speed_level, self.same_speed_chunk_count) = (speed_level, 0);
         }
     }
 
@@ -159,13 +153,10 @@ impl LoadGovernor {
         }
     }
 
-    fn handle_headroom(&mut self, encoded: OutputFormat) {
+    fn handle_headroom(&mut self) {
         self.overloaded_chunk_count = 0;
         let Some(&higher) = self.higher_formats.last() else { return };
-        let speed_reserve =
-            SPEED_LEVEL_RATIO.powi((SPEED_LEVEL_COUNT - 1 - self.speed_level) as i32);
-        let cost_ratio = higher.get_relative_cost() / encoded.get_relative_cost();
-        let has_headroom = self.load * cost_ratio / speed_reserve < UPGRADE_THRESHOLD;
+        let has_headroom = self.load < SPEED_THRESHOLDS.0;
         self.low_load_chunk_count = if has_headroom { self.low_load_chunk_count + 1 } else { 0 };
         if self.low_load_chunk_count >= self.upgrade_delay {
             tracing::info!(format = ?higher, "the encoder has spare CPU time; raising its format");
@@ -180,6 +171,9 @@ impl LoadGovernor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The ratio of the loads at two adjacent speed levels.
+    const SPEED_LEVEL_RATIO: f64 = 1.11;
 
     /// Runs on a machine that takes `millis_at_720p` per chunk at 25 frames/s and speed level 0.
     /// Returns the last height, and whether the frame rate is high.
@@ -228,6 +222,16 @@ mod tests {
             run_chunks(&mut governor, 100 * cost_factor, 1);
         }
         assert!(!governor.is_reduced());
+    }
+
+    #[test]
+    fn format_and_speed_return_after_an_overload_where_they_hardly_change_the_load() {
+        let mut governor = LoadGovernor::new(1080, true);
+        assert_eq!(run_chunks(&mut governor, 10_000, 150).0, ladder::MIN_HEIGHT);
+        for _ in 0..500 {
+            governor.record_chunk(governor.get_format(), Duration::from_millis(120));
+        }
+        assert_eq!((governor.get_speed_level(), governor.is_reduced()), (0, false));
     }
 
     #[test]

@@ -17,6 +17,14 @@ impl<'a> ScaledPictures<'a> {
         Self { pictures, copies: heights.iter().map(create_cells).collect() }
     }
 
+    /// Scales every `picture_step`th picture after the first, while the layers scale and encode that
+    /// one. Scaling a picture takes about as long as encoding it.
+    pub(super) fn scale_ahead(&self, height: u32, picture_step: usize) {
+        for index in (0..self.pictures.len()).step_by(picture_step).skip(1) {
+            self.get_picture(index, height);
+        }
+    }
+
     /// Returns picture `index` at one of the constructor's heights. The first caller scales it.
     pub(super) fn get_picture(&self, index: usize, height: u32) -> &Picture {
         let picture = &self.pictures[index];

@@ -1,5 +1,6 @@
 //! Encodes the five layers of a chunk in parallel.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::{array, panic, thread};
 
@@ -43,7 +44,13 @@ impl VideoEncoder {
             }
         }
         let pictures = &ScaledPictures::new(pictures, &heights);
+        let scaled_tracks: BTreeSet<_> = (heights.into_iter().zip(plans))
+            .map(|(height, plan)| (height, plan.picture_step))
+            .collect();
         thread::scope(|scope| {
+            for (height, picture_step) in scaled_tracks {
+                scope.spawn(move || pictures.scale_ahead(height, picture_step));
+            }
             let threads: Vec<_> = (self.0.iter_mut().zip(plans).zip(channels))
                 .map(|((encoder, plan), channels)| {
                     scope.spawn(move || encoder.encode_chunk(pictures, plan, channels))
