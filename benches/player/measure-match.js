@@ -1,9 +1,10 @@
 #!/usr/bin/env node
 // Runs the rehearsal of docs/operating.md: a 1080p50 stereo feed over SRT, three origins and three
-// browser viewers. After a steady period it adds a standby, and kills the encoder, the live
+// browser viewers. It adds a standby, and after a steady period kills the encoder, the live
 // publisher and an origin in turn. It prints one line for each phase.
 // Usage: measure-match.js CLIP [SECONDS [MAX_HEIGHT]]. CLIP has 10 s at 50 frames/s.
-// TOLLBRIDGE_PROGRAM names the executable.
+// TOLLBRIDGE_PROGRAM names the executable. MAIN_CORES and STANDBY_CORES, such as 0-7, pin the
+// publishers, which plan for 8 cores each.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -67,11 +68,12 @@ function samplePicture(video) {
 }
 
 /**
- * Returns the CPU time of a publisher and its ingest process.
+ * Returns the sum of a field of `ps` over a publisher and its ingest process.
  * @param {import("../../web/player/test/broadcast.js").Node} publisher
+ * @param {"cputimes" | "rss"} field
  */
-function readCpuSeconds({ child }) {
-  const options = ["-o", "cputimes=", "-p", `${child.pid}`, "--ppid", `${child.pid}`];
+function sumProcessField({ child }, field) {
+  const options = ["-o", `${field}=`, "-p", `${child.pid}`, "--ppid", `${child.pid}`];
   const lines = execFileSync("ps", options, { encoding: "utf8" }).split("\n");
   return lines.reduce((sum, line) => sum + Number(line), 0);
 }
@@ -90,8 +92,10 @@ test("a match with faults", async (context) => {
   /** @param {string} name */
   const startPublisher = async (name) => {
     const source = `srt://127.0.0.1:${await reservePort()}`;
-    const options = ["--name", name, "--max-height", MAX_HEIGHT];
+    const options = ["--name", name, "--max-height", MAX_HEIGHT, "--max-cores", "8"];
     const node = await broadcast.startPublisher(source, undefined, options);
+    const cores = process.env[`${name.toUpperCase()}_CORES`];
+    if (cores) execFileSync("taskset", ["-apc", cores, `${node.child.pid}`]);
     return { ...node, source, encoder: startEncoder(context, path, source) };
   };
   const main = await startPublisher("main");
@@ -115,7 +119,7 @@ test("a match with faults", async (context) => {
    */
   async function measurePhase(phase, seconds, publisher) {
     const fetchIngest = async () => (await (await fetch(`${publisher.url}status`)).json()).ingest;
-    const [startMs, startCpuSeconds] = [Date.now(), readCpuSeconds(publisher)];
+    const [startMs, startCpuSeconds] = [Date.now(), sumProcessField(publisher, "cputimes")];
     const lineCounts = viewers.map(({ lines }) => lines.length);
     const first = await fetchIngest();
     /** @type {number[][]} */
@@ -139,7 +143,8 @@ test("a match with faults", async (context) => {
     const lines = viewers.map((viewer, index) => viewer.lines.slice(lineCounts[index]));
     const figures = {
       formatCounts,
-      coreCount: ((readCpuSeconds(publisher) - startCpuSeconds) / seconds).toFixed(1),
+      coreCount: ((sumProcessField(publisher, "cputimes") - startCpuSeconds) / seconds).toFixed(1),
+      memoryMib: Math.round(sumProcessField(publisher, "rss") / 1024),
       medianLoad: computeMedian(loads).toFixed(2),
       repeatCounts: ["missing", "late", "rate_limited"].map(
         (cause) => ingest[`${cause}_picture_count`] - first[`${cause}_picture_count`],
@@ -157,9 +162,9 @@ test("a match with faults", async (context) => {
     await Promise.all(viewers.map(({ page }) => assertMovingPictures(page)));
   }
 
-  await measurePhase("steady", Number(SECONDS), main);
+  await measurePhase("one publisher", FAULT_SECONDS, main);
   const standby = await startPublisher("standby");
-  await measurePhase("standby added", FAULT_SECONDS, main);
+  await measurePhase("with a standby", Number(SECONDS), main);
   await killNode(main.encoder);
   await measurePhase("encoder killed", FAULT_SECONDS, standby);
   main.encoder = startEncoder(context, path, main.source);
