@@ -32,3 +32,9 @@ Four viewers of each build received 4.5 Mbit/s from one origin at the same time,
 |---|---|
 | Every wake-up calls the idle transport | +4.3 %, and +2.7 % under `perf`. The calls do nothing, but on cold caches. |
 | One flag skips them until a packet, a signal or a send | −1 %, within the spread of 4 % |
+
+## Connections per address
+
+One host could hold all 8,192 WebRTC connections of an origin. A fixed limit of 256, as for TCP, would refuse a stadium's NAT at an idle origin, and
+forged connectivity checks could cheaply use up a victim's quota. An address now gets a further connection while four are free for each that it holds.
+One address then holds at most 1,639, and it takes about 37 in turn to fill the table. WebSockets are counted by the forwarded address too.

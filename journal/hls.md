@@ -32,3 +32,6 @@ Real processes, single runs on a busy host, with the earlier payload of mono sou
 - An idle origin's measured budget was 958 kbit/s on loopback, so it refused its first HLS viewer. It now measures ahead of requests, and reached 70 Mbit/s.
 - hls.js stalled on a playlist with one segment. The playlist now appears with three.
 - The last segment could not be encoded, because the chunk that marks the end has no payload.
+- At nice 19 the encoders got no time beside any busy process. On two cores with two busy loops, the browser's fallback test failed in its one
+  run, and passed both runs at five levels below the origin. With five browser tests and compilers on three cores, `hls.test.js` passed 0 of 8 runs
+  before and 3 of 4 after. The fallback test failed every run there with both: those cores have no time for the 720p rendition.

@@ -42,3 +42,9 @@ The cost is a sixth of a semitone during a correction, and 20 s instead of 5 s t
 
 A default URL on a public CDN would send every fallback viewer's address to a third party, so the embedding page names its
 own copy. Chromium's native HLS reports no seekable range for a live playlist, so a named library takes precedence.
+
+## Removed media
+
+The test of a long pause failed under load. Playback had resumed at the oldest media of a full buffer, and the next append removed
+that media before the seek was complete. After 5 s without a picture, the player discarded the whole history. The same happened with any buffer
+when a burst overtook a rewound viewer, which the test now constructs. After each append, a position that was removed moves to the oldest media.

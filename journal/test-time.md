@@ -21,6 +21,10 @@ still run one at a time.
 - **A faster simulator.** The profile of one run is flat: no function has over 4 %, and allocation has about 5 %. The test build is 19 % slower than
   the release build, with or without incremental compilation. Its overflow checks and assertions are worth that.
 
+- **Fewer cores for each test.** The real-time tests used 1.1 of 8 cores on average, and three browser test files 2.4. A test with an encoder
+  now reserves two cores instead of four, and a browser test file three instead of eight. On 8 cores the two phases take 375 s and 161 s.
+  On 32 cores, which was not measured, each is limited by one test or file of 90 s.
+
 ## What failed
 Tests chose an origin's port by binding port 0 and closing the socket. Side by side, another socket once took that port before the origin
 started. A test now takes a port below the ephemeral range, and holds the TCP port of the same number as a lock.
