@@ -100,8 +100,52 @@ In a rehearsal on a busy host, 1080p50 fell to 360p25 and stayed. Each step down
 step up. Now only a step up that fails doubles it. In a second run 720p25 stayed, with the spare time spent on
 slower speed levels, whose cost the prediction underestimates. A reduced format now stops at level 2.
 
-Still open: 720p25 from a 1080p50 feed had a load of 0.55 where 1080p50 had 0.63, so the predicted ratio of 2.4 is far too high, and
-the format stayed reduced for the last 40 s of a run with idle cores. The next step is to try a rise whenever the load is normal, and rely on the doubling wait.
+720p25 from a 1080p50 feed had a load of 0.55 where 1080p50 had 0.63, so the predicted ratio of 2.4 was far too high. The prediction is
+deleted: the format rises after 15 s of low load, and the doubling wait limits the failures.
+
+## The gap to the serial encoder
+
+Broadcasts ran at libvpx speeds 7, 8, 8, 8, 8, and up to 8 points below `e71ec7e`. There were two causes.
+
+- **Layers 3 and 4 each pay for a keyframe,** where `e71ec7e` predicted them from the layer below. This remains.
+- **The lower layers were degraded for nothing.** A trace of each frame showed that the top layer alone sets the load. At 1080p50 on 8 cores, speeds
+  7, 8, 8, 8, 8 had a load of 0.70 to 0.76, and 5, 5, 5, 5, 8 one of 0.80. Every level changed all layers, and a level fell only below 0.5, so one spike lasted for the match.
+  There are now eight levels, in which the top layer gives way first, and a level falls below 0.65.
+
+Single runs at 1080p25 on a busy host. The mosaic is again a new one.
+
+| Change | Pitch, layers 0 to 4 | Penalty: pitch, mosaic, bird | Cores |
+|---|---|---|---|
+| `e71ec7e` | 54.0 61.4 71.9 88.2 96.3 | 1.63, 1.39, 1.90 | 3.4 |
+| Speeds 7, 8, 8, 8, 8 | 50.5 63.6 71.8 82.5 90.9 | 1.92, 1.68, 2.35 | 3.5 |
+| Speeds 5, 5, 5, 5, 8 (the new first level; built with LTO, unlike the others) | 56.3 68.0 75.8 85.9 90.9 | 1.60, 1.54, 2.04 | 3.6 |
+| **E:** speed 7 | 50.5 63.9 72.2 83.4 91.4 | 1.87 | 3.9 |
+| E with odd frames 8 steps coarser, and no references | 49.8 63.0 71.1 82.5 89.9 | 1.98 | 3.7 |
+| E with those frames as references | 49.7 63.2 71.8 82.5 90.2 | 1.96 | 3.7 |
+| E with a quantizer that rises by 8 steps toward each keyframe | 50.6 63.1 72.5 83.1 91.2 | 1.89 | 3.9 |
+| E in the CBR mode | 50.0 62.7 71.6 82.8 90.7 | 1.94 | 3.9 |
+| E with thorough keyframes | 52.5 64.7 72.6 85.3 93.9 | 1.72 | 5.9 |
+| That, and thorough frames on a shared keyframe | 52.5 64.3 72.0 85.3 93.9 | 1.74 | 5.2 |
+| **F:** speed 5 | 56.3 68.0 75.8 85.9 93.2 | 1.55, 1.50, 1.94 | 5.2 |
+| F at 540, 720, 720, 720, 720 | 56.3 65.7 76.5 89.1 95.6 | 1.47, 1.48, 1.68 | 4.7 |
+| F at 720 five times | 53.8 66.2 76.7 88.3 95.3 | 1.51, 1.46, 1.66 | 4.3 |
+| F at 540, 720, 720, 1080, 1080 | 56.3 65.7 76.5 85.0 95.3 | 1.55, 1.53, 2.08 | 6.0 |
+| F at 720, 720, 720, 1080, 1080 | 53.8 66.2 76.7 84.1 94.6 | 1.61, 1.51, 2.04 | 5.9 |
+| F at 720, 720, 720, 720, 1080 | 53.8 66.2 76.7 88.3 92.4 | 1.57, 1.48, 1.92 | 5.5 |
+| F with loop filter sharpness 7 | 55.3 65.9 73.4 84.9 92.4 | 1.68, 1.52, 1.92 | 4.9 |
+| F with keyframes 16 steps finer, up to 40 % of a second (rejected: [bursts](dropped-layers.md)) | 57.1 69.2 77.2 86.8 94.0 | 1.47, 1.40, 1.98 | 4.7 |
+
+Five separate streams at the layers' own rates would have a penalty of about 1.8. No option reaches 1.4 on all clips. Untried: a shared keyframe across sizes,
+with VP9's scaled references, which hardware decoders may reject.
+
+Scaling on threads of its own lowered the load at 1080p25 from 0.57 to 0.49 in two alternating pairs of runs, and changed nothing at 1080p50.
+
+At 50 frames/s the top layer has too few bits for 1080 rows. The default stays, because the only clip with that much detail is generated.
+
+| Top layer of Pitch at 50 frames/s | VMAF at speeds 9, 8 and 5 | Luma PSNR |
+|---|---|---|
+| 1080 rows | 77.7, 81.1, 85.9 | 35.1, 35.7, 36.9 |
+| 720 rows | not run, 86.0, 87.4 | not run, 36.3, 36.7 |
 
 ## Sound
 
