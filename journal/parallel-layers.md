@@ -147,6 +147,20 @@ At 50 frames/s the top layer has too few bits for 1080 rows. The default stays, 
 | 1080 rows | 77.7, 81.1, 85.9 | 35.1, 35.7, 36.9 |
 | 720 rows | not run, 86.0, 87.4 | not run, 36.3, 36.7 |
 
+## Memory
+
+A publisher grew from 0.7 to 1.3 GiB in 9 minutes at 1080p50 on a busy host, but stayed at 0.7 GiB while nothing delayed it. `pmap` showed
+a growing number of full glibc arenas. The threads of each chunk take any free arena, so buffered pictures and new codecs fill each of them in turn.
+
+Two publishers shared 8 cores, and both were stopped for 1 to 3 s about every 10 s. The figures exclude the ingest process, which stayed below 100 MiB.
+
+| Arenas | Resident MiB at the start | After 100 s | After 200 s | Peak |
+|---|---|---|---|---|
+| glibc's default | 601 | 1,242 | 1,571 | 1,603 in 360 s |
+| `MALLOC_ARENA_MAX=1` (adopted, through `mallopt`) | 594 | 762 | 705 | 805 in 210 s |
+
+Untried: a fixed `mmap` threshold, which would fault in every page of every picture, and one lasting thread per layer.
+
 ## Sound
 
 Two Opus streams share one decoder, so both use only the transform codec, and a chunk's first packet has no prediction. That

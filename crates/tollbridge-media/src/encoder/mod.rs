@@ -5,6 +5,8 @@
 //! [`Encoder`] is that whole pipeline; [`ChunkEncoder`] is its codec stage, which reads no feed.
 
 mod activity;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod allocator;
 mod audio;
 mod chunk;
 mod config;
@@ -94,6 +96,8 @@ impl Encoder {
         first_chunk_time: Instant,
     ) -> Result<Self, EncoderError> {
         config.validate()?;
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        allocator::limit_arena_count();
         let ingest = Ingest::start(&config)?;
         let source = ingest.get_source().clone();
         let controls = Arc::new(Mutex::new(Controls {

@@ -270,3 +270,22 @@ fn udp_feed_survives_a_reconnection() {
     let output = format!("-f mpegts {}?pkt_size=1316", encoder.get_source());
     assert_reconnection(&mut encoder, &output);
 }
+
+/// Each further arena of glibc's allocator is in a region of its own, aligned to 64 MiB.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn concurrent_threads_share_allocator_arenas_once_an_encoder_runs() {
+    const THREAD_COUNT: usize = 16;
+    let _encoder = start_encoder("udp://:0", None).unwrap();
+    let barrier = std::sync::Barrier::new(THREAD_COUNT);
+    let find_region = || {
+        let block = std::hint::black_box(vec![1_u8; 4096]);
+        barrier.wait();
+        block.as_ptr().addr() >> 26
+    };
+    let regions = std::thread::scope(|scope| {
+        let threads = [(); THREAD_COUNT].map(|()| scope.spawn(find_region));
+        std::collections::BTreeSet::from(threads.map(|thread| thread.join().unwrap()))
+    });
+    assert!(regions.len() <= 4, "{regions:x?}");
+}
