@@ -130,7 +130,7 @@ test("a match with faults", async (context) => {
     while (Date.now() < startMs + 1000 * seconds) {
       await sleep(1000 - ((Date.now() - startMs) % 1000));
       ingest = await fetchIngest();
-      const format = `${ingest.output_height}p${ingest.output_frame_rate} level ${ingest.speed_level}`;
+      const format = `${ingest.output_height}p${ingest.output_frame_rate}`;
       formatCounts[format] = (formatCounts[format] ?? 0) + 1;
       loads.push(ingest.encoder_load);
       for (const text of await dashboard.locator("#alarms p").allTextContents()) {
