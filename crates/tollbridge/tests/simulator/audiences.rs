@@ -170,6 +170,11 @@ fn gates_hold_on_narrow_downlinks() {
 }
 
 #[test]
+fn gates_hold_for_joins_behind_deep_mobile_queues() {
+    assert_no_failure(&evaluate_gates("scenarios/deep-mobile-joins.toml", 100, Tolerance::NONE).1);
+}
+
+#[test]
 fn gates_hold_with_near_base_scarcity() {
     assert_gates("--near-base", Tolerance::NONE);
 }
