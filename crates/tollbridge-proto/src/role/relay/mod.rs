@@ -263,6 +263,23 @@ impl Relay {
         }
     }
 
+    /// Tells the children of a stalled `stripe` their new `path`. Otherwise blocks carry it, but none
+    /// flows around a loop, and answers to renewals would take 700 ms per hop.
+    pub fn forward_path<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        stripe: usize,
+        path: &TreePath,
+    ) {
+        if !self.advertiser.get_subscribable_stripes().contains(stripe) {
+            let grant = Message::Grant { stripe: stripe as u8, path: path.clone() };
+            for child in self.allocator.iter_children(stripe) {
+                endpoint.send_message(now, child.id, &grant);
+            }
+        }
+    }
+
     /// Handles the messages that ask something of this peer's uplink or neighbours, and ignores the
     /// others. `get_path` returns the path to grant a bid with, or `None` if that would form a loop.
     pub fn handle_message<S: Suite>(

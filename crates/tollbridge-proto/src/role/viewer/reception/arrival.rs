@@ -97,17 +97,22 @@ impl Reception {
         id: SessionId,
         message: Message<'_>,
     ) {
-        let counters = endpoint.get_counters_mut();
         let round_trip = match message {
             Message::Grant { stripe, path } => {
                 let stripe = usize::from(stripe);
                 let attachment = self.subscriptions.parents.handle_grant(now, id, stripe, &path);
                 if self.subscriptions.parents.is_parent(stripe, id) {
+                    let is_new = *self.subscriptions.parents.get_path(stripe) != path;
                     self.subscriptions.set_path(now, stripe, &path);
+                    if is_new {
+                        let path = self.subscriptions.get_child_path(stripe);
+                        relay.forward_path(endpoint, now, stripe, &path);
+                    }
                 }
                 if let Some(attachment) = attachment {
                     let is_change = attachment.is_parent_change
                         && self.subscriptions.get_received_stripes().contains(stripe);
+                    let counters = endpoint.get_counters_mut();
                     counters.parent_change_count += u64::from(is_change);
                     counters.base_parent_change_count += u64::from(is_change && stripe == 0);
                     let lag = relay
@@ -126,7 +131,7 @@ impl Reception {
                     stripe.into(),
                     is_draining,
                 );
-                counters.refused_bid_count += u64::from(round_trip.is_some());
+                endpoint.get_counters_mut().refused_bid_count += u64::from(round_trip.is_some());
                 round_trip
             }
             Message::Decline { stripe, chunk, is_held } => {
