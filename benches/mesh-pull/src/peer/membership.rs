@@ -27,6 +27,7 @@ impl MeshPeer {
             let id = event.get_id();
             match event {
                 SessionEvent::Established { .. } => self.handle_established(now, id),
+                SessionEvent::Moved { .. } => {}
                 SessionEvent::Replaced { .. } => {
                     self.forget_neighbour(id);
                     self.handle_established(now, id);

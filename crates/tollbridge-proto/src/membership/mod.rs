@@ -1,5 +1,6 @@
 //! Whom a peer knows: its neighbours, how it finds more, and its origin.
 
+mod address_monitor;
 mod advertiser;
 mod candidates;
 mod discovery;
@@ -9,6 +10,7 @@ mod origin_dialer;
 mod origin_selector;
 mod signalling;
 
+pub use address_monitor::AddressMonitor;
 pub use advertiser::{Advertiser, HEARTBEAT_INTERVAL};
 pub use discovery::{Discovery, Urgency};
 pub use introducer::{Introducer, Offer, OfferContext};

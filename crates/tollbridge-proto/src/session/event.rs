@@ -25,6 +25,11 @@ pub enum SessionEvent {
         /// The session.
         id: SessionId,
     },
+    /// The remote peer has proved that it is at a new locator.
+    Moved {
+        /// The session.
+        id: SessionId,
+    },
     /// `connect` got no valid response in time, or the responder has no valid token.
     ConnectFailed {
         /// The session.
@@ -57,6 +62,7 @@ impl SessionEvent {
         match self {
             Self::Established { id, .. }
             | Self::Replaced { id }
+            | Self::Moved { id }
             | Self::ConnectFailed { id }
             | Self::Busy { id, .. }
             | Self::Unauthorized { id }

@@ -140,6 +140,8 @@ impl<S: Suite> Sessions<S> {
                     state.path_probe.take_if(|own| own.locator == source && own.challenge == value);
                 if probe.is_some() {
                     session.locator = source;
+                    session.state.event_count += 1;
+                    self.events.push_back(SessionEvent::Moved { id });
                     let token = self.guard.compute_reset_token(current_index, source);
                     self.send_control(id, Control::ResetToken(token));
                 }

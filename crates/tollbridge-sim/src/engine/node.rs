@@ -181,6 +181,8 @@ impl<P: SimulatedPeer> Node<P> {
             if self.nat.accepts_inbound(now, packet.header.source, packet.header.destination) {
                 process.receive_packet(now, &mut packet);
                 has_input = true;
+            } else {
+                tracing::trace!(bytes = packet.header.wire_bytes, "filtered");
             }
             context.router.recycle_packet(packet);
         }

@@ -126,6 +126,7 @@ impl<S: Suite> Endpoint<S> {
                     self.connections.remove(id);
                     self.establish_connection(now, id, false);
                 }
+                SessionEvent::Moved { id } => self.send_observed_address(now, id),
                 SessionEvent::Unauthorized { id } => self.remove_refused(id, None),
                 SessionEvent::Busy { id, retry_after } => {
                     self.remove_refused(id, Some(retry_after))
@@ -166,9 +167,15 @@ impl<S: Suite> Endpoint<S> {
         // The initiator's first packet confirms the keys to the responder.
         self.connections.schedule_flush(now, id);
         if !is_initiator {
-            self.send_message(now, id, &Message::ObservedAddress(contact.locator));
+            self.send_observed_address(now, id);
         }
         self.events.push_back(ConnectionEvent::Established { id, is_initiator });
+    }
+
+    fn send_observed_address(&mut self, now: Instant, id: SessionId) {
+        if let Some(locator) = self.sessions.get_locator(id) {
+            self.send_message(now, id, &Message::ObservedAddress(locator));
+        }
     }
 
     /// Tells the role of the removal, unless the start of a close has done so.

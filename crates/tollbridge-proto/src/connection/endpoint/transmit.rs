@@ -114,6 +114,11 @@ impl<S: Suite> Endpoint<S> {
             self.connections[id].drop_outbox(now);
             return None;
         }
+        if !self.link.is_downlink_congested(now)
+            && self.connections.postpone_flush(now, id, self.link.get_downlink_queue_delay(now))
+        {
+            return None;
+        }
         let start = start_packet(buffer.get_bytes());
         self.append_control(now, id, buffer.get_bytes());
         let transmit = self.finish_packet(now, id, buffer, start, 0, PacketKind::Control);

@@ -6,6 +6,7 @@ mod endpoint;
 mod send_limit;
 mod session_map;
 mod session_timers;
+mod silence_backoff;
 mod table;
 
 use super::{ConnectionEvent, ConnectionTable, Endpoint, PeerKind, RoundTrip};

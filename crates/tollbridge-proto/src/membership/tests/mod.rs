@@ -1,5 +1,6 @@
 //! Tests of each component.
 
+mod address_monitor;
 mod advertiser;
 mod discovery;
 mod introducer;

@@ -209,7 +209,9 @@ impl World {
                     self.send_data(number, id);
                 }
             }
-            SessionEvent::Replaced { id } => assert!(node.established.contains(&id)),
+            SessionEvent::Replaced { id } | SessionEvent::Moved { id } => {
+                assert!(node.established.contains(&id))
+            }
             SessionEvent::ConnectFailed { id } | SessionEvent::Busy { id, .. } => {
                 assert!(!node.established.contains(&id));
                 node.sessions.close(id);

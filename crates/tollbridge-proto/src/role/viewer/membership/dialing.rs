@@ -54,6 +54,9 @@ impl Membership {
                 }
             }
             Message::ObservedAddress(locator) => {
+                if is_origin {
+                    self.address.record_observation(now, id, locator);
+                }
                 self.tester.record_observation(observer, locator, is_origin)
             }
             _ => {}

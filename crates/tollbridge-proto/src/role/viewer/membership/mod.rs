@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::allocation::Supplier;
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
 use crate::delivery::StreamState;
-use crate::membership::{Discovery, OriginSelector, Signalling, Urgency};
+use crate::membership::{AddressMonitor, Discovery, OriginSelector, Signalling, Urgency};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
 use crate::session::{InboundPolicy, SessionId};
@@ -23,6 +23,7 @@ pub struct Membership {
     origins: OriginSelector,
     discovery: Discovery,
     tester: ReachabilityTester,
+    address: AddressMonitor,
     signalling: Signalling,
     standbys: SmallVec<[SessionId; STANDBY_COUNT]>,
     /// When the primary origin last lacked the feed.
@@ -35,6 +36,7 @@ impl Membership {
             origins: OriginSelector::new(random.fork()),
             discovery: Discovery::new(random.fork()),
             tester: ReachabilityTester::default(),
+            address: AddressMonitor::default(),
             signalling: Signalling::default(),
             standbys: SmallVec::new(),
             stalled_at: None,
@@ -75,6 +77,11 @@ impl Membership {
         now: Instant,
         random: &mut fastrand::Rng,
     ) {
+        if let Some(max_silence) = self.address.poll_max_silence(now) {
+            endpoint.close_connections(now, |other| {
+                other.get_kind() == PeerKind::Viewer && other.get_silence(now) > max_silence
+            });
+        }
         self.maintain_origins(endpoint, stream, relay, reception, now);
         if self.origins.is_feed_stalled() {
             // No neighbour has anything to offer, and all of them will be needed again.
@@ -116,7 +123,7 @@ impl Membership {
         }
         self.select_standbys(endpoint, suppliers, standby_count);
         if is_base_only {
-            self.close_unneeded_sessions(endpoint, reception, now, urgency);
+            self.close_unneeded_sessions(endpoint, reception, now, stream.get_horizon(), urgency);
         }
         let policy = if is_base_only { InboundPolicy::Refuse } else { InboundPolicy::Accept };
         endpoint.set_inbound_policy(policy);
@@ -156,6 +163,7 @@ impl Membership {
                 self.standbys.retain(|standby| *standby != id);
                 self.signalling.remove_introducer(id);
                 if kind == PeerKind::Origin {
+                    self.address.remove_origin(id);
                     self.origins.remove_origin(now, id, is_refused && retry_after.is_none());
                     if let Some(retry_after) = retry_after {
                         self.record_refusal(endpoint, key, now + retry_after);
@@ -183,11 +191,13 @@ impl Membership {
     }
 
     /// Closes the sessions to viewers that supply nothing. In a search, new ones get time to do so.
+    /// A former parent's stays for `horizon`, so that its blocks can prompt a lost release again.
     fn close_unneeded_sessions<S: Suite>(
         &self,
         endpoint: &mut Endpoint<S>,
         reception: &Reception,
         now: Instant,
+        horizon: Duration,
         urgency: Urgency,
     ) {
         let min_opened_at = if urgency == Urgency::None {
@@ -200,7 +210,8 @@ impl Membership {
             let id = other.get_id();
             let is_needed = self.is_standby(id)
                 || reception.subscriptions.is_supplier(id)
-                || sources.contains(&id);
+                || sources.contains(&id)
+                || other.has_recent_block(now, horizon);
             other.get_kind() == PeerKind::Viewer
                 && !is_needed
                 && other.get_opened_at() < min_opened_at
