@@ -63,7 +63,8 @@ impl CrossTrafficDetector {
         // Without other flows, this is the expected exit gap, even on a link that delivers in bursts.
         let service_s = self.duration_s * f64::from(wire_bytes) / self.bytes;
         if entry_gap.as_secs_f64() > 2.0 * service_s {
-            self.cross_traffic_s += entry_gap.min(exit_gap).as_secs_f64() - service_s;
+            // Before this packet entered the queue, the link may have been idle.
+            self.cross_traffic_s += entry_gap.min(exit_gap).min(wait).as_secs_f64() - service_s;
         }
         let min_share = if self.is_dominant { DETECTION_SHARE / 4.0 } else { DETECTION_SHARE };
         self.is_dominant = self.get_share() > min_share;
