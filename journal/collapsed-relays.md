@@ -44,3 +44,37 @@ nearly half share a tag with another.
 
 Three-byte tags would move the block boundaries. A viewer without children cannot be on a loop, so the check now applies only to one
 with children, and a leaf below its own tag takes none.
+
+## What else enters a collapsed downlink
+
+On top of `e0f7f4a`, the same search failed 16 of 400 schedules. The workload below takes their links, and cuts 14 of 60 viewers to
+400 kbit/s down and 200 up. A second fault follows from 0.5 s before that to 2 s after it. A run costs two core-seconds.
+
+A trace by sender showed three kinds of useless inflow:
+
+- **A parent whose address had changed** pushed the base layer for 4.8 s. The child's NAT dropped it behind the queue, and no release reached the parent.
+- **A former parent had missed both the release and the close.** Its blocks then belonged to no session, so they prompted no further release.
+- **Requests, bids and probes of 50 neighbours** took 40 to 80 % of the link. Each neighbour sent only about one packet per chunk.
+
+| Change | Failing runs, violators: development set of 300 | Another 300 |
+|---|---|---|
+| None | 27, 36 | 41, 61 |
+| 1. A viewer whose address changes closes its silent sessions, and 2. former parents' sessions stay | 25, 28 | |
+| 3. Control packets back off from a silent neighbour, alone | | 32, 62 |
+| **1 to 3** | 15, 19, with a window rule that is not kept | 22, 29 |
+| Those, a window that stays closed while the queue grows, no uploads without the base layer, and an earlier search for origins | 12, 15 | 23, 33 |
+| All those, and the newest chunk is requested every 400 ms | 8, 11 | 19, 31 |
+| 1, 2, and base credit ends after 750 ms of silence | 19, 22 | |
+| 1, 2, and a parent that suspends an enhancement sends one base segment: origins only, or all parents | 32, 36; 54, 70 | |
+
+The second column shows that the rules after the third had fitted the development set. Requesting the newest chunk also raised the skips by 28 %.
+Short base credit costs skips in a cellular uplink's outage ([Base recovery](base-recovery.md#pushes-that-nobody-can-stop)). I expected most
+of the unrequested base segment, since it needs no uplink at the child. It found the queue still full, and kept it so.
+
+Of the remaining gaps, a third follow a change of the viewer's own address, which voids the answers in its queue. In most others,
+the collapse starts 0.5 s or more into another gap, or a partition takes the origin that the viewer has asked.
+
+## Loops without a source
+
+Two of 5,000 plain schedules had a loop that lasted over 3 s. No block flows around a loop, so its path advanced by one hop per renewal, or 700 ms.
+A relay now passes a stalled stripe's new path on at once, and both schedules pass.
