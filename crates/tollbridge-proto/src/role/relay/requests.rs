@@ -27,9 +27,10 @@ impl Relay {
         }
         let segment = stream.get_store().get_segment(chunk, stripe.into());
         let is_held = segment.is_some();
-        // A viewer whose own base layer has stopped keeps its uplink for its recovery.
+        // A viewer whose own base layer has stopped keeps its uplink for its recovery. It still
+        // repairs segments, since all viewers are in that state after the feed's last chunk.
         let is_base_recent = stream.get_base_age(now) < BASE_SILENCE_TIMEOUT || self.is_origin;
-        if let Some(segment) = segment.filter(|_| is_base_recent) {
+        if let Some(segment) = segment.filter(|_| is_base_recent || blocks != 0) {
             let transfer = Transfer::for_request(id, segment, blocks);
             let value = self.allocator.limit_value(id, demand, &stream.get_layout());
             let (uplink, requester) =
