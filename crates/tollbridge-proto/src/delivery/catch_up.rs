@@ -1,11 +1,13 @@
-//! The time in which a viewer on a slow downlink fetches the backlog of its join, without pushes.
+//! The time in which a viewer on a slow downlink fetches a backlog of the base layer, without pushes.
 
 use crate::{Duration, Instant};
 
 /// With slow or distant holders, one request at a time never catches up, so it ends after this.
 const MAX_DURATION: Duration = Duration::from_secs(6);
+/// This many partial segments show that a burst has overflowed the downlink's queue.
+const MIN_PARTIAL_SEGMENT_COUNT: usize = 3;
 
-/// Lasts from the discovery that the downlink is slow until the base layer's next credit.
+/// Lasts from the discovery that the downlink is slow, or from an overflow, until the base layer's next credit.
 #[derive(Debug, Default)]
 pub struct CatchUp {
     deadline: Option<Instant>,
@@ -21,6 +23,11 @@ impl CatchUp {
         self.deadline.is_some()
     }
 
+    /// Returns whether to start, because repairs would not fit into what the pushes leave.
+    pub fn is_due(&self, partial_segment_count: usize) -> bool {
+        !self.is_active() && partial_segment_count >= MIN_PARTIAL_SEGMENT_COUNT
+    }
+
     /// Returns whether this is its first round, whose requests still rely on the previous credit.
     pub fn take_start(&mut self) -> bool {
         std::mem::take(&mut self.is_starting)
@@ -34,6 +41,14 @@ impl CatchUp {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn overflow_starts_one_catch_up_at_a_time() {
+        let mut catch_up = CatchUp::default();
+        assert_eq!([2, 3].map(|count| catch_up.is_due(count)), [false, true]);
+        catch_up.start(Instant::from_test_millis(0));
+        assert!(!catch_up.is_due(3));
+    }
 
     #[test]
     fn catch_up_ends_with_base_credit_or_at_its_deadline() {

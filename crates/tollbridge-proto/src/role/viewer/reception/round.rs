@@ -192,6 +192,12 @@ impl Reception {
             .then(|| received_count - 1);
         let (answer_lag, base_rate) =
             (endpoint.get_answer_lag(now), get_stripe_wire_rate(&layout, 0));
+        if self.recovery.is_base_only()
+            && !self.window.is_closed()
+            && self.catch_up.is_due(self.downloads.count_partial_base_segments())
+        {
+            self.start_catch_up(now);
+        }
         // Once the base layer has stopped, its recovery needs several requests at a time.
         let is_catching_up = self.catch_up.is_active() && !base.is_silent();
         // A window of one byte admits one request at a time.
