@@ -1,6 +1,6 @@
 # An uplink that another flow shares
 
-Figures are from the simulator unless stated. P3 counts the violators of promise 3, and skips are per million chunks.
+**The core has none of these changes.** They are commit `1d0470f`, which the next one takes out. Figures are from the simulator unless stated. P3 counts the violators of promise 3, and skips are per million chunks.
 
 ## Problem
 
@@ -67,3 +67,9 @@ With the fourth row, relays of 5 Mbit/s still granted 0.8 to 2.1 Mbit/s beside i
 
 Links of 400 kbit/s may have lost something, which was not traced. `search --first-seed 101 --count 200 --minimum-links` fails 12 schedules
 against 5, and `slow_viewer_skips_nothing_after_its_first_picture` fails 24 of seeds 1 to 96 against 16.
+
+## Why it is not in the core
+
+On top of the [corrected queue readings](false-queue-evidence.md), the loss at 400 kbit/s was gone: 18 of 300 collapse runs failed, against 22.
+But `narrow-downlinks` then broke promise 4 on two of its eight seeds, and `--near-base` promise 3 on one. Without these changes, neither did.
+That may be chance, and was not traced. The shorter backoff of [Recorded LTE](recorded-lte.md) is the first suspect.

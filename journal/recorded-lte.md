@@ -23,7 +23,8 @@ Simulator, one viewer and an origin, at ten offsets of the worst trace and on tw
 | The received rate always bounds the estimate | 0.851 | 1.000 |
 | A pause after 500 ms of silence | 0.858 | 1.005 |
 
-A still larger window gave generated audiences more switches and no gain, so only the backoff changed.
+A still larger window gave generated audiences more switches and no gain, so only the backoff changed. That change is part of `1d0470f`,
+and [not in the core](bulk-uploads.md#why-it-is-not-in-the-core).
 
 ## Result
 

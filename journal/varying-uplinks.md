@@ -1,6 +1,6 @@
 # Uplinks that vary, or that another flow shares
 
-The core has none of these changes. Cellular relays remain unsolved, and [Bulk uploads](bulk-uploads.md) has the detector that replaced the one below.
+Neither problem is solved, and the core has none of these changes.
 
 Simulator figures are the mean efficiency of generated audiences 1, 5 and 7 at 200 viewers, cut to 60 s, with a join over 8 s and no
 other event. "Real" is `--real-links` on one seed each, and "plain" is without it on two. So few runs do not resolve 0.005.
@@ -57,28 +57,3 @@ competing upload", which the next commit takes out.
 
 The simulated audiences have no competing flow, so every detection there is false. The only form that met the target in every run
 holds those too long. A detector probably needs a second sign, such as the losses of a full queue.
-
-## A wider screen for cellular relays
-
-Audiences 1, 4, 5 and 6 with `--real-links` at 150 viewers, 60 s, a join and no other event. One run each resolves about 0.01. In audience 1, cellular
-relays behind cone NATs had 6.5 Mbit/s on average, estimated 3.2 and granted 1.4.
-
-| Change | Efficiency |
-|---|---|
-| Plain links | 0.925 |
-| None | 0.737 |
-| Credit lasts 1 s, and a silent child keeps its value | 0.741 |
-| No backoff after a pause, earlier trials, no upgrade margin | 0.745 |
-| A receive window of 250 ms more than a round trip | 0.734 |
-| Pauses only at a queue of 500 ms | 0.739 |
-| No reaction to a collapsed downlink | 0.737 |
-| No reaction to a stalled uplink | 0.739 |
-| Relayed stripes never pause, and forwarding ignores the downlink | 0.740, with four times the skips |
-| Paused children and dropped layers keep their value | 0.740 |
-| Padding without demand, and a ceiling of 300 ms | 0.743 |
-| Paused layers drop sooner | 0.747 |
-| A faster rise of the downlink's estimate | 0.736 |
-| Most of the gains together | 0.736 |
-
-No timer or threshold explains the gap. A trace's uplink changes tenfold within seconds, the fair rate counts each second's capacity in full, and
-subscriptions move over seconds.

@@ -15,8 +15,6 @@ const MAX_FEEDBACK_AGE: Duration = Duration::from_micros(
 );
 /// The relay's own downlink extends `MAX_FEEDBACK_AGE` by at most this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
-/// So does a bulk upload beside the neighbour. Behind a longer queue, its repairs would be too late.
-const MAX_STANDING_DELAY: Duration = Duration::from_millis(700);
 /// A base subscription loses value after this much silence, which outlasts a lost renewal.
 const MAX_BASE_SILENCE: Duration = Duration::from_millis(1_200);
 
@@ -43,10 +41,9 @@ impl FeedbackMonitor {
     /// its last packet, and then has room for the base layer only.
     pub fn get_silent_stripes(&self, now: Instant, receiver: &Connection) -> StripeSet {
         let all = StripeSet::from_count(StripeSet::CAPACITY);
-        let standing_delay = receiver.get_standing_delay().min(MAX_STANDING_DELAY);
         if receiver.get_silence(now) > MAX_BASE_SILENCE {
             all
-        } else if receiver.get_feedback_age(now) - standing_delay
+        } else if receiver.get_feedback_age(now)
             > MAX_FEEDBACK_AGE + self.queue_delay.max(self.delay_tolerance)
         {
             all - StripeSet::from_count(1)

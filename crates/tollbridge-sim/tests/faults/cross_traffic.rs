@@ -1,4 +1,4 @@
-//! Viewers that share a link with a bulk download or upload.
+//! Viewers that share their downlink with a bulk download.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -7,9 +7,7 @@ use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{Direction, LinkClass, Operation};
 use tollbridge_proto::{CHUNK_DURATION, LAYER_COUNT};
 
-use crate::harness::{
-    AllLayersRun, PLAYOUT_DELAY_S, PROMISED_GAP_S, build_audience, build_options,
-};
+use crate::harness::{AllLayersRun, PLAYOUT_DELAY_S, build_audience, build_options};
 use crate::seeds::{SEEDS, check_seeds};
 
 const DOWNLOAD_S: Range<f64> = 15.0..35.0;
@@ -97,50 +95,5 @@ fn slow_viewer_skips_at_most_2_s_beside_a_download_that_fills_a_deep_buffer() {
         let (mut run, viewers) = start_downloads(seed, &link);
         run.play_until(DOWNLOAD_S.end);
         run.check_skips(checks, &viewers, DOWNLOAD_S, 10);
-    });
-}
-
-/// Runs 30 viewers on fibre until 15 s, and returns four of them, whose uplinks have
-/// `uplink_kbps` behind `buffer_bytes`, and an upload for the next 20 s.
-fn start_uploads(seed: u64, uplink_kbps: f64, buffer_bytes: u32) -> (AllLayersRun, Vec<LinkId>) {
-    let mut scenario = build_audience(seed, VIEWER_COUNT, 46.0);
-    scenario.classes.retain(|class| class.name == "fiber");
-    let class = &mut scenario.classes[0];
-    (class.share, class.queue_ms, class.buffer_bytes) = (1.0, None, Some(buffer_bytes));
-    let mut run = AllLayersRun::new(&scenario, build_options());
-    run.run_until(6.0);
-    let viewers = run.list_links(PeerRole::Viewer)[..4].to_vec();
-    run.set_links(&viewers, 40.0, Some(uplink_kbps), None);
-    run.run_until(15.0);
-    let operation = Operation::CrossTraffic { duration_s: 20.0, direction: Direction::Up };
-    run.simulation.apply_operation(&viewers, operation);
-    (run, viewers)
-}
-
-#[test]
-fn viewer_plays_enhancements_beside_an_upload_that_queues_for_600_ms() {
-    check_seeds(&SEEDS, |seed, checks| {
-        let (mut run, viewers) = start_uploads(seed, 2_000.0, 150_000);
-        let mut mean_counts = vec![0.0; viewers.len()];
-        for time_s in 25..35 {
-            run.run_until(time_s.into());
-            for (mean_count, &viewer) in mean_counts.iter_mut().zip(&viewers) {
-                *mean_count += run.get_status(viewer).played_layer_count as f64 / 10.0;
-            }
-        }
-        let names = viewers.iter().map(|viewer| format!("link {}", viewer.0));
-        checks.check_each("mean played layers", names.zip(mean_counts), 3.0..);
-    });
-}
-
-#[test]
-fn base_layer_survives_its_parent_beside_an_upload_that_queues_for_3_s() {
-    check_seeds(&SEEDS, |seed, checks| {
-        let (mut run, viewers) = start_uploads(seed, 1_000.0, 375_000);
-        run.run_until(26.0);
-        let parent = run.find_parent(viewers[0], 0).expect("the viewer must have a base parent");
-        run.simulation.apply_operation(&[parent], Operation::Crash);
-        run.play_until(35.0);
-        run.check_gaps(checks, &viewers, 15.0..35.0, PROMISED_GAP_S);
     });
 }

@@ -52,32 +52,6 @@ fn stopped_clock_probes_a_neighbour_without_a_question_once_per_update() {
     assert_eq!(probes, [None, Some(1), None, Some(1)]);
 }
 
-#[test]
-fn long_lag_belongs_to_the_uplink_while_the_downlink_delivers_new_packets() {
-    let (mut clock, now) = (AnswerClock::new(START, true), Instant::from_test_millis(1_100));
-    clock.record_question(create_question(0, 0));
-    assert_eq!(clock.get_uplink_lag(now, Duration::ZERO), Duration::ZERO);
-    clock.record_packet(Instant::from_test_millis(1_050));
-    let lags_ms = [0, 200, 400]
-        .map(|queue_ms| clock.get_uplink_lag(now, Duration::from_millis(queue_ms)).as_millis());
-    assert_eq!(lags_ms, [950, 800, 0]);
-}
-
-#[test]
-fn lag_stands_once_late_answers_have_kept_the_clock_stopped_for_2_s() {
-    let mut clock = AnswerClock::new(START, true);
-    let standing_ms = (0..5_000).step_by(100).find(|&now_ms| {
-        let now = Instant::from_test_millis(now_ms);
-        clock.record_question(create_question(0, now_ms));
-        clock.record_answer(now - Duration::from_millis(600));
-        clock.has_standing_lag(now)
-    });
-    assert_eq!(standing_ms, Some(2_100));
-    let now = Instant::from_test_millis(2_100);
-    clock.record_answer(now);
-    assert!(!clock.has_standing_lag(now));
-}
-
 proptest! {
     #[test]
     fn clock_stops_at_the_first_question_after_the_answered_one(

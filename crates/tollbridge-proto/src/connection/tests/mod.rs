@@ -34,11 +34,6 @@ impl ConnectionTable {
         self.insert(now, id, key, kind, RoundTrip::new(Duration::from_millis(50)));
         self[id].establish(now, None);
     }
-
-    /// Records a packet of `id` that has spent `queue_delay` in queues.
-    pub(crate) fn record_packet(&mut self, now: Instant, id: SessionId, queue_delay: Duration) {
-        self[id].record_packet(now, queue_delay);
-    }
 }
 
 /// Two viewers' endpoints with an established connection. Their clocks stay at one instant.

@@ -116,21 +116,6 @@ fn repair_waits_for_the_window_only_in_a_catch_up() {
     }
 }
 
-#[test]
-fn lag_of_the_uplink_does_not_postpone_a_repair() {
-    let answer_lag = Duration::from_secs(1);
-    for (uplink_lag, is_expected) in [(Duration::ZERO, false), (answer_lag, true)] {
-        let mut viewer = Viewer::with_parent();
-        viewer.scheduler.set_link_state(LinkState {
-            answer_lag,
-            uplink_lag,
-            ..LinkState::default()
-        });
-        viewer.receive_block(PARENT, 0);
-        assert_eq!(viewer.poll_request(140).is_some(), is_expected, "{uplink_lag:?}");
-    }
-}
-
 /// Returns the chunk and the stripe of each request.
 fn list_segments(schedule: &Schedule) -> Vec<(u32, u8)> {
     let get_key = |(_, message): &(SessionId, Message<'_>)| match message {

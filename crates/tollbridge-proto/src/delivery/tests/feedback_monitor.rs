@@ -40,19 +40,6 @@ fn delay_tolerance_extends_the_credit_of_enhancements() {
     assert_eq!([1_000, 1_001].map(is_silent), [false, true]);
 }
 
-#[test]
-fn late_feedback_is_credit_again_once_its_queue_stands_and_leaves_time_for_repairs() {
-    for (queue_ms, expected_ms) in [(800, Some(3_200)), (1_500, None)] {
-        let (monitor, mut connections) = (FeedbackMonitor::default(), create_connections());
-        let credit_ms = (1_000..6_000).step_by(200).find(|&now_ms| {
-            let now = Instant::from_test_millis(now_ms);
-            connections.record_packet(now, ID, Duration::from_millis(queue_ms));
-            monitor.get_silent_stripes(now, &connections[ID]).is_empty()
-        });
-        assert_eq!(credit_ms, expected_ms, "queue of {queue_ms} ms");
-    }
-}
-
 proptest! {
     #[test]
     fn receiver_is_due_whenever_it_is_silent_and_rarely_otherwise(packet_ticks in btree_set(0..60_u64, 0..40)) {

@@ -56,11 +56,6 @@ impl BudgetPolicy {
         };
     }
 
-    /// Keeps the budget within `limit` until the next update.
-    pub fn limit_rate(&mut self, limit: f32) {
-        self.max_rate = Some(self.max_rate.map_or(limit, |max_rate| max_rate.min(limit)));
-    }
-
     /// Returns the highest rate of the last few updates.
     pub fn get_recent_rate(&self) -> f32 {
         self.recent_rates.into_iter().fold(0.0, f32::max)

@@ -35,8 +35,6 @@ pub struct Probe {
     pub path_id: u16,
     pub sequence: u8,
     pub predicted_ms: f32,
-    /// Whether the modelled backlog had drained before the packet.
-    pub is_idle: bool,
     pub observation: Option<Observation>,
 }
 

@@ -26,10 +26,6 @@ const VISIBLE_DELAY_MS: f32 = 15.0;
 /// burst.
 const HOLD_INTERVAL: Duration = Duration::from_millis(700);
 const MAX_HOLD_MS: f32 = 250.0;
-/// A drain leaves the modelled queue empty for this long, which covers the model's error.
-const DRAIN_MARGIN_MS: f32 = 15.0;
-/// The least time from the end of one drain to the next.
-const DRAIN_INTERVAL: Duration = Duration::from_millis(100);
 /// While no report arrives, one burst is sent per this interval.
 const SILENT_BURST_INTERVAL: Duration = Duration::from_millis(100);
 /// No queue is believed to be longer than this.
@@ -47,8 +43,6 @@ pub struct Pacer {
     delay_factor: f32,
     /// No enhancement burst starts before this time.
     hold_end: Instant,
-    /// No burst of any layer starts before this time.
-    drain_end: Instant,
     last_media_time: Instant,
     pub is_silent: bool,
 }
@@ -62,7 +56,7 @@ impl Pacer {
             allowance: 0.0,
             delay_factor: 1.0,
             hold_end: now,
-            drain_end: now,
+
             last_media_time: now,
             is_silent: false,
         }
@@ -94,14 +88,6 @@ impl Pacer {
             let burst_bytes = self.allowance + 2.0 * CONTINUE_DELAY_MS * self.model.rate;
             let hold_ms = burst_bytes / convert_to_bytes_per_ms(load.granted).max(1.0);
             self.hold_end = now + convert_to_duration(hold_ms.min(MAX_HOLD_MS));
-        }
-    }
-
-    /// Closes the gate until the backlog has drained, unless it has just done so.
-    pub fn drain_backlog(&mut self, now: Instant) {
-        if now >= self.drain_end + DRAIN_INTERVAL {
-            let margin = convert_to_duration(DRAIN_MARGIN_MS);
-            self.drain_end = now + self.get_queue_delay(now) + margin;
         }
     }
 
@@ -147,9 +133,6 @@ impl Pacer {
         }
         if !is_continuation && priority == Priority::Enhancement {
             send_time = send_time.max(self.hold_end);
-        }
-        if !is_continuation {
-            send_time = send_time.max(self.drain_end);
         }
         if !is_continuation && self.is_silent {
             send_time = send_time.max(self.last_media_time + SILENT_BURST_INTERVAL);

@@ -164,7 +164,6 @@ impl Relay {
         LinkLoad {
             granted: self.allocator.get_granted(),
             is_in_demand: self.price.has_unmet_demand(),
-            should_yield: !self.is_origin,
             may_relay: may_pad && self.is_relaying_allowed(endpoint),
             max_upload: endpoint.get_max_upload(),
             ..LinkLoad::default()

@@ -125,9 +125,6 @@ impl Reception {
                 attachment.map(|attachment| attachment.round_trip)
             }
             Message::Revoke { stripe, is_draining } => {
-                if stripe == 0 {
-                    self.backup.remove_supplier(id);
-                }
                 let round_trip = self.subscriptions.parents.handle_revocation(
                     now,
                     id,

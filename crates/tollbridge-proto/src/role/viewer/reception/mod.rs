@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 use crate::allocation::Subscriptions;
 use crate::connection::Endpoint;
 use crate::delivery::{
-    Availability, BackupParent, CatchUp, CreditController, DownlinkState, DownloadScheduler,
-    ReceiveWindow, Recovery, StreamState,
+    Availability, CatchUp, CreditController, DownlinkState, DownloadScheduler, ReceiveWindow,
+    Recovery, StreamState,
 };
 use crate::feed::EpochFilter;
 use crate::session::{PublicKey, SessionId};
@@ -24,7 +24,6 @@ pub struct Reception {
     pub subscriptions: Subscriptions,
     pub recovery: Recovery,
     pub window: ReceiveWindow,
-    backup: BackupParent,
     catch_up: CatchUp,
     credit: CreditController,
     downloads: DownloadScheduler,
@@ -50,7 +49,6 @@ impl Reception {
             subscriptions: Subscriptions::new(tag, random),
             recovery: Recovery::default(),
             window: ReceiveWindow::default(),
-            backup: BackupParent::default(),
             catch_up: CatchUp::default(),
             credit: CreditController::default(),
             downloads: DownloadScheduler::new(random.fork()),
@@ -88,7 +86,6 @@ impl Reception {
     pub fn remove_neighbour(&mut self, now: Instant, id: SessionId, key: PublicKey) {
         self.subscriptions.parents.remove_supplier(now, id, key);
         self.downloads.remove_source(now, id);
-        self.backup.remove_supplier(id);
     }
 
     pub fn list_sources(&self) -> SmallVec<[SessionId; 4]> {
@@ -123,11 +120,7 @@ impl Reception {
         deadline: Instant,
         id: SessionId,
     ) {
-        let base = self.subscriptions.get_needs().first();
-        let backup = (base.and_then(|need| self.backup.build_bid(id, need)))
-            .filter(|_| !self.subscriptions.parents.is_supplier(0, id));
-        let bids = self.subscriptions.build_bids(id);
-        let message = Message::Bids(backup.into_iter().chain(bids.iter().copied()).collect());
+        let message = Message::Bids(self.subscriptions.build_bids(id));
         endpoint.send_message(deadline, id, &message);
         endpoint.renew_lease(deadline, id);
     }

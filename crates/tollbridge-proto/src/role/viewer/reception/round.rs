@@ -62,30 +62,9 @@ impl Reception {
         subscriptions.update_needs(&context);
         self.try_switch_parent(endpoint, stream, &mut context, random);
         self.finish_round(endpoint, stream, &mut context);
-        self.update_backup_parent(endpoint, &context);
         self.subscriptions.update_unmet_need(upgrade, stream.get_base_layer(now).is_silent());
         let has_parent = self.subscriptions.parents.has_working_parent(0);
         self.recovery.record_base_parent(now, has_parent || !context.mechanisms.push);
-    }
-
-    /// Starts, renews or ends the second subscription to the base layer.
-    fn update_backup_parent<S: Suite>(
-        &mut self,
-        endpoint: &mut Endpoint<S>,
-        context: &SchedulingContext<'_>,
-    ) {
-        let (now, Some(need)) = (context.now, self.subscriptions.get_needs().first()) else {
-            return;
-        };
-        let parent = self.subscriptions.parents.get_parent(0).map(|parent| parent.id);
-        let has_room = !self.recovery.is_base_only() && !self.window.is_closed();
-        let uplink_lag = endpoint.get_uplink_lag(now);
-        self.backup.record_lag(now, uplink_lag, context.deadlines.get_live_chunk());
-        if let Some(id) =
-            self.backup.update_supplier(now, (need, parent), &context.suppliers, has_room)
-        {
-            self.send_bids(endpoint, now, id);
-        }
     }
 
     /// Starts a round of decisions, once the clock is known.
@@ -142,10 +121,9 @@ impl Reception {
         let (answer_lag, base) = (endpoint.get_answer_lag(now), stream.get_base_layer(now));
         let cross_traffic_delay = endpoint.get_link().get_cross_traffic_delay(now);
         let tolerance = endpoint.get_link().get_delay_tolerance(now);
-        let downlink_lag = answer_lag - endpoint.get_uplink_lag(now);
         // A parent is silent once it has missed two heartbeats.
         let max_silence = HEARTBEAT_INTERVAL * 5 / 2
-            + self.window.get_queue_delay().max(downlink_lag).max(tolerance);
+            + self.window.get_queue_delay().max(answer_lag).max(tolerance);
         let suppliers = &mut context.suppliers;
         self.epochs.set_base_epoch(stream.get_store().get_epoch_tag(), base.age);
         suppliers.retain(|other| self.epochs.admit_supplier(now, other.advertisement.epoch));
@@ -230,7 +208,6 @@ impl Reception {
         self.downloads.set_link_state(LinkState {
             is_catching_up,
             answer_lag,
-            uplink_lag: endpoint.get_uplink_lag(now),
             min_base_window_bytes: (!self.subscriptions.is_pushed(0))
                 .then(compute_min_window_bytes),
             base_holder: select_base_holder(endpoint, now, base, &context.suppliers),
