@@ -1,5 +1,8 @@
 # Grants by chunk mask
 
+**The core has none of this.** It is commit `40a311c`, which the next one takes out, because it added violators of promise 4. The runs precede the
+[corrected queue readings](false-queue-evidence.md).
+
 All figures are from the simulator, one run per seed. P3 and P4 count the violators of those promises. Runs below 1,000 viewers
 use `--no-origin-floor`.
 

@@ -4,14 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use super::value::{
-    BASE_VALUE, RELAYED_BASE_VALUE, RESERVATION_DISCOUNT, SEED_VALUE, SILENT_BASE_DISCOUNT_DIVISOR,
-};
+use super::value::{PREEMPTION_MARGIN, SEED_VALUE};
 use crate::Instant;
 use crate::connection::SessionMap;
 use crate::session::SessionId;
 use crate::stream::MAX_STRIPE_COUNT;
-use crate::wire::{ChunkMask, StripeSet};
+use crate::wire::StripeSet;
 
 /// One granted subscription.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -21,11 +19,9 @@ pub struct Child {
     pub value: u16,
     /// Pushes start at this chunk. Without one, the child requests each segment.
     pub first_chunk: Option<u32>,
-    pub chunks: ChunkMask,
     /// Whether the child has stopped acknowledging, so that its credit has expired.
     pub(super) is_silent: bool,
     pub(super) is_relay: bool,
-    /// It is 0 for a secondary child, which its parent counts.
     pub(super) subtree_size: u16,
     /// Orders the children by the time of their grant.
     pub(super) grant_number: u32,
@@ -40,11 +36,12 @@ impl Child {
 
     /// Returns the value of the child's pushes in the upload queue.
     pub fn get_push_value(&self) -> u16 {
-        match (self.stripe, self.subtree_size) {
-            (0, 0) => BASE_VALUE,
-            (0, 2..) => self.value.saturating_add(RELAYED_BASE_VALUE),
-            _ => self.value,
-        }
+        let is_relayed_base = self.stripe == 0 && self.subtree_size > 1;
+        self.value.saturating_add(if is_relayed_base {
+            super::value::RELAYED_BASE_VALUE
+        } else {
+            0
+        })
     }
 
     /// A silent child keeps the base layer, since only its uplink may have an outage.
@@ -59,9 +56,10 @@ impl Child {
     /// Returns the child's value, less what a revocation would not interrupt.
     pub(super) fn get_discounted_value(&self) -> u16 {
         self.value.saturating_sub(match (self.is_silent, self.stripe) {
-            (true, 0) => self.value / SILENT_BASE_DISCOUNT_DIVISOR,
+            (true, 0) => self.value / 4,
             (true, _) => self.value,
-            (false, 1..) if self.first_chunk.is_none() => RESERVATION_DISCOUNT,
+            // The margin pays for an interruption, which a child without credit does not have.
+            (false, 1..) if self.first_chunk.is_none() => PREEMPTION_MARGIN * 5 / 6,
             (false, _) => 0,
         })
     }
@@ -100,9 +98,8 @@ type SeedRank = (bool, u16, u32, SessionId);
 
 #[derive(Debug, Clone, Copy, Default)]
 struct StripeTotals {
-    /// The phases of all children.
-    phase_count: u32,
-    /// The phases of the children that have credit, from whichever chunk.
+    child_count: u32,
+    /// The children that have credit, from whichever chunk.
     credit_count: u32,
     descendant_count: u32,
     /// The most valuable child that relays the stripe.
@@ -122,8 +119,6 @@ pub struct ChildTable {
     seed_candidates: Vec<BTreeSet<SeedRank>>,
     stripes_by_session: SessionMap<StripeSet>,
     session_count: usize,
-    /// The number of subscriptions that cover each phase.
-    phase_loads: [u32; ChunkMask::PHASE_COUNT as usize],
 }
 
 impl ChildTable {
@@ -162,42 +157,22 @@ impl ChildTable {
         stripes.iter().filter(is_unseeded).collect()
     }
 
-    /// Returns each stripe that has children, with the number of their phases.
-    pub fn iter_phase_counts(&self) -> impl Iterator<Item = (usize, u32)> {
-        let counts = self.totals.iter().map(|totals| totals.phase_count);
+    /// Returns each stripe that has children, with their number.
+    pub fn iter_child_counts(&self) -> impl Iterator<Item = (usize, u32)> {
+        let counts = self.totals.iter().map(|totals| totals.child_count);
         counts.enumerate().filter(|&(_, count)| count > 0)
     }
 
-    /// Returns each stripe with the phase count of its children whose credit covers `chunk`.
+    /// Returns each stripe with the number of its children whose credit covers `chunk`.
     pub fn iter_credit_counts(&self, chunk: u32) -> impl Iterator<Item = (usize, u32)> {
         let mut later_counts = [0; MAX_STRIPE_COUNT];
         let later = (Bound::Excluded((chunk, ChildKey::MAX)), Bound::Unbounded);
         for (_, key) in self.credits.range(later) {
-            later_counts[key.get_stripe()] += self.children[key].chunks.count_phases();
+            later_counts[key.get_stripe()] += 1;
         }
         let counts = self.totals.iter().zip(later_counts);
         (counts.map(|(totals, later_count)| totals.credit_count - later_count).enumerate())
             .filter(|&(_, count)| count > 0)
-    }
-
-    /// Returns at most `max_count` phases of `offered`, those with the least load first. The adjacent
-    /// phases count too, since a slow uplink takes more than a chunk period for one segment.
-    pub fn select_phases(&self, offered: ChunkMask, max_count: u64) -> ChunkMask {
-        let (mut loads, mut selected) = (self.phase_loads, ChunkMask::EMPTY);
-        for _ in 0..max_count {
-            let get_load = |phase: u32| loads[(phase % ChunkMask::PHASE_COUNT) as usize];
-            let sum_loads = |&phase: &u32| {
-                get_load(phase + ChunkMask::PHASE_COUNT - 1)
-                    + 3 * get_load(phase)
-                    + get_load(phase + 1)
-            };
-            let Some(phase) = (offered - selected).iter_phases().min_by_key(sum_loads) else {
-                break;
-            };
-            loads[phase as usize] += 1;
-            selected = selected | ChunkMask::from_chunk(phase);
-        }
-        selected
     }
 
     pub fn iter_children(&self, stripe: usize) -> impl Iterator<Item = &Child> {
@@ -214,7 +189,7 @@ impl ChildTable {
     pub fn set_child(&mut self, child: Child) {
         let stripe = usize::from(child.stripe);
         let get_indexed_fields =
-            |c: &Child| (c.value, c.first_chunk, c.chunks, c.is_silent, c.is_relay, c.grant_number);
+            |c: &Child| (c.value, c.first_chunk, c.is_silent, c.is_relay, c.grant_number);
         match self.children.insert(child.get_key(), child) {
             // Most renewals change no index.
             Some(previous) if get_indexed_fields(&previous) == get_indexed_fields(&child) => {
@@ -254,11 +229,10 @@ impl ChildTable {
         let stripe = usize::from(child.stripe);
         self.ranking.insert(self.get_rank(child));
         let totals = &mut self.totals[stripe];
-        child.chunks.iter_phases().for_each(|phase| self.phase_loads[phase as usize] += 1);
-        totals.phase_count += child.chunks.count_phases();
+        totals.child_count += 1;
         totals.descendant_count += u32::from(child.subtree_size);
         if let Some(first_chunk) = child.get_credit() {
-            totals.credit_count += child.chunks.count_phases();
+            totals.credit_count += 1;
             self.credits.insert((first_chunk, child.get_key()));
         }
         if let Some(candidates) = self.seed_candidates.get_mut(stripe) {
@@ -270,11 +244,10 @@ impl ChildTable {
         let stripe = usize::from(child.stripe);
         self.ranking.remove(&self.get_rank(child));
         let totals = &mut self.totals[stripe];
-        child.chunks.iter_phases().for_each(|phase| self.phase_loads[phase as usize] -= 1);
-        totals.phase_count -= child.chunks.count_phases();
+        totals.child_count -= 1;
         totals.descendant_count -= u32::from(child.subtree_size);
         if let Some(first_chunk) = child.get_credit() {
-            totals.credit_count -= child.chunks.count_phases();
+            totals.credit_count -= 1;
             self.credits.remove(&(first_chunk, child.get_key()));
         }
         if let Some((candidates, rank)) =

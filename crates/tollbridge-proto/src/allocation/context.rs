@@ -2,17 +2,13 @@
 
 use super::Supplier;
 use crate::parameters::Deadlines;
-use crate::session::SessionId;
 use crate::stream::Layout;
-use crate::wire::ChunkMask;
 use crate::{Bitrate, Duration, Instant, Mechanisms};
 
 /// What a viewer holds and passes on of each stripe.
 pub trait RelayState {
     /// Returns the number of peers that receive `stripe` through the viewer, itself included.
     fn get_subtree_size(&self, stripe: usize) -> u16;
-    /// Returns the chunks of `stripe` that the viewer has granted to any child.
-    fn get_relayed_chunks(&self, stripe: usize) -> ChunkMask;
     /// Returns the age at which a segment of `stripe` is expected.
     fn get_expected_lag(&self, stripe: usize) -> Duration;
     fn get_newest_chunk(&self, stripe: usize) -> Option<u32>;
@@ -37,10 +33,4 @@ pub struct SchedulingContext<'a> {
     pub relay: &'a dyn RelayState,
     /// The neighbours that answer.
     pub suppliers: Vec<Supplier<'a>>,
-}
-
-impl<'a> SchedulingContext<'a> {
-    pub fn find_supplier(&self, id: SessionId) -> Option<&Supplier<'a>> {
-        self.suppliers.iter().find(|supplier| supplier.id == id)
-    }
 }

@@ -1,23 +1,19 @@
 //! A viewer's side of the allocation: its layers, its stripes, their parents and its bids.
 
-mod secondary_parents;
-
 use smallvec::SmallVec;
 
 use super::chunk_evaluator::ChunkEvaluator;
-use super::secondary_selector::{MIN_PARENT_PRICE, SecondarySelector};
+use super::pull_selector::PullSelector;
 use super::stripe_selector::StripeSelector;
 use super::{LayerController, Need, ParentSelector, SchedulingContext};
 use crate::parameters::{Deadlines, count_fitting_layers, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::{Layout, SegmentStore, StreamCrypto};
-use crate::wire::{Bid, Bids, PeerTag, StripeSet, TreePath};
+use crate::wire::{Bids, PeerTag, StripeSet, TreePath};
 use crate::{Instant, LAYER_COUNT};
 
 /// The share of the horizon that is left of a chunk when the top layer yields a full downlink to it.
 const YIELD_SLACK_SHARE: f64 = 0.6;
-/// The share of a leaf's queries for a cheaper supplier that ask for secondary parents.
-const SECONDARY_QUERY_SHARE: f32 = 0.3;
 
 /// The layers whose parents may push.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,7 +36,7 @@ pub struct Subscriptions {
     pub parents: ParentSelector,
     pub layers: LayerController,
     stripes: StripeSelector,
-    secondaries: SecondarySelector,
+    pulls: PullSelector,
     evaluator: ChunkEvaluator,
     /// The layout of the last update.
     layout: Layout,
@@ -57,7 +53,7 @@ impl Subscriptions {
             parents: ParentSelector::new(random.fork()),
             layers: LayerController::new(random.fork()),
             stripes: StripeSelector::new(random.fork()),
-            secondaries: SecondarySelector::default(),
+            pulls: PullSelector::default(),
             evaluator: ChunkEvaluator::default(),
             layout: Layout::default(),
             credit: Credit { has_base: false, layer_count: LAYER_COUNT },
@@ -114,26 +110,20 @@ impl Subscriptions {
         self.parents.get_path(stripe).append_tag(self.tag)
     }
 
-    /// Returns the parent of each stripe that has one, and the secondary parents.
+    /// Returns the parent of each stripe that has one.
     pub fn list_parents(&self) -> SmallVec<[SessionId; 16]> {
         let parents =
             self.get_needs().iter().filter_map(|need| self.parents.get_parent(need.stripe));
-        let secondaries = self.secondaries.iter_granted().map(|secondary| secondary.id);
-        parents.map(|parent| parent.id).chain(secondaries).collect()
+        parents.map(|parent| parent.id).collect()
     }
 
     /// Returns whether `id` is a parent, or has a bid to answer.
     pub fn is_supplier(&self, id: SessionId) -> bool {
-        self.get_needs().iter().any(|need| self.is_stripe_supplier(need.stripe, id))
-    }
-
-    /// Like [`Self::is_supplier`], for `stripe` only.
-    pub fn is_stripe_supplier(&self, stripe: usize, id: SessionId) -> bool {
-        self.parents.is_supplier(stripe, id) || self.secondaries.is_supplier(stripe, id)
+        self.get_needs().iter().any(|need| self.parents.is_supplier(need.stripe, id))
     }
 
     /// Returns the stripe to ask for offers of: the unmet one, or one with an expensive parent.
-    /// `get_price` returns a neighbour's price. A subtree size of 0 asks for secondary parents.
+    /// `get_price` returns a neighbour's price.
     pub fn select_query_need(
         &self,
         get_price: impl Fn(SessionId) -> u16,
@@ -149,25 +139,13 @@ impl Subscriptions {
                 || expensive.is_none_or(|other| get_price(&other) < unmet.value)
                 || random.bool()
         };
-        self.unmet.filter(is_preferred).or_else(|| {
-            let need = expensive?;
-            let is_secondary = !need.is_relay()
-                && get_price(&need) >= MIN_PARENT_PRICE
-                && random.f32() < SECONDARY_QUERY_SHARE;
-            Some(if is_secondary { Need { subtree_size: 0, ..need } } else { need })
-        })
+        self.unmet.filter(is_preferred).or(expensive)
     }
 
     /// Returns all that the viewer holds or bids for at `id`.
     pub fn build_bids(&self, id: SessionId) -> Bids {
-        let build_bid = |need: &Need| {
-            let (stripe, has_credit) = (need.stripe, self.has_credit(need.stripe));
-            if let Some(bid) = self.parents.build_bid(id, need, has_credit) {
-                return Some(Bid { chunks: self.secondaries.get_parent_chunks(stripe), ..bid });
-            }
-            let credit = has_credit.then(|| self.parents.get_push_start(stripe, true).unwrap_or(0));
-            self.secondaries.build_bid(id, stripe, credit)
-        };
+        let build_bid =
+            |need: &Need| self.parents.build_bid(id, need, self.has_credit(need.stripe));
         self.get_needs().iter().filter_map(build_bid).collect()
     }
 
@@ -181,7 +159,7 @@ impl Subscriptions {
     /// Records that the parent of `stripe` has pushed all of `chunk`.
     pub fn record_push(&mut self, stripe: usize, chunk: u32) {
         if !self.evaluator.is_evaluated(chunk) {
-            self.record_delivery(stripe, chunk, true);
+            self.parents.record_delivery(stripe, true);
         }
     }
 
@@ -203,6 +181,7 @@ impl Subscriptions {
             let mask = store.get_complete_mask(chunk);
             let complete = received.iter().filter(|stripe| mask >> stripe & 1 == 1).collect();
             if let Some(header) = store.get_header(chunk) {
+                self.pulls.retain_stripes(complete);
                 let count = header.layout.count_complete_layers(store.get_playable_mask(chunk));
                 let chunks = (chunk, deadlines.get_live_chunk());
                 self.layers.record_chunk(now, chunks, count, was_paused);
@@ -211,7 +190,7 @@ impl Subscriptions {
                 let parent = self.parents.get_parent(stripe);
                 let is_push_expected = parent.is_some_and(|parent| parent.first_chunk <= chunk);
                 if has_feed && is_push_expected && self.has_credit(stripe) {
-                    self.record_delivery(stripe, chunk, false);
+                    self.parents.record_delivery(stripe, false);
                 }
             }
         }
@@ -247,6 +226,7 @@ impl Subscriptions {
         let (received, reserved) = (self.stripes.get_received(), self.stripes.get_reserved());
         if (received, reserved) != (was_received, was_reserved) {
             self.parents.retain_stripes(context.now, received | reserved);
+            self.pulls.retain_stripes(received);
             for stripe in ((received & was_reserved) | (reserved & was_received)).iter() {
                 let first_chunk = self.get_first_missing_chunk(context, stripe, None);
                 self.parents.advance_credit(stripe, first_chunk);
@@ -275,8 +255,7 @@ impl Subscriptions {
         let compute_need =
             |stripe| self.stripes.compute_need(context, &self.layers, &self.parents, stripe);
         let needs: SmallVec<[Need; 8]> = stripes.clone().map(compute_need).collect();
-        let lacks_parent =
-            |stripe: &usize| context.mechanisms.push && !self.parents.has_working_parent(*stripe);
+        let lacks_parent = |stripe: &usize| context.mechanisms.push && self.needs_parent(*stripe);
         if self.layers.is_reserving() || !(0..stripes.start).any(|stripe| lacks_parent(&stripe)) {
             let min_chunk = self.evaluator.get_min_upgrade_chunk(now, &context.deadlines);
             let missing_count = stripes.filter(lacks_parent).count();
@@ -293,8 +272,7 @@ impl Subscriptions {
     /// While `is_base_silent` it bids for no enhancement, so none may raise its neighbours' prices.
     pub fn update_unmet_need(&mut self, upgrade: Option<Need>, is_base_silent: bool) {
         let is_unmet = |need: &&Need| {
-            !self.parents.has_working_parent(need.stripe)
-                && self.parents.get_bid_receiver(need.stripe).is_none()
+            self.needs_parent(need.stripe) && self.parents.get_bid_receiver(need.stripe).is_none()
         };
         let unmet = self.get_needs().iter().filter(is_unmet).max_by_key(|need| need.value);
         self.unmet = unmet.copied().or(upgrade).filter(|need| need.stripe == 0 || !is_base_silent);
@@ -311,8 +289,29 @@ impl Subscriptions {
         let first_chunk = self.get_first_missing_chunk(context, need.stripe, requested_chunk);
         let SchedulingContext { now, deadlines, mechanisms, suppliers, .. } = context;
         let has_bid = mechanisms.push
+            && !self.pulls.is_pulled(need.stripe)
             && self.parents.place_bid(*now, deadlines, (need, first_chunk), suppliers);
         self.parents.get_bid_receiver(need.stripe).filter(|_| has_bid)
+    }
+
+    /// Releases the parent of `need` if it belongs to the viewer's top layer, and the neighbours'
+    /// idle uplink carries it for less.
+    pub fn update_pull(&mut self, context: &SchedulingContext<'_>, need: &Need) {
+        // A late segment then costs one layer, which promise 4 allows.
+        let top_stripes = context.layout.get_stripes(self.layers.get_layer_count().max(1) - 1);
+        self.pulls.retain_stripes(top_stripes.clone().collect());
+        if !top_stripes.contains(&need.stripe) {
+            return;
+        }
+        let horizon = context.deadlines.get_horizon();
+        let max_cost = self.parents.get_max_cost(context.now, need, horizon, &context.suppliers);
+        // The receive window opens only within the downlink that the pushes leave.
+        let has_headroom = self.stripes.fits_downlink(need.rate, context.downlink_capacity);
+        let max_cost = max_cost.filter(|cost| cost.is_finite() && has_headroom);
+        self.pulls.update_stripe(need, &context.suppliers, horizon, max_cost);
+        if self.pulls.is_pulled(need.stripe) {
+            self.parents.release_parent(context.now, need.stripe);
+        }
     }
 
     /// Grants or withdraws credit. `get_requested_chunk` returns the newest chunk of a stripe that
@@ -333,6 +332,11 @@ impl Subscriptions {
                 self.parents.advance_credit(stripe, first_chunk);
             }
         }
+    }
+
+    /// Returns whether `stripe` has no working parent, and is not pulled by choice.
+    fn needs_parent(&self, stripe: usize) -> bool {
+        !self.parents.has_working_parent(stripe) && !self.pulls.is_pulled(stripe)
     }
 
     /// Returns the chunk after those of `stripe` that are held, requested or not needed.

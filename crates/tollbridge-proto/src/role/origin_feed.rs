@@ -9,7 +9,7 @@ use crate::feed::{AudienceClock, EndReport, FeedStatus, PublisherSelector};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::{InsertOutcome, Segment};
-use crate::wire::{Advertisement, Block, ChunkMask, Message, Pong};
+use crate::wire::{Advertisement, Block, Message, Pong};
 use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, Phase, Status, Suite};
 
 /// An origin without a base segment for this long has no feed.
@@ -260,7 +260,6 @@ impl OriginFeed {
                 };
                 let request_age = lag + CHUNK_DURATION * 2;
                 StripePlan {
-                    parent_chunks: ChunkMask::ALL,
                     need,
                     first_chunk: 0,
                     parent: publisher,

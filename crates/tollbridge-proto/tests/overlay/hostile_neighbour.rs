@@ -3,9 +3,7 @@
 use proptest::prelude::*;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::{self, MAX_BLOCK_BYTES, Segment, get_chunk_time};
-use tollbridge_proto::wire::{
-    Advertisement, Bid, Block, ChunkMask, Demand, Message, StripeSet, TreePath,
-};
+use tollbridge_proto::wire::{Advertisement, Bid, Block, Demand, Message, StripeSet, TreePath};
 use tollbridge_proto::{Bitrate, Counters, Duration, Instant, LAYER_COUNT, Phase, ViewerLimits};
 
 use crate::common::script::{Script, build_ideal_advertisement, run_script};
@@ -55,7 +53,6 @@ fn memory_does_not_grow_under_a_lasting_attack() {
 /// Takes the spare uplink of `relay` and claims unmet demand, so that leaving it is worth a move.
 fn raise_price(script: &mut Script, relay: usize) {
     let create_bid = |stripe| Bid {
-        chunks: ChunkMask::ALL,
         demand: Demand { stripe, value: 0 },
         subtree_size: 1,
         is_relay: false,

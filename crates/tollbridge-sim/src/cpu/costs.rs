@@ -96,7 +96,7 @@ impl CpuCosts {
 
 #[cfg(test)]
 mod tests {
-    use tollbridge_proto::wire::{Bid, ChunkMask, Demand};
+    use tollbridge_proto::wire::{Bid, Demand};
 
     use super::*;
 
@@ -109,14 +109,7 @@ mod tests {
 
     fn build_bids(max_price: Option<u16>) -> Message<'static> {
         let demand = Demand { stripe: 0, value: 1 };
-        let bid = Bid {
-            demand,
-            subtree_size: 1,
-            is_relay: true,
-            max_price,
-            first_chunk: None,
-            chunks: ChunkMask::ALL,
-        };
+        let bid = Bid { demand, subtree_size: 1, is_relay: true, max_price, first_chunk: None };
         Message::Bids([bid].into_iter().collect())
     }
 

@@ -8,7 +8,7 @@ use crate::Instant;
 use crate::allocation::child_table::{Child, ChildTable};
 use crate::allocation::value::SEED_VALUE;
 use crate::session::SessionId;
-use crate::wire::{ChunkMask, StripeSet};
+use crate::wire::StripeSet;
 
 const STRIPE_COUNT: u8 = 3;
 const CHUNK: u32 = 1;
@@ -16,12 +16,12 @@ const CHUNK: u32 = 1;
 fn generate_child() -> impl Strategy<Value = Child> {
     let identity = (0..5_u16, 0..STRIPE_COUNT);
     let credit = prop::option::of(prop_oneof![0..3_u32, Just(u32::MAX)]);
-    (identity, 3_000..3_003_u16, credit, any::<(bool, bool, u16, ChunkMask)>(), 0..2_u32).prop_map(
+    (identity, 3_000..3_003_u16, credit, any::<(bool, bool, u16)>(), 0..2_u32).prop_map(
         |(
             (index, stripe),
             value,
             first_chunk,
-            (is_silent, is_relay, subtree_size, chunks),
+            (is_silent, is_relay, subtree_size),
             grant_number,
         )| {
             Child {
@@ -29,7 +29,6 @@ fn generate_child() -> impl Strategy<Value = Child> {
                 stripe,
                 value,
                 first_chunk,
-                chunks,
                 is_silent,
                 is_relay,
                 subtree_size,
@@ -58,19 +57,16 @@ fn assert_indexes(table: &ChildTable, children: &[Child], has_seeds: bool) {
     let sessions: BTreeSet<_> = children.iter().map(|child| child.id).collect();
     assert_eq!(table.get_session_count(), sessions.len());
 
-    let phase_counts: BTreeMap<_, _> = table.iter_phase_counts().collect();
+    let child_counts: BTreeMap<_, _> = table.iter_child_counts().collect();
     let credit_counts: BTreeMap<_, _> = table.iter_credit_counts(CHUNK).collect();
     let unseeded = table.get_unseeded_stripes(StripeSet::from_count(STRIPE_COUNT.into()));
     for stripe in 0..STRIPE_COUNT {
         let index = usize::from(stripe);
         let expected: Vec<_> = children.iter().filter(|child| child.stripe == stripe).collect();
         assert_eq!(table.iter_children(index).collect::<Vec<_>>(), expected);
-        let count_phases = |child: &&Child| child.chunks.count_phases();
-        let phase_count: u32 = expected.iter().map(count_phases).sum();
-        assert_eq!(phase_counts.get(&index).copied().unwrap_or(0), phase_count);
-        let credit_count: u32 =
-            expected.iter().filter(|child| child.has_credit(CHUNK)).map(count_phases).sum();
-        assert_eq!(credit_counts.get(&index).copied().unwrap_or(0), credit_count);
+        assert_eq!(child_counts.get(&index).map_or(0, |&count| count as usize), expected.len());
+        let credit_count = expected.iter().filter(|child| child.has_credit(CHUNK)).count();
+        assert_eq!(credit_counts.get(&index).map_or(0, |&count| count as usize), credit_count);
         let descendant_count: u32 = expected.iter().map(|c| u32::from(c.subtree_size)).sum();
         assert_eq!(table.get_descendant_count(index), descendant_count);
         assert_eq!(unseeded.contains(index), has_seeds && find_seed(children, stripe).is_none());

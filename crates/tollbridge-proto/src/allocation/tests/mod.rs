@@ -6,7 +6,7 @@ mod forward_selector;
 mod layer_controller;
 mod parent_selector;
 mod price;
-mod secondary_parents;
+mod pull_selector;
 mod stripe_selector;
 mod subscriptions;
 mod supplier;
@@ -23,7 +23,7 @@ use crate::Duration;
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::{Layout, MAX_STRIPE_COUNT};
-use crate::wire::{Advertisement, ChunkMask, Reachability, StripeSet};
+use crate::wire::{Advertisement, Reachability, StripeSet};
 
 const PLAYOUT_DELAY: Duration = Duration::from_secs(2);
 
@@ -84,18 +84,6 @@ impl Arbitrary for Advertisement {
                 },
             )
             .boxed()
-    }
-}
-
-/// Generates the masks that are valid on the wire, half of them full.
-impl Arbitrary for ChunkMask {
-    type Parameters = ();
-    type Strategy = BoxedStrategy<Self>;
-
-    fn arbitrary_with((): ()) -> Self::Strategy {
-        let partial = prop::collection::vec(0..Self::PHASE_COUNT, 1..8)
-            .prop_map(|phases| phases.into_iter().map(Self::from_chunk).collect::<Self>());
-        prop_oneof![Just(Self::ALL), partial].boxed()
     }
 }
 

@@ -124,19 +124,17 @@ fn working_parent_is_left_only_for_a_large_gain_and_not_at_once() {
 fn base_layer_moves_only_to_a_similar_lag_soon_after_a_forced_move() {
     let deadlines =
         Deadlines { stream_time: Duration::from_secs(60), playout_delay: PLAYOUT_DELAY };
-    for (stripe, subtree_size, (own_lag_ms, lag_ms), (is_forced, age_s), expected) in [
-        (0, 2, (520, 200), (true, 5), true),
-        (0, 2, (520, 220), (true, 5), false),
-        (0, 1, (520, 400), (true, 5), true),
-        (0, 1, (280, 400), (true, 5), false),
-        (0, 1, (520, 420), (true, 5), false),
-        (0, 2, (280, 420), (true, 10), true),
-        (0, 2, (280, 420), (false, 5), true),
-        (1, 2, (280, 420), (true, 5), true),
+    for (stripe, subtree_size, lag_ms, (is_forced, age_s), expected) in [
+        (0, 2, 200, (true, 5), true),
+        (0, 2, 220, (true, 5), false),
+        (0, 1, 400, (true, 5), true),
+        (0, 1, 420, (true, 5), false),
+        (0, 2, 420, (true, 10), true),
+        (0, 2, 420, (false, 5), true),
+        (1, 2, 420, (true, 5), true),
     ] {
         let Viewer { mut selector, mut advertisements, now, .. } = Viewer::new();
-        let lag = Duration::from_millis(own_lag_ms);
-        let need = Need { subtree_size, lag, ..Need::for_leaf(stripe) };
+        let need = Need { subtree_size, ..Need::for_leaf(stripe) };
         let place_bid = |selector: &mut ParentSelector, now, advertisements: &[Advertisement]| {
             let mut suppliers = Supplier::from_advertisements(advertisements);
             selector.place_bid(now, &deadlines, (&need, 0), &mut suppliers)

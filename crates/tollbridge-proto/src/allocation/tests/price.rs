@@ -61,8 +61,8 @@ proptest! {
 }
 
 #[test]
-fn constant_price_stays_at_its_floor_and_still_shows_unmet_demand() {
-    let (mut price, rate) = (Price::from_constant(900), Bitrate::from_kbps(300));
+fn free_price_stays_zero_and_still_shows_unmet_demand() {
+    let (mut price, rate) = (Price::FREE, Bitrate::from_kbps(300));
     price.update(Duration::from_secs(10), Bitrate::ZERO, rate, [(5_000, rate)].into_iter());
-    assert_eq!((price.get_value(), price.has_unmet_demand()), (900, true));
+    assert_eq!((price.get_value(), price.has_unmet_demand()), (0, true));
 }

@@ -9,7 +9,7 @@ use crate::delivery::download_scheduler::{Answer, Schedule};
 use crate::delivery::{DownloadScheduler, LinkState, StripePlan};
 use crate::session::SessionId;
 use crate::stream::{SegmentStore, StreamCrypto};
-use crate::wire::{Advertisement, ChunkMask, Message};
+use crate::wire::{Advertisement, Message};
 use crate::{CHUNK_DURATION, Duration, Instant, StandardSuite};
 
 const START: Instant = Instant::from_test_millis(0);
@@ -33,7 +33,6 @@ impl Viewer {
         let mut store = SegmentStore::new(StandardSuite::derive_verifying_key(&SIGNING_KEY));
         store.set_window(0, 50);
         let create_plan = |&stripe| StripePlan {
-            parent_chunks: ChunkMask::ALL,
             need: Need::for_leaf(stripe),
             first_chunk: 0,
             parent: None,
@@ -114,16 +113,6 @@ fn repair_waits_for_the_window_only_in_a_catch_up() {
         assert_eq!(viewer.poll_request(140).is_some(), !is_catching_up);
         viewer.receive_segment(1, 0);
         assert_eq!(viewer.poll_request(0).is_some(), is_catching_up);
-    }
-}
-
-#[test]
-fn overdue_segment_of_a_secondary_parent_is_requested_from_the_parent() {
-    for (parent_phase, expected) in [(0, HOLDER), (1, PARENT)] {
-        let mut viewer = Viewer::with_parent();
-        viewer.plans[0].parent_chunks = ChunkMask::from_chunk(parent_phase);
-        viewer.advertisements[0].price = 5_000;
-        assert_eq!(viewer.poll_request(OVERDUE_AGE.as_millis()), Some((expected, 0)));
     }
 }
 

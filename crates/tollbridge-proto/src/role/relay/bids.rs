@@ -37,15 +37,15 @@ impl Relay {
                     && self.grant_bid(endpoint, stream, now, id, bid));
             match (previous.and_then(|child| child.first_chunk), bid.first_chunk) {
                 (None, Some(first_chunk)) if is_held => {
-                    self.backfill_credit(stream, now, id, bid, first_chunk)
+                    self.backfill_credit(stream, now, id, bid.demand, first_chunk)
                 }
                 (Some(old), new) if new != Some(old) => self.uploads.cancel_pushes(id, stripe, new),
                 _ => {}
             }
-            let answer = match path.zip(self.allocator.get_child(id, stripe.into())) {
+            let answer = match path.filter(|_| is_held) {
                 // Blocks carry the path, but none flows around a loop.
                 Some(_) if bid.max_price.is_none() && is_subscribable => continue,
-                Some((path, child)) => Message::Grant { stripe, path, chunks: child.chunks },
+                Some(path) => Message::Grant { stripe, path },
                 None => Message::Revoke { stripe, is_draining: false },
             };
             endpoint.send_message(now, id, &answer);

@@ -99,11 +99,7 @@ impl Relay {
             declines: DeclinePacer::default(),
             feedback: FeedbackMonitor::default(),
             introducer: Introducer::new(random),
-            price: if config.mechanisms.prices {
-                Price::new(min_price)
-            } else {
-                Price::from_constant(min_price)
-            },
+            price: if config.mechanisms.prices { Price::new(min_price) } else { Price::FREE },
         }
     }
 
@@ -260,7 +256,7 @@ impl Relay {
     /// Pushes a verified segment to the children whose credit covers it.
     pub fn forward_segment(&mut self, segment: &Arc<Segment>) {
         for child in self.allocator.iter_children(segment.get_stripe()) {
-            if child.has_credit(segment.get_chunk()) && child.chunks.contains(segment.get_chunk()) {
+            if child.has_credit(segment.get_chunk()) {
                 let transfer = Transfer::for_push(child.id, segment);
                 self.uploads.push_transfer(transfer, child.get_push_value());
             }
@@ -277,16 +273,9 @@ impl Relay {
         path: &TreePath,
     ) {
         if !self.advertiser.get_subscribable_stripes().contains(stripe) {
+            let grant = Message::Grant { stripe: stripe as u8, path: path.clone() };
             for child in self.allocator.iter_children(stripe) {
-                endpoint.send_message(
-                    now,
-                    child.id,
-                    &Message::Grant {
-                        stripe: stripe as u8,
-                        path: path.clone(),
-                        chunks: child.chunks,
-                    },
-                );
+                endpoint.send_message(now, child.id, &grant);
             }
         }
     }

@@ -6,7 +6,7 @@ use crate::connection::Endpoint;
 use crate::delivery::{Requester, StreamState, Transfer, UplinkState};
 use crate::parameters::{BASE_SILENCE_TIMEOUT, get_stripe_wire_rate};
 use crate::session::SessionId;
-use crate::wire::{Bid, Demand, Message};
+use crate::wire::{Demand, Message};
 use crate::{Instant, Suite};
 
 /// The held chunks before the newest that a new credit is sent at most.
@@ -55,7 +55,7 @@ impl Relay {
         stream: &StreamState<S>,
         now: Instant,
         id: SessionId,
-        &Bid { demand, chunks, .. }: &Bid,
+        demand: Demand,
         first_chunk: u32,
     ) {
         let newest_chunk = stream.get_store().get_newest_header().map_or(0, |header| header.chunk);
@@ -69,9 +69,7 @@ impl Relay {
             };
             let (transfer, uplink) =
                 (Transfer::for_push(id, segment), self.describe_uplink(stream));
-            if chunks.contains(chunk)
-                && self.admission.admit_backfill(now, &uplink, &requester, &transfer)
-            {
+            if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {
                 self.uploads.push_extra_transfer(transfer, value::compute_answer_value(value));
             }
         }

@@ -22,8 +22,7 @@ impl Reception {
     ) -> bool {
         let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
         let is_parent = self.subscriptions.parents.is_parent(stripe, id);
-        let secondary_parent = self.subscriptions.find_secondary_parent(stripe, chunk);
-        let is_expected = self.subscriptions.is_stripe_supplier(stripe, id)
+        let is_expected = self.subscriptions.parents.is_supplier(stripe, id)
             || self.downloads.is_source(id, chunk, stripe);
         if !is_expected && endpoint.get_connections()[id].get_idle_time(now) > CHUNK_DURATION {
             // The message that released the stripe may have been lost.
@@ -54,9 +53,9 @@ impl Reception {
                 endpoint.record_answer(now, id, round_trip.max(minimum));
             }
             if answer.is_parent_late {
-                self.subscriptions.record_delivery(stripe, chunk, false);
+                self.subscriptions.parents.record_delivery(stripe, false);
                 let first_chunk = self.downloads.get_first_owed_chunk(chunk, stripe);
-                self.subscriptions.advance_credit(stripe, chunk, first_chunk);
+                self.subscriptions.parents.advance_credit(stripe, first_chunk);
                 self.request_schedule(now);
             }
         }
@@ -64,7 +63,7 @@ impl Reception {
             InsertOutcome::Complete(segment) => {
                 let window_bytes = self.downloads.record_segment(now, chunk, stripe);
                 self.window.record_completion(window_bytes);
-                let is_pushed = (is_parent || secondary_parent == Some(id)) && window_bytes == 0;
+                let is_pushed = is_parent && window_bytes == 0;
                 if is_pushed {
                     self.subscriptions.record_push(stripe, chunk);
                 }
@@ -99,9 +98,8 @@ impl Reception {
         message: Message<'_>,
     ) {
         let round_trip = match message {
-            Message::Grant { stripe, path, chunks } => {
+            Message::Grant { stripe, path } => {
                 let stripe = usize::from(stripe);
-                self.subscriptions.handle_secondary_grant(stripe, id, chunks);
                 let attachment = self.subscriptions.parents.handle_grant(now, id, stripe, &path);
                 if self.subscriptions.parents.is_parent(stripe, id) {
                     let is_new = *self.subscriptions.parents.get_path(stripe) != path;
@@ -127,7 +125,6 @@ impl Reception {
                 attachment.map(|attachment| attachment.round_trip)
             }
             Message::Revoke { stripe, is_draining } => {
-                self.subscriptions.remove_secondary_parent(now, id, Some(stripe.into()));
                 let round_trip = self.subscriptions.parents.handle_revocation(
                     now,
                     id,
@@ -142,7 +139,7 @@ impl Reception {
                     self.downloads.record_decline(now, id, (chunk, stripe.into()), is_held);
                 if answer.is_parent_late && !self.subscriptions.parents.is_parent(stripe.into(), id)
                 {
-                    self.subscriptions.record_delivery(stripe.into(), chunk, false);
+                    self.subscriptions.parents.record_delivery(stripe.into(), false);
                 }
                 answer.round_trip
             }

@@ -84,7 +84,6 @@ impl Reception {
     }
 
     pub fn remove_neighbour(&mut self, now: Instant, id: SessionId, key: PublicKey) {
-        self.subscriptions.remove_secondary_parent(now, id, None);
         self.subscriptions.parents.remove_supplier(now, id, key);
         self.downloads.remove_source(now, id);
     }

@@ -11,16 +11,12 @@ use crate::delivery::{
 use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
 use crate::session::SessionId;
-use crate::wire::{ChunkMask, Reachability};
+use crate::wire::Reachability;
 use crate::{CHUNK_DURATION, Duration, Instant, Suite};
 
 impl RelayState for Relay {
     fn get_subtree_size(&self, stripe: usize) -> u16 {
         self.allocator.get_subtree_size(stripe)
-    }
-
-    fn get_relayed_chunks(&self, stripe: usize) -> ChunkMask {
-        self.allocator.iter_children(stripe).map(|child| child.chunks).collect()
     }
 
     fn get_expected_lag(&self, stripe: usize) -> Duration {
@@ -165,12 +161,8 @@ impl Reception {
             && !stream.get_base_layer(context.now).is_silent()
         {
             self.place_bid(endpoint, context, &need);
-            let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
-            if let Some(id) =
-                self.subscriptions.place_secondary_bid(context, &need, requested_chunk)
-            {
-                endpoint.get_counters_mut().bid_count += 1;
-                endpoint.expect_answer(context.now, id);
+            if context.mechanisms.pull {
+                self.subscriptions.update_pull(context, &need);
             }
         }
     }
@@ -193,7 +185,6 @@ impl Reception {
             .iter()
             .filter_map(|need| self.plan_stripe(endpoint, stream, context, need))
             .collect();
-        self.subscriptions.update_secondary_parents(context);
         let received_count = self.subscriptions.layers.get_layer_count();
         let lower_count = self
             .subscriptions
@@ -324,16 +315,14 @@ impl Reception {
             self.place_bid(endpoint, context, need);
         }
         let subscriptions = &self.subscriptions;
-        let secondary_lag = subscriptions.predict_secondary_lag(context, need);
-        let promised_lag = parent.and_then(|parent| parent.predict_lag(need)).max(secondary_lag);
+        let promised_lag = parent.and_then(|parent| parent.predict_lag(need));
         let layer = context.layout.get_layer(stripe);
         // Duplicates would add to a queue in the downlink.
         let is_hedged = layer + 1 < subscriptions.layers.get_layer_count()
             && !subscriptions.is_paused(stripe)
             && !self.window.is_queued();
         let overdue_age = StripePlan::compute_overdue_age(
-            // The measured lag follows the few segments of a secondary parent too slowly.
-            &Need { lag: need.lag.max(secondary_lag.unwrap_or_default()), ..*need },
+            need,
             &context.deadlines,
             promised_lag,
             is_stalled,
@@ -346,7 +335,6 @@ impl Reception {
             // A stripe that is relayed and not played needs no chunk before its credit.
             first_chunk: first_chunk.or(push_start).unwrap_or(0),
             parent: parent.map(|parent| parent.id),
-            parent_chunks: subscriptions.get_parent_chunks(stripe),
             push: (push_start.filter(|_| subscriptions.has_credit(stripe)))
                 .map(|chunk| (chunk, overdue_age + self.window.get_queue_delay())),
             request_age: match subscriptions.is_paused(stripe) {
