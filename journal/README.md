@@ -31,6 +31,9 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Base recovery](base-recovery.md) | How does the base layer return behind a collapsed link, and at a full origin? |
 | [Dropped layers](dropped-layers.md) | Why does a viewer on a narrow downlink give up a layer that it would have played, and does pacing its keyframes help? |
 | [Collapsed relays](collapsed-relays.md) | What keeps a large relay's downlink full after a collapse, and why did one viewer find no parent? |
+| [Bulk uploads](bulk-uploads.md) | Can a viewer keep the base layer behind another flow's upload queue, and leave a short one to TCP? |
+| [Recorded LTE](recorded-lte.md) | What does a real viewer play behind the recorded traces? |
+| [Chunk masks](chunk-masks.md) | What do grants of a part of a stripe gain? |
 | [False queue evidence](false-queue-evidence.md) | Why did a viewer keep its layers behind a full queue, and why did one at 400 kbit/s add a layer? |
 | [Slow convergence](slow-convergence.md) | What do the poorest audiences lose, and what would faster moves gain and cost? |
 | [Base holes](base-holes.md) | Why did viewers skip one base segment while later ones arrived? |

@@ -78,3 +78,16 @@ the collapse starts 0.5 s or more into another gap, or a partition takes the ori
 
 Two of 5,000 plain schedules had a loop that lasted over 3 s. No block flows around a loop, so its path advanced by one hop per renewal, or 700 ms.
 A relay now passes a stalled stripe's new path on at once, and both schedules pass.
+
+## The estimate after an uplink's collapse
+
+Without a measured dispersion, the estimate restarted from an eighth. Behind a short queue, it then fell only by one overflow per second, and a low
+estimate rises faster than that. `short_queue_does_not_overflow_persistently` failed on its one seed after an unrelated change, which prompted these runs.
+
+| The case `fiber to 4 %`, 24 seeds | Time within 15 % of the true rate |
+|---|---|
+| No change, or a lower limit on one overflow's factor | 0.867 |
+| An earlier verdict on heavy loss | 0.856 |
+| **A restart from a sixteenth** | 0.898 |
+
+The test's limit of 0.9 is about that mean, so it still has no margin.

@@ -62,9 +62,20 @@ time left 5 of 40 new seeds failing, but one of that test's fixed seeds and two 
 **Neither change is in the core.** Together with the [bound on the estimate's error](delay-variation.md#an-error-that-grows-without-bound) they passed every
 fault test, but that bound was taken out. About one new seed in six still fails the crash test.
 
+## A burst after the join
+12 of 66 new seeds then failed, mostly by [false cross traffic](false-queue-evidence.md#idle-time-that-passed-for-another-flow). In the other traces, a parent sent its
+backlog in one burst, and every segment lost blocks. The pushes went on and left 15 % of the link to the repairs, which overflowed the queue again.
+Two pauses of the 12 busiest relays, of 0.6 s each, make that frequent:
+
+| Change | Viewers of 631 that skip |
+|---|---|
+| None | 29 |
+| Repairs count toward the window | 21 |
+| **Three partial base segments start a catch-up** | 0 |
+| Both | 2 |
+| Both, from five segments | 3 |
+
 ## What remains
-With the later changes to recovery, hedging and cross traffic, 12 of 66 new seeds fail: ten by one to three skips, and three by a first picture just
-after 4 s. I did not trace which change raised the share.
 
 A viewer that joins in the first 10 ms of a broadcast must play chunk 0, since the next keyframe is due 4 s after the start. It hears
 of the feed only at its next ping, 0.8 s in.
