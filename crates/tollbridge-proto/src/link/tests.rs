@@ -204,3 +204,43 @@ fn reported_jitter_is_at_least_the_timestamp_precision() {
     assert_eq!(measure_jitter(Duration::ZERO), Some(Duration::ZERO));
     assert_eq!(measure_jitter(precision), Some(precision));
 }
+
+/// Returns the queueing delay in ms of the last of the packets that leave every 10 ms for 10 s.
+/// `get_delay_ms` maps a send time in ms to a one-way delay.
+fn measure_final_delay_ms(get_delay_ms: impl Fn(u64) -> u64) -> u64 {
+    let mut path = LinkPath::default();
+    (0..1_000).fold(0, |_, index| {
+        let (sent_ms, sequence) = (index * 10, index as u8 % SEQUENCE_MODULUS);
+        let sent_at = Instant::from_test_millis(sent_ms);
+        let stamp = Stamp::new(sent_at, sequence, Duration::ZERO, Request::None);
+        let now = sent_at + Duration::from_millis(get_delay_ms(sent_ms));
+        path.measure_arrival(now, stamp, 1_200, true).delay.as_millis()
+    })
+}
+
+#[test]
+fn constant_rise_of_the_delay_becomes_the_baseline_and_a_varying_queue_does_not() {
+    assert_eq!(measure_final_delay_ms(|sent_ms| if sent_ms < 6_000 { 10 } else { 100 }), 0);
+    let get_queue_ms = |sent_ms: u64| if sent_ms < 2_000 { 0 } else { 90 + sent_ms % 3_000 / 100 };
+    assert!(measure_final_delay_ms(get_queue_ms) >= 90);
+}
+
+#[test]
+fn reordered_packets_are_not_reported_as_lost() {
+    let (mut rng, mut path) = (Rng::with_seed(1), LinkPath::default());
+    let mut packets: Vec<_> =
+        (0..2_500).map(|index| (index * 2 + rng.u64(15..45), index)).collect();
+    packets.sort_unstable();
+    let (mut received_count, mut lost_count) = (0, 0);
+    for (arrival_ms, index) in packets {
+        let [now, sent_at] = [arrival_ms, index * 2].map(Instant::from_test_millis);
+        let sequence = index as u8 % SEQUENCE_MODULUS;
+        let stamp = Stamp::new(sent_at, sequence, Duration::ZERO, Request::Report);
+        let arrival = path.measure_arrival(now, stamp, 1_200, true);
+        path.handle_request(now, stamp, arrival.delay, Duration::ZERO);
+        let counts = path.take_report(now).unwrap().counts;
+        received_count += u64::from(counts.received);
+        lost_count += u64::from(counts.lost);
+    }
+    assert!(lost_count * 200 < received_count, "{lost_count} lost, {received_count} received");
+}

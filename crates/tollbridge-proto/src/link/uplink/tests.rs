@@ -59,3 +59,22 @@ fn error_that_the_base_layer_cannot_resolve_does_not_keep_the_budget_at_the_base
         assert!(admission_ms.is_some_and(|ms| ms <= 6_000), "seed {seed}: {admission_ms:?} ms");
     }
 }
+
+#[test]
+fn rate_recovers_when_the_modelled_bucket_is_deeper_than_the_longest_train() {
+    let (mut uplink, mut path) = (Uplink::new(Instant::ZERO), LinkPath::default());
+    uplink.estimator = Estimator::from_model(model::Model { rate: 100.0, depth: 300_000.0 });
+    let load = LinkLoad { is_in_demand: true, may_relay: true, ..LinkLoad::default() };
+    for now_ms in (0..15_000).step_by(Link::UPDATE_INTERVAL.as_millis() as usize) {
+        let now = Instant::ZERO + Duration::from_millis(now_ms);
+        uplink.update(now, &load, false);
+        while let Some(bytes) = uplink.poll_padding(now) {
+            let stamp = uplink.stamp_packet(now, &mut path, bytes as u32, PacketKind::Padding);
+            let mut report = Report::default();
+            report.last = (stamp.get_reported_sequence())
+                .map(|sequence| DelaySample::new(sequence, Duration::ZERO, Duration::ZERO));
+            uplink.handle_report(now, &mut path, &report);
+        }
+    }
+    assert!(uplink.get_capacity() > STRIPE_RATE * STRIPE_COUNT, "{:?}", uplink.get_capacity());
+}
