@@ -390,5 +390,10 @@ impl<S> Drop for Node<S> {
         let last_status =
             (Status { load: self.get_load(), ..self.peer.get_status(self.now) }, self.limits);
         self.handle.set_final_status(last_status);
+        if let Some(store) = self.handle.get_revocation_store().get()
+            && let Some(ledger) = self.peer.get_token_ledger_mut()
+        {
+            store.set_final_tokens(ledger.list_revocations());
+        }
     }
 }

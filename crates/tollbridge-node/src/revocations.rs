@@ -1,78 +1,153 @@
 //! The file in which an origin or a publisher keeps the revoked tokens across restarts.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use std::{fs, io};
 
+use pollster::block_on;
 use tokio::sync::Mutex;
 use tollbridge_proto::session::TokenId;
 
 use crate::NodeHandle;
-use crate::files::{FileError, SECRET_FILE_MODE, replace_file};
+use crate::files::{FileError, SECRET_FILE_MODE, create_parent_directory, is_absent, replace_file};
 
-/// The interval at which revocations from other servers are saved.
+/// The interval at which the file is compared with the ledger.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A file with the identifier of one revoked token per line, in hexadecimal.
+/// A file with the identifier of one revoked token per line, in hexadecimal, from the oldest.
+///
+/// Publishers on one host share it, and an operator may restore or delete it at any time. A save
+/// therefore gives both the file and the ledger their union.
 #[derive(Debug, Clone)]
 pub(crate) struct RevocationStore {
-    path: PathBuf,
-    /// The number of the ledger's revocations that the file holds. The lock orders the writes.
-    saved_count: Arc<Mutex<usize>>,
+    /// The lock orders this process's writes.
+    file: Arc<Mutex<RevocationFile>>,
+    /// The ledger's revocations when the node stopped.
+    final_tokens: Arc<OnceLock<Vec<TokenId>>>,
 }
 
+#[derive(Debug)]
+struct RevocationFile {
+    path: PathBuf,
+    /// The number of the ledger's revocations that the file held at `version`.
+    saved_count: usize,
+    version: Option<FileVersion>,
+}
+
+/// The inode, the size and the change time.
+type FileVersion = (u64, u64, i64, i64);
+
 impl RevocationStore {
-    /// Returns the store and its tokens. A missing file has none. A damaged one is an error, since
-    /// ignoring it would admit revoked tokens.
+    /// Returns the store and its tokens. A missing file has none. A damaged or unreachable one is an
+    /// error, since ignoring it would admit revoked tokens.
     pub(crate) fn open(path: PathBuf) -> Result<(Self, Vec<TokenId>), FileError> {
-        let text = match fs::read_to_string(&path) {
-            Err(_) if !path.exists() => String::new(),
-            result => result.map_err(|cause| FileError::new(&path, cause))?,
-        };
-        let parse_line = |(line_number, line)| {
-            let message = || format!("line {line_number}: expected 16 hexadecimal digits");
-            parse_token_id(line).ok_or_else(|| FileError::from_contents(&path, message()))
-        };
-        let mut tokens = (1..).zip(text.lines()).map(parse_line).collect::<Result<Vec<_>, _>>()?;
-        tokens.sort_unstable();
-        tokens.dedup();
-        Ok((Self { path, saved_count: Arc::new(Mutex::new(tokens.len())) }, tokens))
+        let version = read_version(&path);
+        let lines = read_lines(&path).map_err(|cause| FileError::new(&path, cause))?;
+        let tokens: Vec<_> = lines.into_iter().collect::<Result<_, _>>().map_err(|number| {
+            FileError::from_contents(
+                &path,
+                format!("line {number}: expected 16 hexadecimal digits"),
+            )
+        })?;
+        let saved_count = BTreeSet::from_iter(&tokens).len();
+        let file = Arc::new(Mutex::new(RevocationFile { path, saved_count, version }));
+        Ok((Self { file, final_tokens: Arc::default() }, tokens))
     }
 
-    /// Writes and syncs the revocations of `node`, unless the file has them all.
+    /// Keeps the `tokens` of a node that stops for the last save.
+    pub(crate) fn set_final_tokens(&self, tokens: &[TokenId]) {
+        self.final_tokens.get_or_init(|| tokens.to_vec());
+    }
+
+    /// Returns once the synced file has every revocation of `node`. The write completes even if the
+    /// caller is cancelled.
     pub(crate) async fn save_revocations(&self, node: &NodeHandle) -> io::Result<()> {
-        let mut saved_count = self.saved_count.clone().lock_owned().await;
-        let previous_count = *saved_count;
-        let tokens = node.access_peer(move |peer, _| {
-            let tokens = peer.get_token_ledger_mut()?.list_revocations();
-            (tokens.len() > previous_count).then(|| tokens.to_vec())
-        });
-        let Some(tokens) = tokens.await.map_err(io::Error::other)? else { return Ok(()) };
-        let path = self.path.clone();
-        let write_file = move || {
-            let text: String = tokens.iter().map(|token| hex::encode(token.0) + "\n").collect();
-            (path.parent().map_or(Ok(()), fs::create_dir_all))
-                .map_err(|cause| FileError::new(&path, cause))?;
-            replace_file(&path, &text, SECRET_FILE_MODE).map(|()| *saved_count = tokens.len())
+        let mut file = self.file.clone().lock_owned().await;
+        let (node, final_tokens) = (node.clone(), self.final_tokens.clone());
+        let save = move || {
+            let is_unchanged = read_version(&file.path) == file.version;
+            let saved_count = is_unchanged.then_some(file.saved_count);
+            let select_unsaved =
+                move |tokens: &[_]| (Some(tokens.len()) != saved_count).then(|| tokens.to_vec());
+            let tokens = block_on(node.access_peer(move |peer, _| {
+                select_unsaved(peer.get_token_ledger_mut()?.list_revocations())
+            }));
+            let Some(tokens) = tokens.unwrap_or_else(|_| select_unsaved(final_tokens.get()?))
+            else {
+                return Ok(());
+            };
+            let unknown_tokens = file.merge_tokens(&tokens)?;
+            // A node that has stopped reads them at its next start.
+            let _ = block_on(node.access_peer(|peer, _| {
+                if let Some(ledger) = peer.get_token_ledger_mut() {
+                    unknown_tokens.into_iter().for_each(|token| ledger.revoke_token(token));
+                }
+            }));
+            Ok::<_, FileError>(())
         };
-        tokio::task::spawn_blocking(write_file).await?.map_err(io::Error::other)
+        tokio::task::spawn_blocking(save).await?.map_err(io::Error::other)
     }
 
+    /// Saves each change, retries after an error, and saves a last time after the node has stopped.
     pub(crate) async fn save_until_stopped(self, node: NodeHandle) {
-        let mut has_failed = false;
-        while !node.is_stopped() {
+        let (mut is_stopped, mut has_failed) = (false, false);
+        while !is_stopped {
+            is_stopped =
+                tokio::time::timeout(SAVE_INTERVAL, node.wait_until_stopped()).await.is_ok();
             let result = self.save_revocations(&node).await;
             if let Err(error) = &result
-                && !has_failed
-                && !node.is_stopped()
+                && (is_stopped || !has_failed)
             {
                 tracing::error!(%error, "cannot save the revoked tokens");
             }
             has_failed = result.is_err();
-            tokio::time::sleep(SAVE_INTERVAL).await;
         }
     }
+}
+
+impl RevocationFile {
+    /// Adds `tokens` to the file, drops its damaged lines, and returns its other tokens.
+    fn merge_tokens(&mut self, tokens: &[TokenId]) -> Result<Vec<TokenId>, FileError> {
+        let convert_error = |cause| FileError::new(&self.path, cause);
+        // The lock is on the directory, because a save replaces the file.
+        let directory = create_parent_directory(&self.path).and_then(File::open);
+        let directory =
+            directory.and_then(|own| own.lock().map(|()| own)).map_err(convert_error)?;
+        let lines = read_lines(&self.path).map_err(convert_error)?;
+        let mut stored: Vec<_> = lines.iter().flatten().copied().collect();
+        let mut unique = BTreeSet::new();
+        let merged = stored.iter().chain(tokens).filter(|token| unique.insert(**token));
+        let text: String = merged.map(|token| hex::encode(token.0) + "\n").collect();
+        // Two processes that replaced a complete file would take turns forever.
+        if fs::read(&self.path).is_ok_and(|bytes| bytes == text.as_bytes()) {
+            (File::open(&self.path).and_then(|file| file.sync_all()))
+                .and_then(|()| directory.sync_all())
+                .map_err(convert_error)?;
+        } else {
+            replace_file(&self.path, &text, SECRET_FILE_MODE)?;
+        }
+        (self.saved_count, self.version) = (tokens.len(), read_version(&self.path));
+        let known = BTreeSet::from_iter(tokens);
+        stored.retain(|token| !known.contains(token));
+        Ok(stored)
+    }
+}
+
+fn read_version(path: &Path) -> Option<FileVersion> {
+    path.metadata().ok().map(|own| (own.ino(), own.size(), own.ctime(), own.ctime_nsec()))
+}
+
+/// Returns the token of each line that is not blank, or the number of a line that has none.
+fn read_lines(path: &Path) -> io::Result<Vec<Result<TokenId, usize>>> {
+    let bytes = if is_absent(path) { Vec::new() } else { fs::read(path)? };
+    let text = String::from_utf8_lossy(&bytes);
+    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
+    let filled_lines = lines.filter(|(_, line)| !line.is_empty());
+    Ok(filled_lines.map(|(number, line)| parse_token_id(line).ok_or(number)).collect())
 }
 
 fn parse_token_id(text: &str) -> Option<TokenId> {

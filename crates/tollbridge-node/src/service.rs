@@ -5,11 +5,14 @@ use std::net::SocketAddr;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
 use tollbridge_proto::Phase;
 use tollbridge_proto::tokens::Refusal;
 
+use crate::files::wait_for_save;
 use crate::limits::{LimitsController, LimitsStore};
 use crate::monitor::{ServerNames, start_monitor};
 use crate::{NodeHandle, http};
@@ -59,11 +62,13 @@ impl Service {
         }
         let thread = std::thread::Builder::new().name("service".into()).spawn(move || {
             runtime.spawn(log_phase_changes(node.clone()));
+            let mut save_tasks = JoinSet::new();
             if let Some(store) = node.get_revocation_store().get() {
-                runtime.spawn(store.clone().save_until_stopped(node.clone()));
+                save_tasks
+                    .spawn_on(store.clone().save_until_stopped(node.clone()), runtime.handle());
             }
             let limits = LimitsController::new(node.clone(), config.limits_store);
-            let count_task = runtime.spawn(limits.clone().save_count_until_stopped());
+            save_tasks.spawn_on(limits.clone().save_count_until_stopped(), runtime.handle());
             match listener {
                 Some(listener) => runtime.block_on(http::serve_connections(
                     listener,
@@ -74,9 +79,13 @@ impl Service {
                 )),
                 None => runtime.block_on(node.wait_until_stopped()),
             }
-            if let Err(error) = runtime.block_on(count_task) {
-                std::panic::resume_unwind(error.into_panic());
+            if let Err(error) =
+                runtime.block_on(wait_for_save(save_tasks.join_all().map(|_| Ok(()))))
+            {
+                tracing::error!(%error, "exiting with unsaved state");
             }
+            // Dropping the runtime would wait for a write that hangs.
+            runtime.shutdown_background();
         })?;
         Ok(Self { http_address, thread })
     }

@@ -114,7 +114,7 @@ fn roll_back_incomplete_set(directory: &Path) -> io::Result<()> {
         entries => entries?.count(),
     };
     let manifest_path = staging.join(MANIFEST_FILE);
-    if entry_count > 1 && manifest_path.exists() {
+    if entry_count > 1 && manifest_path.try_exists()? {
         let manifest = fs::read_to_string(manifest_path)?;
         for (digest, name) in manifest.lines().filter_map(|line| line.split_once(' ')) {
             let path = directory.join(name);

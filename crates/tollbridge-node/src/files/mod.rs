@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 
@@ -21,12 +22,16 @@ pub use end_store::EndStore;
 pub use file_set::{CreatedFiles, NewFile, create_files};
 pub use host_port::{HostPort, InvalidHostPort};
 pub use publisher_state::PublisherState;
+pub(crate) use writing::create_parent_directory;
 pub use writing::replace_file;
 
 /// The permissions of a file that only its owner may read.
 pub const SECRET_FILE_MODE: u32 = 0o600;
 /// The permissions of a file that anyone may read.
 pub const PUBLIC_FILE_MODE: u32 = 0o644;
+
+/// The longest wait of a request or an exit for the disk. It is below the timeout of a request.
+pub(crate) const SAVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 const MAX_FILE_BYTES: u64 = 64 << 10;
 /// The characters that enclose a URL in running text (RFC 3986, appendix C), and other quotes.
@@ -50,6 +55,25 @@ impl FileError {
     pub(crate) fn from_contents(path: &Path, message: impl ToString) -> Self {
         Self::new(path, io::Error::new(io::ErrorKind::InvalidData, message.to_string()))
     }
+}
+
+/// Returns whether `path` is known to name nothing. A dangling link names something, and so may a
+/// path below one, or in a directory that cannot be searched.
+pub fn is_absent(path: &Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| means_absence(&error))
+        && !path.ancestors().any(|ancestor| ancestor.is_symlink() && !ancestor.exists())
+}
+
+pub(crate) fn means_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+/// Returns the result of `save`, or an error after [`SAVE_TIMEOUT`].
+pub(crate) async fn wait_for_save(save: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+    tokio::time::timeout(SAVE_TIMEOUT, save).await.unwrap_or_else(|_| {
+        let message = format!("the disk has not completed the write within {SAVE_TIMEOUT:?}");
+        Err(io::Error::new(io::ErrorKind::TimedOut, message))
+    })
 }
 
 /// Reads a UTF-8 file of at most 64 KiB, without its byte order mark.

@@ -3,11 +3,11 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
-use super::FileError;
+use super::{FileError, is_absent, means_absence};
 
 /// Replaces the contents of `path` atomically, or creates it with the permissions `mode`. It
 /// follows a symbolic link, and writes directly to a device or a pipe.
@@ -16,13 +16,24 @@ pub fn replace_file(path: &Path, contents: &str, mode: u32) -> Result<(), FileEr
         let (target, mode) = match path.metadata() {
             Ok(metadata) if !metadata.is_file() => return fs::write(path, contents),
             Ok(metadata) => (path.canonicalize()?, metadata.permissions().mode()),
-            Err(_) => (std::path::absolute(path)?, mode),
+            Err(error) if means_absence(&error) => (std::path::absolute(path)?, mode),
+            Err(error) => return Err(error),
         };
         let directory = target.parent().unwrap_or(&target);
         stage_file(directory, contents, mode)?.persist(&target)?;
         sync_directory(directory)
     };
     write_file().map_err(|cause| FileError::new(path, cause))
+}
+
+/// Creates and returns the directory of the file `path`. Each new directory survives a power failure.
+pub(crate) fn create_parent_directory(path: &Path) -> io::Result<PathBuf> {
+    let mut directory = std::path::absolute(path)?;
+    directory.pop();
+    let new_count = directory.ancestors().take_while(|ancestor| is_absent(ancestor)).count();
+    fs::create_dir_all(&directory)?;
+    directory.ancestors().skip(1).take(new_count).try_for_each(sync_directory)?;
+    Ok(directory)
 }
 
 pub(super) fn stage_file(directory: &Path, contents: &str, mode: u32) -> io::Result<NamedTempFile> {

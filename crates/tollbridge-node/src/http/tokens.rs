@@ -5,6 +5,7 @@ use axum::http::StatusCode;
 use tollbridge_proto::StandardSuite;
 
 use crate::NodeHandle;
+use crate::files::wait_for_save;
 
 /// Holds 100 tokens, whose signatures take about 10 ms to verify.
 pub(super) const MAX_BODY_BYTES: usize = 16 << 10;
@@ -34,7 +35,7 @@ pub(super) async fn post_revoke(
     revocation.await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")))?;
     tracing::info!(token_count, "revoked viewer tokens");
     if let Some(store) = node.get_revocation_store().get()
-        && let Err(error) = store.save_revocations(&node).await
+        && let Err(error) = wait_for_save(store.save_revocations(&node)).await
     {
         let message = format!("the revocation applies, but is not saved: {error}\n");
         return Err((StatusCode::INTERNAL_SERVER_ERROR, message));

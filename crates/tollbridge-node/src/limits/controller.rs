@@ -1,14 +1,15 @@
 //! Applies changes of a running viewer's limits, and keeps its store up to date.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pollster::block_on;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tollbridge_proto::ViewerLimits;
 
 use super::{LimitSet, LimitsPatch, LimitsStore};
-use crate::files::FileError;
+use crate::files::{FileError, wait_for_save};
 use crate::{NodeHandle, NodeStopped};
 
 const COUNT_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,108 +17,115 @@ const COUNT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// of writes and what a crash leaves uncounted.
 const SAVES_PER_QUOTA: u64 = 1_000;
 
-/// A cheaply cloned handle. Its lock makes changes reach the node and the files in the same order.
+/// A cheaply cloned handle. A change reaches the node without waiting for the disk.
 #[derive(Clone)]
 pub(crate) struct LimitsController {
     node: NodeHandle,
     store: Arc<Mutex<Option<LimitsStore>>>,
+    /// The event loop records each change, so the files get them in the node's order.
+    changes: watch::Sender<Changes>,
+}
+
+/// What the node has applied, and the store has not been given yet.
+#[derive(Debug, Clone, Copy, Default)]
+struct Changes {
+    patch: Option<LimitsPatch>,
+    is_count_reset: bool,
+    /// The latest quota of this run. Its count is still saved after its removal.
+    last_quota_bytes: Option<u64>,
 }
 
 /// The result of a change. It applies even if it cannot be saved: a full disk must not keep a
 /// viewer relaying.
 pub(crate) struct AppliedChange {
     pub limits: LimitSet,
-    pub save_error: Option<FileError>,
+    pub save_error: Option<io::Error>,
 }
 
 impl LimitsController {
     pub fn new(node: NodeHandle, store: Option<LimitsStore>) -> Self {
-        Self { node, store: Arc::new(store.into()) }
+        Self { node, store: Arc::new(store.into()), changes: watch::Sender::default() }
     }
 
     pub async fn apply_patch(&self, patch: LimitsPatch) -> Result<AppliedChange, NodeStopped> {
-        let update = move |limits: &mut ViewerLimits| {
+        self.apply_change(move |limits, changes| {
+            changes.patch = Some(changes.patch.unwrap_or_default().append_patch(patch));
+            changes.last_quota_bytes = limits.upload_quota_bytes.or(changes.last_quota_bytes);
             let patched = LimitSet::from(*limits).apply_patch(patch).into();
             *limits = ViewerLimits { quota_offset_bytes: limits.quota_offset_bytes, ..patched };
-        };
-        self.run_locked(move |node, store| {
-            let limits = block_on(node.update_limits(update))?;
-            let save = |store: &mut LimitsStore| {
-                store.save_patch(patch).and_then(|()| save_count(node, store, 0))
-            };
-            Ok(AppliedChange::new(limits, store.map(save)))
         })
         .await
     }
 
     /// Sets the bytes that count against the quota to 0.
     pub async fn reset_count(&self) -> Result<AppliedChange, NodeStopped> {
-        self.run_locked(|node, store| {
-            let sent_bytes = block_on(node.get_status()).counters.sent.get_total();
-            let limits = block_on(node.update_limits(move |limits| {
-                limits.quota_offset_bytes = 0_i64.saturating_sub_unsigned(sent_bytes);
-            }))?;
-            Ok(AppliedChange::new(limits, store.map(|store| store.save_used_bytes(0))))
+        let sent_bytes = self.node.get_status().await.counters.sent.get_total();
+        self.apply_change(move |limits, changes| {
+            changes.is_count_reset = true;
+            limits.quota_offset_bytes = 0_i64.saturating_sub_unsigned(sent_bytes);
         })
         .await
     }
 
-    /// Saves the quota's count while it grows, and a last time after the node has stopped.
+    /// Saves the quota's count while it grows, and a last time after the node has stopped. It also
+    /// retries each change whose save has failed.
     pub async fn save_count_until_stopped(self) {
         let (mut is_stopped, mut has_failed) = (self.store.lock().await.is_none(), false);
         while !is_stopped {
             let stop = tokio::time::timeout(COUNT_POLL_INTERVAL, self.node.wait_until_stopped());
             is_stopped = stop.await.is_ok();
-            let Some(quota_bytes) = self.node.get_limits().await.upload_quota_bytes else {
-                continue;
-            };
-            let result = self.run_locked(move |node, store| {
-                let Some(store) = store else { return Ok(()) };
-                let step_bytes = get_save_step(quota_bytes, store.get_used_bytes());
-                save_count(node, store, if is_stopped { 0 } else { step_bytes })
-            });
-            let error = result.await.err();
+            let error = self.save_changes(is_stopped).await.err();
             let had_failed = std::mem::replace(&mut has_failed, error.is_some());
             if let Some(error) = error.filter(|_| !had_failed) {
-                tracing::warn!(%error, "cannot save the upload quota's count; a restart will lose it");
+                tracing::warn!(%error, "cannot save the limits or the upload quota's count; a restart will lose them");
             }
         }
     }
 
-    /// Runs `action` on a thread that may block. It completes even if the caller is cancelled, as
-    /// by a client that disconnects, so the node and the files stay in step.
-    async fn run_locked<T: Send + 'static>(
+    async fn apply_change(
         &self,
-        action: impl FnOnce(&NodeHandle, Option<&mut LimitsStore>) -> T + Send + 'static,
-    ) -> T {
-        let (node, mut store) = (self.node.clone(), self.store.clone().lock_owned().await);
-        let task = tokio::task::spawn_blocking(move || action(&node, store.as_mut()));
-        task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-    }
-}
-
-impl AppliedChange {
-    fn new(limits: ViewerLimits, save_result: Option<Result<(), FileError>>) -> Self {
-        let save_error = save_result.and_then(Result::err);
+        change: impl FnOnce(&mut ViewerLimits, &mut Changes) + Send + 'static,
+    ) -> Result<AppliedChange, NodeStopped> {
+        let changes = self.changes.clone();
+        let update = move |limits: &mut _| changes.send_modify(|changes| change(limits, changes));
+        let limits = self.node.update_limits(update).await?.into();
+        let save_error = wait_for_save(self.save_changes(true)).await.err();
         if let Some(error) = &save_error {
-            tracing::warn!(%error, "cannot save the limits, so a restart will lose this change");
+            tracing::warn!(%error, "cannot save the limits, so a restart may lose this change");
         }
-        Self { limits: limits.into(), save_error }
+        Ok(AppliedChange { limits, save_error })
     }
-}
 
-/// Saves the node's count, if it has a quota and the count has grown by `step_bytes` or more.
-fn save_count(
-    node: &NodeHandle,
-    store: &mut LimitsStore,
-    step_bytes: u64,
-) -> Result<(), FileError> {
-    let (status, limits) = block_on(node.get_status_and_limits());
-    let growth_bytes = status.quota_used_bytes.abs_diff(store.get_used_bytes());
-    if limits.upload_quota_bytes.is_none() || growth_bytes < step_bytes.max(1) {
-        return Ok(());
+    /// Saves the pending changes, and the count if it has grown by a step or `is_exact`. The writes
+    /// run on a thread that may block, and complete even if the caller is cancelled.
+    async fn save_changes(&self, is_exact: bool) -> io::Result<()> {
+        let (controller, mut store) = (self.clone(), self.store.clone().lock_owned().await);
+        let save =
+            move || store.as_mut().map_or(Ok(()), |own| controller.write_files(own, is_exact));
+        tokio::task::spawn_blocking(save).await?.map_err(io::Error::other)
     }
-    store.save_used_bytes(status.quota_used_bytes)
+
+    fn write_files(&self, store: &mut LimitsStore, is_exact: bool) -> Result<(), FileError> {
+        let (mut patch, mut is_count_reset) = (None, false);
+        self.changes.send_modify(|changes| patch = changes.patch.take());
+        if patch.is_some() || store.has_unsaved_patch() {
+            store.save_patch(patch.unwrap_or_default())?;
+        }
+        self.changes.send_modify(|own| is_count_reset = std::mem::take(&mut own.is_count_reset));
+        if is_count_reset && let Err(error) = store.reset_used_bytes() {
+            self.changes.send_modify(|changes| changes.is_count_reset = true);
+            return Err(error);
+        }
+        let (status, limits) = block_on(self.node.get_status_and_limits());
+        let quota_bytes = limits.upload_quota_bytes.or(self.changes.borrow().last_quota_bytes);
+        let Some(quota_bytes) = quota_bytes else { return Ok(()) };
+        let step_bytes =
+            if is_exact { 0 } else { get_save_step(quota_bytes, store.get_used_bytes()) };
+        if status.quota_used_bytes.abs_diff(store.get_used_bytes()) < step_bytes.max(1) {
+            return Ok(());
+        }
+        store.save_used_bytes(status.quota_used_bytes)
+    }
 }
 
 /// Returns the growth at which a count of `saved_bytes` is saved again. Reaching the quota is

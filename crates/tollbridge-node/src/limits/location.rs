@@ -1,10 +1,10 @@
 //! Which file holds a viewer's saved limits.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::files::FileError;
+use crate::files::{FileError, create_parent_directory, is_absent, means_absence};
 
 /// Where a viewer saves its limits. Nothing is created before the first change.
 #[derive(Debug)]
@@ -51,27 +51,17 @@ impl LimitsLocation {
         }
     }
 
-    /// Creates the directory, selects a new file if none is selected, and returns its path.
+    /// Creates the directory, selects the first unused file if none is selected, and returns its path.
     pub(super) fn prepare_path(&mut self) -> Result<PathBuf, FileError> {
         let (State::Selected { path, .. } | State::Unselected { stem: path }) = &self.0;
         let convert_error = |cause| FileError::new(path, cause);
-        path.parent().map_or(Ok(()), fs::create_dir_all).map_err(convert_error)?;
+        create_parent_directory(path).map_err(convert_error)?;
         if self.get_path().is_some() {
             return Ok(path.clone());
         }
-        self.0 = lock_first_unused(path, |path| File::create_new(path)).map_err(convert_error)?;
+        self.0 = lock_first_unused(path, |path| File::create(path)).map_err(convert_error)?;
         self.prepare_path()
     }
-}
-
-/// Returns whether `path` is known to name nothing. A dangling link names something, and so may a
-/// path in a directory that cannot be searched.
-pub(super) fn is_absent(path: &Path) -> bool {
-    path.symlink_metadata().is_err_and(|error| means_absence(&error))
-}
-
-fn means_absence(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 
 /// The lock is on a separate file, because saving replaces the file of limits.
@@ -82,10 +72,7 @@ fn lock_first_unused(stem: &Path, open: fn(&Path) -> io::Result<File>) -> io::Re
             path.push(format!("-{index}.{extension}"));
             PathBuf::from(path)
         };
-        let lock = match open(&build_path("lock")) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => continue,
-            result => result?,
-        };
+        let lock = open(&build_path("lock"))?;
         match lock.try_lock() {
             Ok(()) => return Ok(State::Selected { path: build_path("toml"), _lock: Some(lock) }),
             Err(TryLockError::WouldBlock) => {}
@@ -97,6 +84,8 @@ fn lock_first_unused(stem: &Path, open: fn(&Path) -> io::Result<File>) -> io::Re
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

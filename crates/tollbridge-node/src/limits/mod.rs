@@ -87,6 +87,16 @@ impl LimitSet {
 }
 
 impl LimitsPatch {
+    /// Returns the patch that has the effect of this one and then of `later`.
+    fn append_patch(self, later: Self) -> Self {
+        Self {
+            relay: later.relay.or(self.relay),
+            max_upload_kbps: later.max_upload_kbps.or(self.max_upload_kbps),
+            max_layer: later.max_layer.or(self.max_layer),
+            upload_quota_bytes: later.upload_quota_bytes.or(self.upload_quota_bytes),
+        }
+    }
+
     /// Returns the patch that sets the same fields to their values in `values`.
     fn replace_values(self, values: LimitSet) -> Self {
         Self {

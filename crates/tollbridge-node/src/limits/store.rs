@@ -6,9 +6,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tollbridge_proto::ViewerLimits;
 
-use super::location::is_absent;
 use super::{LimitSet, LimitsLocation, LimitsPatch, raise_upload_limit};
-use crate::files::{FileError, SECRET_FILE_MODE, parse_toml, read_text_file, replace_file};
+use crate::files::{
+    FileError, SECRET_FILE_MODE, is_absent, parse_toml, read_text_file, replace_file,
+};
 
 const FILE_HEADER: &str = "\
 # The limits set on the player's page or with PATCH /limits. Delete this file to reset them.
@@ -24,6 +25,10 @@ pub struct LimitsStore {
     configured: LimitSet,
     record: Record,
     count: CountRecord,
+    /// The changes that the file lacks.
+    unsaved_patch: Option<LimitsPatch>,
+    /// The count of a file that was selected after the start, which the node's count excludes.
+    inherited_bytes: u64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -50,7 +55,7 @@ impl LimitsStore {
             record = read_limits(path)?;
             count = read_record(&build_count_path(path))?.unwrap_or_default();
         }
-        Ok(Self { location, configured, record, count })
+        Ok(Self { location, configured, record, count, unsaved_patch: None, inherited_bytes: 0 })
     }
 
     /// Returns the limits to start with. For each limit, a flag that has changed since the limit
@@ -68,10 +73,19 @@ impl LimitsStore {
 
     /// Saves the fields of `patch`. After an error, the next call saves them too.
     pub(crate) fn save_patch(&mut self, patch: LimitsPatch) -> Result<(), FileError> {
+        let patch = self.unsaved_patch.unwrap_or_default().append_patch(patch);
+        self.unsaved_patch = Some(patch);
+        let path = self.prepare_path()?;
         let Record { saved, configured } = &mut self.record;
         *saved = saved.apply_patch(patch);
         *configured = configured.apply_patch(patch.replace_values(self.configured));
-        write_record(&self.location.prepare_path()?, FILE_HEADER, &self.record)
+        write_record(&path, FILE_HEADER, &self.record)?;
+        self.unsaved_patch = None;
+        Ok(())
+    }
+
+    pub(crate) fn has_unsaved_patch(&self) -> bool {
+        self.unsaved_patch.is_some()
     }
 
     /// Returns the quota's count as it was last read or saved.
@@ -80,10 +94,29 @@ impl LimitsStore {
     }
 
     pub(crate) fn save_used_bytes(&mut self, used_bytes: u64) -> Result<(), FileError> {
-        let count = CountRecord { used_bytes };
-        write_record(&build_count_path(&self.location.prepare_path()?), COUNT_FILE_HEADER, &count)?;
-        self.count = count;
+        let path = build_count_path(&self.prepare_path()?);
+        let total = CountRecord { used_bytes: used_bytes.saturating_add(self.inherited_bytes) };
+        write_record(&path, COUNT_FILE_HEADER, &total)?;
+        self.count = CountRecord { used_bytes };
         Ok(())
+    }
+
+    pub(crate) fn reset_used_bytes(&mut self) -> Result<(), FileError> {
+        self.prepare_path()?;
+        self.inherited_bytes = 0;
+        self.save_used_bytes(0)
+    }
+
+    /// A file that is selected only now keeps what the viewer that has released it saved.
+    fn prepare_path(&mut self) -> Result<PathBuf, FileError> {
+        let was_selected = self.location.get_path().is_some();
+        let path = self.location.prepare_path()?;
+        if !was_selected {
+            self.record = read_limits(&path)?;
+            let count: CountRecord = read_record(&build_count_path(&path))?.unwrap_or_default();
+            self.inherited_bytes = count.used_bytes;
+        }
+        Ok(path)
     }
 
     fn select_limit<T: Ord + Copy>(&self, get_field: fn(&LimitSet) -> Option<T>) -> Option<T> {
@@ -210,6 +243,28 @@ mod tests {
             let message = open_store(&path, None).unwrap_err().to_string();
             assert!(message.contains("limits.toml.count") && message.contains("used_bytes"));
         }
+    }
+
+    #[test]
+    fn viewer_that_overlaps_its_predecessor_saves_to_the_file_that_a_restart_reads() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_unused_store = || {
+            let location = LimitsLocation::select_unused_file(directory.path().join("viewer"));
+            LimitsStore::open(location.unwrap(), LimitSet::default()).unwrap()
+        };
+        let mut first = open_unused_store();
+        first.save_patch(LimitsPatch { max_layer: Some(Some(1)), ..Default::default() }).unwrap();
+        first.save_used_bytes(700).unwrap();
+        let mut second = open_unused_store();
+        drop(first);
+        second.save_patch(LimitsPatch { relay: Some(Some(false)), ..Default::default() }).unwrap();
+        second.save_used_bytes(50).unwrap();
+        drop(second);
+        let limits = open_unused_store().get_initial_limits();
+        assert_eq!(
+            (limits.relay, limits.max_layer_count, limits.quota_offset_bytes),
+            (false, 2, 750)
+        );
     }
 
     fn open_store(path: &Path, max_upload_kbps: Option<u64>) -> Result<LimitsStore, FileError> {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use clap::builder::BoolishValueParser;
-use tollbridge_node::files::PublisherState;
+use tollbridge_node::files::{PublisherState, is_absent};
 use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
 use tollbridge_node::{OriginResolver, ServerNames, read_clock, read_unix_time};
 use tollbridge_proto::session::SecretKey;
@@ -92,7 +92,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let resolver = OriginResolver::start(&files);
     let descriptor = resolver.get_stream_descriptor();
     let state = match locate(&arguments.state, STATE_FILE) {
-        Ok(path) if path.exists() => PublisherState::load(&path, descriptor.verifying_key)?,
+        Ok(path) if !is_absent(&path) => PublisherState::load(&path, descriptor.verifying_key)?,
         Ok(path) if arguments.state.is_some() => bail!("--state: {} is missing", path.display()),
         _ => PublisherState::new(descriptor.verifying_key),
     };

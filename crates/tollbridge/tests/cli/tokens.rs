@@ -1,5 +1,7 @@
 //! One device per token, and revocation, with three origins.
 
+mod revocation_file;
+
 use std::time::Instant;
 
 use tollbridge_proto::Phase;
@@ -103,4 +105,19 @@ fn revocation_reaches_every_origin_and_survives_a_takeover_and_restarts() {
     wait_for_phase(&viewer, Phase::Revoked);
     assert_eq!(viewer.get_status().base_age_ms, None, "it has received no segment");
     wait_for_new_chunks(&viewers[2]);
+}
+
+#[test]
+fn token_file_flag_overrides_the_token_of_the_configuration_file() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    for (settings, flags, expected) in [
+        ("", "--token-file flag.token", "flag.token"),
+        ("token_file = 'configured.token'", "", "--token or"),
+        ("", "--token-file flag.token --token invalid", "--token or"),
+    ] {
+        let config = format!("[view]\ntoken = 'invalid'\n{settings}");
+        std::fs::write(stream.get_path("node.toml"), config).unwrap();
+        let output = stream.run_command(&format!("view stream.toml --config node.toml {flags}"));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
 }

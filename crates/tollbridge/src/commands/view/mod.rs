@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use clap::builder::ArgPredicate;
 use tollbridge_node::OriginResolver;
 use tollbridge_node::files::{normalize_pasted_text, read_text_file};
 use tollbridge_proto::session::ViewerToken;
@@ -28,12 +29,18 @@ pub struct Arguments {
     node: NodeOptions,
     #[command(flatten)]
     limits: LimitOptions,
+    /// The viewer token itself; it overrides --token-file. Other users can see a flag's value
+    // The configuration file sets defaults, which clap applies in the order of the fields. So only
+    // a `token_file` from a flag or a variable is present here, and cancels the file's `token`.
+    #[arg(long, env = "TOLLBRIDGE_TOKEN", hide_env_values = true)]
+    #[arg(
+        default_value_if("token_file", ArgPredicate::IsPresent, None),
+        hide_default_value = true
+    )]
+    token: Option<String>,
     /// A file that holds the viewer token
     #[arg(long, env = "TOLLBRIDGE_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// The viewer token itself; it overrides --token-file. Other users can see a flag's value
-    #[arg(long, env = "TOLLBRIDGE_TOKEN", hide_env_values = true)]
-    token: Option<String>,
 }
 
 /// Runs the viewer until the broadcast ends or the viewer is drained.

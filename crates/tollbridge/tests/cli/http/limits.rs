@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -161,8 +162,7 @@ fn upload_limit_too_low_in_the_configuration_file_is_raised_with_a_warning() {
     assert_eq!(get_limits(&NodeProcess::start(command))["max_upload_kbps"], 50);
     let expected =
         "view.max_upload: the upload limit of 49 kbit/s is too low to watch with; using 50 kbit/s";
-    let log = fs::read_to_string(log_path).unwrap();
-    assert!(log.contains(expected), "{log}");
+    wait_until("it is logged", || fs::read_to_string(&log_path).unwrap().contains(expected));
 }
 
 #[test]
@@ -197,6 +197,46 @@ fn quota_count_survives_a_crash_and_an_exit_until_it_is_reset() {
     assert!(get_used_bytes(&viewer) < 1_000_000);
     drop(viewer);
     assert!(get_used_bytes(&start_viewer(&stream, flags)) < 1_000_000);
+}
+
+#[test]
+fn count_of_a_removed_quota_survives_the_exit() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let mut viewer = start_viewer(&stream, "--upload-quota 50GB");
+    viewer.wait_for_status("the count grows", |status| status.quota_used_bytes > 0);
+    assert_eq!(patch_limits(&viewer, r#"{"upload_quota": null}"#).0, 200);
+    let expected_bytes = viewer.get_status().quota_used_bytes;
+    viewer.send_signal(Signal::TERM);
+    assert!(viewer.wait_for_exit().success());
+    let status = start_viewer(&stream, "--upload-quota 50GB").get_status();
+    assert!(status.quota_used_bytes - status.counters.sent.get_total() >= expected_bytes);
+}
+
+#[test]
+fn limits_apply_and_the_viewer_exits_while_a_write_hangs() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let mut viewer = start_viewer(&stream, "--limits-file limits.toml");
+    // Opening a pipe that has no reader blocks, as a hanging disk does.
+    assert!(Command::new("mkfifo").arg(stream.get_path("limits.toml")).status().unwrap().success());
+    for patch in [r#"{"max_layer": 1}"#, r#"{"relay": false}"#] {
+        let (status, body) = patch_limits(&viewer, patch);
+        assert!(status == 200 && body.contains("save_error"), "{status} {body}");
+    }
+    assert_eq!(get_limits(&viewer), build_limits(false, None, 1, None));
+    viewer.send_signal(Signal::TERM);
+    assert!(viewer.wait_for_exit().success());
+}
+
+#[test]
+fn limit_whose_save_has_failed_is_saved_by_the_exit() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    fs::write(stream.get_path("state"), "not a directory").unwrap();
+    let mut viewer = start_viewer(&stream, "");
+    assert!(patch_limits(&viewer, r#"{"relay": false}"#).1.contains("save_error"));
+    fs::remove_file(stream.get_path("state")).unwrap();
+    viewer.send_signal(Signal::TERM);
+    assert!(viewer.wait_for_exit().success());
+    assert_eq!(get_limits(&start_viewer(&stream, ""))["relay"], false);
 }
 
 fn start_viewer(stream: &Stream, flags: &str) -> NodeProcess {
