@@ -1,6 +1,26 @@
 //! Structured logs on standard error.
 
+use std::io::{self, Write};
+use std::num::NonZeroU32;
+
+use governor::{DefaultKeyedRateLimiter, Quota};
+use tracing::callsite::Identifier;
 use tracing::level_filters::LevelFilter;
+use tracing::{Event, Subscriber};
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::output::run_with_timeout;
+
+/// The lines of a node that wait for a stalled reader. Further ones are dropped.
+const MAX_QUEUED_LINE_COUNT: usize = 4_096;
+/// What one log statement of a node may write, so that no remote input causes unbounded output.
+/// The burst has room for a line about each of the 128 readers.
+const STATEMENT_QUOTA: Quota =
+    Quota::per_second(NonZeroU32::MIN).allow_burst(NonZeroU32::new(200).unwrap());
 
 /// The logging flags, which every subcommand accepts.
 #[derive(Debug, clap::Args)]
@@ -23,18 +43,59 @@ enum LogFormat {
     Json,
 }
 
-/// Sends this process's log events to standard error.
-pub fn install_subscriber(arguments: &Arguments) {
-    let builder = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+/// Standard error. A node writes it on a thread of its own, so that a stalled reader blocks no other.
+#[derive(Default)]
+pub struct ErrorOutput(Option<(NonBlocking, WorkerGuard)>);
+
+impl ErrorOutput {
+    /// Writes the queued lines and then `last_message`. A node does not wait for a stalled reader.
+    pub fn finish_output(self, last_message: &str) {
+        let Some((mut writer, guard)) = self.0 else { return anstream::eprint!("{last_message}") };
+        // Dropping the guard flushes the queue, and reports a full one on standard output.
+        run_with_timeout({
+            let last_message = last_message.to_owned();
+            move || writer.write_all(last_message.as_bytes()).map(|()| drop(guard))
+        });
+    }
+}
+
+/// Drops the events of a statement that exceeds [`STATEMENT_QUOTA`].
+struct RateLimit(DefaultKeyedRateLimiter<Identifier>);
+
+impl<S: Subscriber> Layer<S> for RateLimit {
+    fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
+        self.0.check_key(&event.metadata().callsite()).is_ok()
+    }
+}
+
+/// Sends this process's log events to standard error. With `is_node`, logging never blocks.
+pub fn install_subscriber(arguments: &Arguments, is_node: bool) -> ErrorOutput {
+    let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINE_COUNT);
+    let queue = is_node.then(|| builder.finish(io::stderr()));
+    let writer = match &queue {
+        Some((writer, _)) => BoxMakeWriter::new(writer.clone()),
+        None => BoxMakeWriter::new(io::stderr),
+    };
+    let layer = tracing_subscriber::fmt::layer()
+        .with_writer(writer)
         // The report of a failed write would go to standard error too, and panic.
         .log_internal_errors(false)
         // A workspace build enables the `ansi` feature, and with it escape codes even in files.
         .with_ansi(false)
-        .with_target(false)
-        .with_max_level(arguments.log_level);
-    match arguments.log_format {
-        LogFormat::Text => builder.init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
-    }
+        .with_target(false);
+    let layer = match arguments.log_format {
+        LogFormat::Text => layer.boxed(),
+        LogFormat::Json => layer.json().flatten_event(true).boxed(),
+    };
+    // Libraries warn about each malformed part of a stranger's packet.
+    let is_debugging = arguments.log_level >= LevelFilter::DEBUG;
+    let library_level = if is_debugging { arguments.log_level } else { LevelFilter::OFF };
+    let targets = Targets::new().with_target("tollbridge", arguments.log_level);
+    let rate_limit = RateLimit(DefaultKeyedRateLimiter::keyed(STATEMENT_QUOTA));
+    tracing_subscriber::registry()
+        .with(layer)
+        .with((is_node && !is_debugging).then_some(rate_limit))
+        .with(targets.with_default(library_level))
+        .init();
+    ErrorOutput(queue)
 }

@@ -9,7 +9,7 @@ use tollbridge_node::limits::LimitsStore;
 use tollbridge_node::{Node, OriginResolver, ServerNames, Service, ServiceConfig, UdpSocket};
 use tollbridge_proto::{PeerConfig, Role};
 
-use crate::output::print_line;
+use crate::output::print_line_with_timeout;
 use crate::state_directory::{format_key_prefix, get_state_directory};
 use crate::stream_files::derive_session_key;
 
@@ -96,7 +96,7 @@ impl NodeOptions {
             tracing::warn!(%http_address, "other hosts can read the HTTP interface");
         }
         tracing::info!(%udp_address, %http_address, "started");
-        print_line(format_args!("http://{http_address}/"))?;
+        print_line_with_timeout(format!("http://{http_address}/"))?;
         Ok((node, service))
     }
 }

@@ -5,8 +5,13 @@
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, ErrorKind, Write};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::Context;
+
+/// The longest wait of a node for a reader of its output.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Calls `write` with a buffered standard output, and flushes it.
 pub fn write_output(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> anyhow::Result<()> {
@@ -20,4 +25,18 @@ pub fn write_output(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> any
 /// Writes `line` and a newline to standard output.
 pub fn print_line(line: impl Display) -> anyhow::Result<()> {
     write_output(|output| writeln!(output, "{line}"))
+}
+
+/// Like [`print_line`], for a node, which must start although the reader has stalled.
+pub fn print_line_with_timeout(line: String) -> anyhow::Result<()> {
+    run_with_timeout(|| print_line(line)).unwrap_or(Ok(()))
+}
+
+/// Returns the result of `write`, or `None` after [`WRITE_TIMEOUT`], when it continues on its thread.
+pub fn run_with_timeout<T: Send + 'static>(
+    write: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || sender.send(write()));
+    receiver.recv_timeout(WRITE_TIMEOUT).ok()
 }

@@ -6,7 +6,7 @@ use anyhow::Context;
 use tollbridge_node::files::HostPort;
 use tollbridge_node::{ListenerUrl, Node, ProxyNetwork, PublicConfig, PublicListener, TlsFiles};
 
-use crate::output::print_line;
+use crate::output::print_line_with_timeout;
 
 /// Where and how an origin serves fans' browsers.
 #[derive(Debug, clap::Args)]
@@ -64,6 +64,6 @@ pub fn start_public_listener(node: &mut Node, config: PublicConfig) -> anyhow::R
     let address = config.address;
     let listener = PublicListener::start(node, config)
         .with_context(|| format!("--public: cannot serve on {address}"))?;
-    print_line(format_args!("{}watch", listener.get_url()))?;
+    print_line_with_timeout(format!("{}watch", listener.get_url()))?;
     Ok(())
 }

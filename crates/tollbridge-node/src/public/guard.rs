@@ -1,6 +1,6 @@
 //! What applies to every request and response of the public listener.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Extension;
@@ -60,7 +60,7 @@ pub(super) async fn guard_request(
 fn find_client_ip(admission: &Admission, remote_ip: IpAddr, headers: &HeaderMap) -> IpAddr {
     let lines = headers.get_all("x-forwarded-for").into_iter().rev();
     let mut entries = (lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b',')))
-        .map_while(|entry| str::from_utf8(entry).ok()?.trim().parse::<IpAddr>().ok());
+        .map_while(|entry| parse_forwarded_ip(str::from_utf8(entry).ok()?.trim()));
     let mut ip = remote_ip;
     while admission.is_proxy(ip)
         && let Some(entry) = entries.next()
@@ -68,6 +68,12 @@ fn find_client_ip(admission: &Admission, remote_ip: IpAddr, headers: &HeaderMap)
         ip = entry.to_canonical();
     }
     ip
+}
+
+/// Some proxies append the client's port, or enclose an IPv6 address in brackets.
+fn parse_forwarded_ip(entry: &str) -> Option<IpAddr> {
+    let address = entry.parse().map(|address: SocketAddr| address.ip());
+    address.or_else(|_| entry.trim_matches(['[', ']']).parse()).ok()
 }
 
 #[cfg(test)]
@@ -81,6 +87,9 @@ mod tests {
             ("203.0.113.5", "198.51.100.1", "203.0.113.5"),
             ("127.0.0.1", "198.51.100.1, 203.0.113.5", "203.0.113.5"),
             ("127.0.0.1", "198.51.100.1, 203.0.113.5, 192.0.2.1", "203.0.113.5"),
+            ("127.0.0.1", "198.51.100.1, 203.0.113.5:4711", "203.0.113.5"),
+            ("127.0.0.1", "[2001:db8::1]:4711, 192.0.2.1:80", "2001:db8::1"),
+            ("127.0.0.1", "[2001:db8::1]", "2001:db8::1"),
             ("192.0.2.1", "198.51.100.1, unknown", "192.0.2.1"),
         ] {
             let mut headers = HeaderMap::new();

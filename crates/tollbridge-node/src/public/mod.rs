@@ -22,6 +22,10 @@ pub use tls::TlsFiles;
 use crate::{DatagramSocket, Node};
 use admission::Admission;
 
+/// The descriptors that public connections leave to the HTTP interface's 128 connections, the state
+/// files, the HLS encoders' pipes and name resolution.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 512;
+
 /// Where and how a [`PublicListener`] serves.
 #[derive(Debug)]
 pub struct PublicConfig {
@@ -68,7 +72,7 @@ pub struct PublicListener {
 
 impl PublicListener {
     /// Binds the listener for the origin `node` and starts the thread. It raises the process's soft
-    /// limit on open files to the hard limit.
+    /// limit on open files to the hard limit, which also bounds the number of connections.
     pub fn start<S: DatagramSocket>(node: &mut Node<S>, config: PublicConfig) -> io::Result<Self> {
         let file_limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
@@ -77,7 +81,9 @@ impl PublicListener {
         let tls = config.tls_files.clone().map(tls::watch_files).transpose()?;
         let listener = server::bind_listener(config.address)?;
         let started = Self { address: listener.local_addr()?, has_tls: tls.is_some() };
-        let admission = Admission::start(config.max_connection_count, config.proxies.clone());
+        let connection_count =
+            limit_connection_count(config.max_connection_count, file_limit.maximum);
+        let admission = Admission::start(connection_count, config.proxies.clone());
         let router = build_router(node, config, admission.clone());
         let handle = node.get_handle();
         std::thread::Builder::new().name("public".into()).spawn(move || {
@@ -96,6 +102,17 @@ impl PublicListener {
     pub fn get_url(&self) -> String {
         format!("{}://{}/", if self.has_tls { "https" } else { "http" }, self.address)
     }
+}
+
+/// Returns the connections that fit `file_limit`, of which at most half is reserved.
+fn limit_connection_count(configured_count: usize, file_limit: Option<u64>) -> usize {
+    let file_limit = file_limit.unwrap_or(u64::MAX);
+    let connection_count = file_limit - RESERVED_DESCRIPTOR_COUNT.min(file_limit / 2);
+    if connection_count >= configured_count as u64 {
+        return configured_count;
+    }
+    tracing::warn!(file_limit, connection_count, "RLIMIT_NOFILE limits the public connections");
+    connection_count as usize
 }
 
 fn build_router<S: DatagramSocket>(

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
@@ -29,7 +29,10 @@ pub(super) fn watch_files(files: TlsFiles) -> io::Result<watch::Receiver<TlsAcce
     tokio::spawn(async move {
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            match load_acceptor(&files) {
+            // This thread carries the media of WebSockets and HLS.
+            let files = files.clone();
+            let task = tokio::task::spawn_blocking(move || load_acceptor(&files));
+            match task.await.unwrap_or_else(|error| Err(error.into())) {
                 Ok(acceptor) => drop(sender.send_replace(acceptor)),
                 Err(error) => tracing::warn!(%error, "cannot reload the TLS certificate"),
             }
@@ -39,14 +42,15 @@ pub(super) fn watch_files(files: TlsFiles) -> io::Result<watch::Receiver<TlsAcce
 }
 
 fn load_acceptor(TlsFiles { certificate_path, key_path }: &TlsFiles) -> io::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-        .map_err(|error| describe_error(certificate_path, error))?;
+    let chain = CertificateDer::pem_slice_iter(&read_pem_file(certificate_path)?)
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(|error| describe_error(certificate_path, describe_pem_error(&error)))?;
     if chain.is_empty() {
         return Err(describe_error(certificate_path, "holds no PEM certificate"));
     }
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .map_err(|error| describe_error(key_path, format!("no PEM private key: {error}")))?;
+    let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?).map_err(|error| {
+        describe_error(key_path, format!("no PEM private key: {}", describe_pem_error(&error)))
+    })?;
     let builder = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
         .map_err(io::Error::other)?
@@ -55,6 +59,23 @@ fn load_acceptor(TlsFiles { certificate_path, key_path }: &TlsFiles) -> io::Resu
         describe_error(key_path, format!("unusable with {}: {error}", certificate_path.display()))
     })?;
     Ok(Arc::new(config).into())
+}
+
+/// Returns the contents of `path` without a byte order mark.
+fn read_pem_file(path: &Path) -> io::Result<Vec<u8>> {
+    let bytes = std::fs::read(path).map_err(|error| describe_error(path, error))?;
+    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
+}
+
+/// The parser's own message quotes the input, which may be a private key.
+fn describe_pem_error(error: &pem::Error) -> &'static str {
+    match error {
+        pem::Error::MissingSectionEnd { .. } | pem::Error::IllegalSectionStart { .. } => {
+            "expected the BEGIN and END markers, each on a line of its own"
+        }
+        pem::Error::NoItemsFound => "the file has no unencrypted section of that type",
+        _ => "a section is not valid base64",
+    }
 }
 
 fn describe_error(path: &Path, cause: impl std::fmt::Display) -> io::Error {

@@ -57,6 +57,13 @@ pub enum Command {
     Completions(completions::Arguments),
 }
 
+impl Command {
+    /// Returns whether the command runs a publisher, an origin or a viewer of a real broadcast.
+    pub fn is_node(&self) -> bool {
+        matches!(self, Self::Publish(_) | Self::Origin(_) | Self::View(_))
+    }
+}
+
 /// Runs `command` to its end.
 pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {

@@ -1,6 +1,7 @@
 //! Key files, the configuration file, and errors in files and flags.
 
 mod failed_writes;
+mod secrets;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -1,5 +1,7 @@
 //! The HTTP interface of nodes that carry no stream.
 
+#[cfg(feature = "public")]
+mod anonymous_clients;
 mod limits;
 mod readers;
 

@@ -1,9 +1,11 @@
 //! Standard output and standard error that cannot be written to.
 
 use std::fs::{self, File};
-use std::io::PipeWriter;
+use std::io::{PipeWriter, Read, Write};
 
-use crate::harness::Stream;
+use rustix::process::Signal;
+
+use crate::harness::{NodeProcess, Stream};
 
 #[test]
 fn closed_standard_error_loses_no_file_and_changes_no_exit_status() {
@@ -53,6 +55,45 @@ fn full_disk_behind_standard_output_is_an_error() {
     let output = stream.build_command("token stream.toml").stdout(full_device).output().unwrap();
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("standard output: No space left"));
+}
+
+#[test]
+fn node_answers_and_exits_while_its_log_is_not_read() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    let mut command =
+        stream.build_command("origin stream.toml --key origin-0.key --log-level info");
+    command.stderr(writer.try_clone().unwrap());
+    let mut origin = NodeProcess::start(command);
+    // This write keeps the pipe full until `reader` is dropped.
+    std::thread::spawn(move || writer.write_all(&vec![0; 16 << 20]));
+    let mut byte = [1];
+    while byte != [0] {
+        reader.read_exact(&mut byte).unwrap();
+    }
+    let token = stream.issue_token();
+    assert_eq!(origin.send_request("POST", "/tokens/revoke", &[], &token).status(), 200);
+    origin.send_signal(Signal::TERM);
+    assert!(origin.wait_for_exit().success());
+}
+
+#[test]
+fn log_statement_of_a_node_has_a_rate_limit_of_its_own() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let mut command =
+        stream.build_command("origin stream.toml --key origin-0.key --log-level info");
+    command.stderr(File::create(stream.get_path("log")).unwrap());
+    let (mut origin, token) = (NodeProcess::start(command), stream.issue_token());
+    let started_at = std::time::Instant::now();
+    for _ in 0..400 {
+        assert_eq!(origin.send_request("POST", "/tokens/revoke", &[], &token).status(), 200);
+    }
+    origin.send_signal(Signal::TERM);
+    assert!(origin.wait_for_exit().success());
+    let log = fs::read_to_string(stream.get_path("log")).unwrap();
+    let line_count = log.matches("revoked viewer tokens").count() as u64;
+    assert!((200..=201 + started_at.elapsed().as_secs()).contains(&line_count), "{line_count}");
+    assert!(log.contains("draining"));
 }
 
 fn create_stream_with_scenario() -> Stream {
