@@ -18,7 +18,7 @@ const REPORT_BYTES: usize = 24;
 const MAX_OUTBOX_BYTES: usize =
     MAX_DATAGRAM_BYTES - HEADER_BYTES - Stamp::BYTES - REPORT_BYTES - TAG_BYTES;
 const PAYLOAD_SCALE: usize = SimulatedSuite::PAYLOAD_SCALE;
-static PADDING: [u8; 1_140 / PAYLOAD_SCALE] = [0; _];
+static PADDING: [u8; 1_008 / PAYLOAD_SCALE] = [0; _];
 
 /// The state of one established session.
 pub struct Connection {

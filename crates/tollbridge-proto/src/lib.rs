@@ -49,5 +49,5 @@ pub use units::{Bitrate, Duration, Instant};
 pub const LAYER_COUNT: usize = 5;
 /// Media time in one chunk. Chunk `n` is published at stream time `n * CHUNK_DURATION`.
 pub const CHUNK_DURATION: Duration = Duration::from_millis(200);
-/// Largest UDP payload: a 1,280-byte MTU less the IPv6 and UDP headers.
-pub const MAX_DATAGRAM_BYTES: usize = 1232;
+/// Largest datagram. With the headers of a WebRTC data channel it fits one packet of a browser.
+pub const MAX_DATAGRAM_BYTES: usize = 1_100;

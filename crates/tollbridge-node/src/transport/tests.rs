@@ -47,22 +47,57 @@ fn assert_viewer_joins(
     }
 }
 
-#[test]
-fn viewer_joins_over_a_data_channel_without_a_signal() {
-    let (origin, address) = create_origin();
-    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    socket.set_nonblocking(true).unwrap();
+fn get_origin_credentials() -> IceCreds {
+    IceCreds { ufrag: "abcdefgh".into(), pass: Ticket::ORIGIN_PASSWORD.into() }
+}
+
+/// Returns the browser's end of a connection to the origin at `address`.
+fn create_client(address: SocketAddr) -> Rtc {
     let mut rtc = Rtc::new(std::time::Instant::now());
     rtc.add_local_candidate(Candidate::host(get_local_address(true), "udp").unwrap());
     rtc.add_remote_candidate(Candidate::host(address, "udp").unwrap());
     let bytes = Certificate::derive(STREAM_KEY).get_fingerprint().to_vec();
     let mut api = rtc.direct_api();
     api.set_remote_fingerprint(Fingerprint { hash_func: "sha-256".into(), bytes });
-    api.set_remote_ice_credentials(IceCreds {
-        ufrag: "abcdefgh".into(),
-        pass: Ticket::ORIGIN_PASSWORD.into(),
-    });
-    let mut channel = DataChannel::start(read_clock(), rtc, true).unwrap();
+    api.set_remote_ice_credentials(get_origin_credentials());
+    rtc
+}
+
+#[test]
+fn largest_datagram_passes_the_minimum_ipv6_mtu_in_one_packet() {
+    const MAX_UDP_PAYLOAD_BYTES: usize = 1_280 - 40 - 8;
+    let address = "192.0.2.1:7400".parse().unwrap();
+    let mut client = create_client(address);
+    let remote = client.direct_api().local_ice_credentials();
+    let certificate = Certificate::derive(STREAM_KEY);
+    let mut channels = [
+        DataChannel::accept(read_clock(), certificate, get_origin_credentials(), remote).unwrap(),
+        DataChannel::start(read_clock(), client, true).unwrap(),
+    ];
+    channels[0].queue_datagram(vec![7; tollbridge_proto::MAX_DATAGRAM_BYTES]);
+    let (mut outputs, mut max_packet_bytes) = (<[ChannelOutput; 2]>::default(), 0);
+    let deadline = read_clock() + Duration::from_secs(30);
+    while outputs[1].datagrams.is_empty() {
+        assert!(read_clock() < deadline, "the datagram has not arrived");
+        for (sender, receiver) in [(0, 1), (1, 0)] {
+            channels[sender].poll_output(read_clock(), &mut outputs[sender]);
+            for (_, packet) in std::mem::take(&mut outputs[sender].packets) {
+                max_packet_bytes = packet.len().max(max_packet_bytes);
+                channels[receiver].handle_packet(address, &packet);
+                channels[receiver].poll_output(read_clock(), &mut outputs[receiver]);
+            }
+        }
+    }
+    let expected = outputs[1].datagrams[0].len()..=MAX_UDP_PAYLOAD_BYTES;
+    assert!(expected.contains(&max_packet_bytes), "{max_packet_bytes} is not in {expected:?}");
+}
+
+#[test]
+fn viewer_joins_over_a_data_channel_without_a_signal() {
+    let (origin, address) = create_origin();
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let mut channel = DataChannel::start(read_clock(), create_client(address), true).unwrap();
     assert_viewer_joins((origin, address), TransportProperties::WEBRTC, |datagrams| {
         let (mut output, mut buffer) = (ChannelOutput::default(), [0; 2_000]);
         datagrams.into_iter().for_each(|datagram| channel.queue_datagram(datagram));

@@ -17,7 +17,8 @@ use super::{
 use crate::{Duration, Instant, Locator, Suite};
 
 /// The version of every format that travels between peers.
-pub(super) const WIRE_VERSION: u8 = 3;
+pub(super) const WIRE_VERSION: u8 = 4;
+/// The last version without probes.
 const PREVIOUS_VERSION: u8 = 2;
 /// Least time between two log lines, and between the first two version probes.
 const MISMATCH_INTERVAL: Duration = Duration::from_secs(3);
@@ -136,6 +137,10 @@ impl<S: Suite> Sessions<S> {
         detector.probe_at = now + detector.probe_interval;
         detector.probe_interval = (detector.probe_interval * 2).min(MAX_PROBE_INTERVAL);
         self.queue_transmit(contact.locator, [&prefix[..], &mac1, &PROBE_MAC2].concat());
+        // Version 3 and later name their version only to a probe, which a viewer sends anyway.
+        if self.guard.is_publisher() {
+            self.send_probe(now, contact);
+        }
         Some(())
     }
 }
@@ -158,7 +163,7 @@ mod tests {
         Contact { key, locator: ([198, 51, 100, index], 7000).into() }
     }
 
-    /// Node 1 is an origin.
+    /// Node 1 is an origin, and node 2 a publisher.
     fn create_node(index: u8) -> Node {
         let config = SessionConfig {
             secret_key: SecretKey([index + 1; 32]),
@@ -166,7 +171,7 @@ mod tests {
             token_key: None,
             token: None,
             exempt_keys: vec![get_contact(1).key],
-            shared_key: None,
+            shared_key: Some(get_contact(2).key),
             limits: SessionLimits::VIEWER,
         };
         Node::new(config, [index; 32], START)
@@ -277,6 +282,21 @@ mod tests {
             node.send_version_probe(START + Duration::from_secs(second), get_contact(1)).is_some()
         });
         assert_eq!(seconds.collect::<Vec<_>>(), [0, 3, 9, 21, 45, 93, 141]);
+    }
+
+    #[test]
+    fn publisher_detects_an_origin_that_drops_its_initiations_as_another_version() {
+        let (mut publisher, mut origin) = (create_node(2), create_node(1));
+        publisher.connect(START, get_contact(1));
+        let probe = take_datagrams(&mut publisher, START + Duration::from_millis(800))
+            .into_iter()
+            .find(|sent| {
+                matches!(Packet::parse_unencrypted(sent, PAYLOAD_BYTES), Some(Packet::Probe { .. }))
+            });
+        deliver_datagram(&mut origin, probe.expect("the publisher has sent no probe"));
+        let mut answer = take_datagrams(&mut origin, START).remove(0);
+        answer[1] -= 1;
+        assert_eq!(deliver_datagram(&mut publisher, answer), Some(DropReason::VersionMismatch));
     }
 
     #[test]

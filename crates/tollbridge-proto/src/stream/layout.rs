@@ -9,7 +9,7 @@ use crate::{Bitrate, LAYER_COUNT};
 pub const MAX_STRIPE_COUNT: usize = 32;
 /// Rate that an enhancement stripe exceeds only if the layout has [`MAX_STRIPE_COUNT`] stripes.
 const TARGET_STRIPE_KBPS: u32 = 320;
-/// Highest rate of a stripe. A chunk of twice the mean size still fits its segment.
+/// Highest rate of a stripe. A chunk of 1.8 times the mean size still fits its segment.
 const MAX_STRIPE_KBPS: u32 = 1_490;
 
 /// A set of stripes: bit `s` stands for stripe `s`.

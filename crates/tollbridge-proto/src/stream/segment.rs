@@ -10,10 +10,10 @@ use super::{
     merkle,
 };
 
-/// Largest size of a block on the wire.
-pub const MAX_BLOCK_BYTES: usize = 1_184;
+/// Largest size of a block on the wire. With its headers it fits the largest datagram.
+pub const MAX_BLOCK_BYTES: usize = 1_056;
 /// Bytes that block 0 leaves free in its datagram, for the stripe's path from the origin.
-pub const TREE_PATH_BYTES: usize = 12;
+pub const TREE_PATH_BYTES: usize = 14;
 /// Largest number of blocks in a segment.
 pub const MAX_BLOCK_COUNT: usize = BlockMask::BITS as usize;
 

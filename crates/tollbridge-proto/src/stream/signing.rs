@@ -30,7 +30,7 @@ pub enum ChunkError {
     PublicationTime(u64),
 }
 
-/// Returns the stored size of the largest payload of `layer`: about 75 kB for each of its stripes.
+/// Returns the stored size of the largest payload of `layer`: about 67 kB for each of its stripes.
 pub fn get_max_layer_bytes<S: StreamCrypto>(layout: &Layout, layer: usize) -> usize {
     BlockSizes::new::<S>(layout).get_max_payload_bytes() * layout.get_stripes(layer).len()
 }

@@ -87,10 +87,10 @@ fn second_source_sends_only_the_missing_blocks() {
     assert_eq!(insert_blocks(&mut store, 4, segment, 0b10), InsertOutcome::Duplicate);
     assert_eq!(
         store.get_missing_blocks(0, 0, 5),
-        Some(MissingBlocks { mask: 0b110_0001, block_count: 7 })
+        Some(MissingBlocks { mask: 0b1110_0001, block_count: 8 })
     );
     assert_eq!(
-        insert_blocks(&mut store, 5, segment, 0b110_0001),
+        insert_blocks(&mut store, 5, segment, 0b1110_0001),
         InsertOutcome::Complete(segment.clone())
     );
     assert_eq!(insert_blocks(&mut store, 4, segment, 1), InsertOutcome::Duplicate);

@@ -55,7 +55,7 @@ impl FloodedSocket {
         // The stamp asks for a report, so that each packet causes a reply.
         self.plaintext =
             [[0; HEADER_BYTES].as_slice(), &Stamp::from_bytes([0, 0, 0, 1]).to_bytes()].concat();
-        while self.plaintext.len() < 1_100 {
+        while self.plaintext.len() < 1_000 {
             Message::Ping { sent_at: Duration::ZERO }.encode(&mut self.plaintext);
         }
         for port in 0..FLOOD_SESSION_COUNT {

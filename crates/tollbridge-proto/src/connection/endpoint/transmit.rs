@@ -3,13 +3,14 @@
 use super::Endpoint;
 use crate::link::{PacketKind, Priority, Stamp};
 use crate::session::{HEADER_BYTES, SessionId, TAG_BYTES};
+use crate::stream::MAX_BLOCK_BYTES;
 use crate::wire::{Block, Message};
 use crate::{Instant, MAX_DATAGRAM_BYTES, PacketBuffer, Suite, Transmit};
 
 /// Room for a report beside the outbox.
 const REPORT_BYTES: usize = 48;
-/// The filler of a padding packet.
-static PADDING: [u8; 1140] = [0; 1140];
+/// The filler of a padding packet, which has about the size of a block's.
+static PADDING: [u8; MAX_BLOCK_BYTES] = [0; _];
 
 impl<S: Suite> Endpoint<S> {
     /// Appends the next handshake, control or padding packet to `buffer`.
