@@ -116,8 +116,14 @@ impl<S: Suite> Peer<S> {
         let packet = self.endpoint.receive_datagram(now, source.into(), datagram);
         self.process_connection_events(now);
         while let Some(answer) = self.endpoint.poll_probe_answer() {
-            if let RoleState::Viewer(viewer) = &mut self.role {
-                viewer.handle_probe_answer(&mut self.endpoint, now, answer);
+            match &mut self.role {
+                RoleState::Publisher(publisher) => {
+                    publisher.dialer.handle_probe_answer(&mut self.endpoint, now, answer.contact)
+                }
+                RoleState::Origin(_) => {}
+                RoleState::Viewer(viewer) => {
+                    viewer.handle_probe_answer(&mut self.endpoint, now, answer)
+                }
             }
             self.process_connection_events(now);
         }
@@ -248,7 +254,7 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Replaces the origins of the descriptor. A handshake with a removed address is abandoned; an
-    /// established session stays for as long as its origin answers.
+    /// established session stays until a new address answers, or its origin no longer does.
     pub fn set_origins(&mut self, now: Instant, origins: Vec<Contact>) {
         self.endpoint.set_origins(origins);
         if let RoleState::Publisher(publisher) = &mut self.role {

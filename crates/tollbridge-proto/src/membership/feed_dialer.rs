@@ -1,0 +1,112 @@
+//! Keeps a publisher's session with every origin, at a listed address that answers.
+
+use std::collections::BTreeMap;
+
+use super::origin_dialer::PROBE_INTERVAL;
+use crate::connection::Endpoint;
+use crate::session::{Contact, PublicKey};
+use crate::{Duration, Instant, Suite};
+
+/// The publisher redials an origin that has been silent for this long at an outdated address.
+const MOVED_ORIGIN_TIMEOUT: Duration = Duration::from_millis(1_500);
+
+/// Dials an origin's addresses in turn, and probes the others meanwhile, because a key has one
+/// handshake at a time. An overloaded origin may drop probes, but not a publisher's initiation.
+#[derive(Debug, Default)]
+pub struct FeedDialer {
+    dials: BTreeMap<PublicKey, Dial>,
+}
+
+/// The latest dial of one origin.
+#[derive(Debug)]
+struct Dial {
+    contact: Contact,
+    /// Whether `contact` has answered a probe. No other answer replaces such a handshake.
+    is_reachable: bool,
+    probe_at: Instant,
+}
+
+impl FeedDialer {
+    pub fn maintain_sessions<S: Suite>(&mut self, endpoint: &mut Endpoint<S>, now: Instant) {
+        let origins = endpoint.get_directory().get_origins().to_vec();
+        for origin in &origins {
+            let contacts: Vec<_> =
+                origins.iter().copied().filter(|other| other.key == origin.key).collect();
+            if contacts[0] == *origin {
+                self.maintain_session(endpoint, now, &contacts);
+            }
+        }
+    }
+
+    /// Dials `contact`, which has answered a probe, unless its origin has a better session.
+    pub fn handle_probe_answer<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        contact: Contact,
+    ) {
+        if is_listed(endpoint, contact)
+            && self.dials.get(&contact.key).is_some_and(|dial| dial.is_replaceable(endpoint))
+        {
+            self.dial_origin(endpoint, now, contact, true);
+        }
+    }
+
+    /// Maintains the session with the origin whose addresses are `contacts`.
+    fn maintain_session<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        contacts: &[Contact],
+    ) {
+        let key = contacts[0].key;
+        let Some(dial) = self.dials.get_mut(&key) else {
+            return self.dial_origin(endpoint, now, contacts[0], false);
+        };
+        let index = contacts.iter().rposition(|contact| *contact == dial.contact);
+        // A silent origin may only be slow, and a new handshake would add to its load. One that has
+        // restarted answers with a reset, and any other session expires.
+        let Some(id) = endpoint.find_connection(&key).filter(|&id| {
+            endpoint.get_contact(id).is_some_and(|own| contacts.contains(&own))
+                || endpoint.get_connections()[id].get_silence(now) <= MOVED_ORIGIN_TIMEOUT
+        }) else {
+            let next_index = index.map_or(0, |index| (index + 1) % contacts.len());
+            return self.dial_origin(endpoint, now, contacts[next_index], false);
+        };
+        endpoint.renew_lease(now, id);
+        if now >= dial.probe_at && dial.is_replaceable(endpoint) {
+            dial.probe_at = now + PROBE_INTERVAL;
+            for &contact in contacts.iter().filter(|contact| **contact != dial.contact) {
+                endpoint.probe_origin(now, contact);
+            }
+        }
+    }
+
+    fn dial_origin<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        contact: Contact,
+        is_reachable: bool,
+    ) {
+        if let Some(id) = endpoint.find_connection(&contact.key) {
+            endpoint.remove_connection(id);
+        }
+        endpoint.connect(now, contact);
+        self.dials.insert(contact.key, Dial { contact, is_reachable, probe_at: now });
+    }
+}
+
+impl Dial {
+    /// Returns whether the dialled address is outdated, or has answered nothing.
+    fn is_replaceable<S: Suite>(&self, endpoint: &Endpoint<S>) -> bool {
+        let has_answered = endpoint
+            .find_connection(&self.contact.key)
+            .is_some_and(|id| self.is_reachable || endpoint.get_connections()[id].is_established());
+        !has_answered || !is_listed(endpoint, self.contact)
+    }
+}
+
+fn is_listed<S: Suite>(endpoint: &Endpoint<S>, contact: Contact) -> bool {
+    endpoint.get_directory().get_origins().contains(&contact)
+}
