@@ -2,10 +2,10 @@
 //! depend on.
 
 use super::forward_selector::ForwardSelector;
-use super::{LayerController, Need, ParentSelector, SchedulingContext, value};
+use super::{HANDOVER_DURATION, LayerController, Need, ParentSelector, SchedulingContext, value};
 use crate::parameters::get_stripe_wire_rate;
 use crate::wire::StripeSet;
-use crate::{Bitrate, LAYER_COUNT};
+use crate::{Bitrate, Instant, LAYER_COUNT};
 
 /// A viewer keeps a stripe that it does not play while its subtree has this size.
 const MIN_RETAINED_SUBTREE_SIZE: u16 = 3;
@@ -19,6 +19,8 @@ pub struct StripeSelector {
     /// The stripes that are held without credit: the next layer, and a trial without a parent.
     reserved: StripeSet,
     forwards: ForwardSelector,
+    /// When the received stripes above the user's limit are released, even if they have children.
+    handover_ends_at: Option<Instant>,
 }
 
 impl StripeSelector {
@@ -28,6 +30,7 @@ impl StripeSelector {
             received: StripeSet::EMPTY,
             reserved: StripeSet::EMPTY,
             forwards: ForwardSelector::new(random),
+            handover_ends_at: None,
         }
     }
 
@@ -61,7 +64,11 @@ impl StripeSelector {
         let received_end = layout.get_cumulative_stripe_count(layer_count);
         let reserved_end =
             layout.get_cumulative_stripe_count(layer_count + usize::from(layers.is_reserving()));
-        let trials = self.forwards.get_trial_stripes();
+        let allowed = StripeSet::from_layers(layout, context.max_layer_count);
+        self.handover_ends_at = (!(self.received - allowed).is_empty())
+            .then(|| self.handover_ends_at.unwrap_or(context.now + HANDOVER_DURATION));
+        let is_handing_over = self.handover_ends_at.is_some_and(|end| context.now < end);
+        let trials = self.forwards.get_trial_stripes() & allowed;
         let candidates = (StripeSet::from_count(reserved_end) | self.received | trials)
             & StripeSet::from_count(layout.get_stripe_count());
         (self.received, self.reserved) = (StripeSet::EMPTY, StripeSet::EMPTY);
@@ -71,10 +78,11 @@ impl StripeSelector {
             let is_trial = trials.contains(stripe);
             // A relay passes a reserved stripe on before it has collected the rest of its layer.
             let is_early = stripe < reserved_end && need.expected_subtree_size >= 2.0;
-            let is_retained =
-                (need.subtree_size >= MIN_RETAINED_SUBTREE_SIZE || is_trial || is_early)
-                    && parents.has_working_parent(stripe)
-                    && may_retain;
+            let is_relayed = match allowed.contains(stripe) {
+                true => need.subtree_size >= MIN_RETAINED_SUBTREE_SIZE || is_trial || is_early,
+                false => need.subtree_size > 1 && is_handing_over,
+            };
+            let is_retained = is_relayed && parents.has_working_parent(stripe) && may_retain;
             if stripe < received_end || is_retained {
                 self.received.insert(stripe);
             } else if stripe < reserved_end || is_trial {

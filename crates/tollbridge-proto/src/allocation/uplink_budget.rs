@@ -23,6 +23,9 @@ pub struct BudgetInput {
     /// Whether the user lets the peer take children.
     pub is_allowed: bool,
     pub max_upload: Option<Bitrate>,
+    pub max_layer_count: usize,
+    /// The unused part of the upload quota.
+    pub remaining_quota_bytes: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -42,6 +45,7 @@ pub struct BudgetController {
     shedding_limit: Bitrate,
     was_allowed: bool,
     max_upload: Bitrate,
+    max_layer_count: usize,
     handover: Option<Handover>,
 }
 
@@ -60,7 +64,9 @@ impl BudgetController {
         let max_upload = input.max_upload.unwrap_or(Bitrate::MAX);
         let has_lower_rate = max_upload < std::mem::replace(&mut self.max_upload, max_upload);
         let was_allowed = std::mem::replace(&mut self.was_allowed, input.is_allowed);
-        if was_allowed && (has_lower_rate || !input.is_allowed) {
+        let has_fewer_layers = input.max_layer_count
+            < std::mem::replace(&mut self.max_layer_count, input.max_layer_count);
+        if was_allowed && (has_lower_rate || has_fewer_layers || !input.is_allowed) {
             self.handover = Some(Handover {
                 ends_at: now + HANDOVER_DURATION,
                 notice_at: now,
@@ -78,6 +84,9 @@ impl BudgetController {
         };
         self.shedding_limit = (self.handover)
             .map_or(self.retention_limit, |handover| link_limit.max(handover.previous_limit));
+        if let Some(remaining_bytes) = input.remaining_quota_bytes.filter(|_| input.is_allowed) {
+            self.limit_to_quota(now, remaining_bytes);
+        }
     }
 
     /// During a handover, periodically returns the rate beyond which children are asked to move.
@@ -85,6 +94,23 @@ impl BudgetController {
         let handover = self.handover.as_mut().filter(|handover| now >= handover.notice_at)?;
         handover.notice_at = now + NOTICE_INTERVAL;
         Some(self.retention_limit)
+    }
+
+    /// Hands over the children that `remaining_bytes` cannot serve for a whole handover, and sheds
+    /// those that it cannot serve for another chunk.
+    fn limit_to_quota(&mut self, now: Instant, remaining_bytes: u64) {
+        if remaining_bytes < self.retention_limit.get_transfer_bytes(HANDOVER_DURATION) {
+            let rate = Bitrate::from_transfer(remaining_bytes, HANDOVER_DURATION);
+            let handover = Handover {
+                ends_at: now + HANDOVER_DURATION,
+                notice_at: now,
+                previous_limit: Bitrate::ZERO,
+            };
+            self.handover.get_or_insert(handover);
+            (self.budget, self.retention_limit) = (self.budget.min(rate), rate);
+            self.shedding_limit =
+                self.shedding_limit.min(Bitrate::from_transfer(remaining_bytes, CHUNK_DURATION));
+        }
     }
 }
 

@@ -82,6 +82,8 @@ impl BaseLayer {
 pub struct Recovery {
     base_parent_lost_at: Option<Instant>,
     is_refused: bool,
+    /// When the viewer last found no base parent, while its origin advertised no uplink for it.
+    shortage_at: Option<Instant>,
     /// Whether the viewer has lacked capacity and has had no picture since it joined.
     is_awaiting_capacity: bool,
     is_base_only: bool,
@@ -104,11 +106,17 @@ impl Recovery {
         self.get_orphan_duration(now) > BASE_SILENCE_TIMEOUT
     }
 
-    /// Returns whether no supplier grants or sends the base layer, given that the feed runs.
+    /// Returns whether no supplier grants or sends the base layer, for a recent lack of uplink.
     pub fn lacks_capacity(&self, now: Instant, base: BaseLayer, horizon: Duration) -> bool {
-        base.state == RecoveryState::Stopped
+        let is_unserved = base.state == RecoveryState::Stopped
             || self.is_awaiting_capacity
-            || self.get_orphan_duration(now) > horizon / 2
+            || self.get_orphan_duration(now) > horizon / 2;
+        is_unserved && self.shortage_at.is_some_and(|shortage_at| now - shortage_at < horizon)
+    }
+
+    /// Records that the viewer finds no base parent, and that its origin has no uplink for it.
+    pub fn record_shortage(&mut self, now: Instant) {
+        self.shortage_at = Some(now);
     }
 
     /// Returns after what time to replace the primary origin, which may be full and know no relay

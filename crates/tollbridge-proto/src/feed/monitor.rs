@@ -1,24 +1,27 @@
 //! A viewer's knowledge of why it receives no chunks.
 
 use super::{EndReport, Pong};
-use crate::{Duration, Instant, Phase};
+use crate::{CHUNK_DURATION, Duration, Instant, Phase};
 
-/// Without an answer or a chunk for this long, no origin is reachable. It covers the interval
+/// Without an answer for this long, no origin is reachable. It covers the interval
 /// between pings, the timeout of one origin and the handshake with the next.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A viewer that has played no chunk for this long has skipped one.
+const PLAYBACK_TIMEOUT: Duration = Duration::from_micros(2 * CHUNK_DURATION.as_micros());
 
 /// Tells a broadcast that has not started from an interrupted one, and from origins that do not
 /// answer.
 #[derive(Debug)]
 pub struct FeedMonitor {
-    /// The start, or the last answer or chunk.
+    /// The start, or the last answer.
     contacted_at: Instant,
     /// Whether the last answer showed no live feed.
     is_feed_absent: bool,
     /// Whether an origin has held a chunk of a broadcast that has not ended since. It outlasts the
     /// answer of a restarted origin, which holds none.
     has_begun: bool,
-    has_played: bool,
+    /// When the last chunk was played.
+    played_at: Option<Instant>,
     started_at: Instant,
     /// The latest end that an origin has announced, and whether it came after the viewer's start.
     end: Option<(u32, bool)>,
@@ -31,7 +34,7 @@ impl FeedMonitor {
             contacted_at: now,
             is_feed_absent: false,
             has_begun: false,
-            has_played: false,
+            played_at: None,
             started_at: now,
             end: None,
         }
@@ -52,17 +55,18 @@ impl FeedMonitor {
 
     /// Records that a chunk was played.
     pub fn record_playback(&mut self, now: Instant) {
-        (self.contacted_at, self.has_played) = (now, true);
+        self.played_at = Some(now);
     }
 
     /// Returns [`Phase::Unreachable`] or, before the first chunk plays, [`Phase::Waiting`] or
     /// [`Phase::Stalled`], if one of them applies.
     pub fn get_phase(&self, now: Instant) -> Option<Phase> {
-        if now - self.contacted_at > ANSWER_TIMEOUT {
+        let is_playing = self.played_at.is_some_and(|played_at| now - played_at < PLAYBACK_TIMEOUT);
+        if now - self.contacted_at > ANSWER_TIMEOUT && !is_playing {
             Some(Phase::Unreachable)
         } else {
             let phase = if self.has_begun { Phase::Stalled } else { Phase::Waiting };
-            (self.is_feed_absent && !self.has_played).then_some(phase)
+            (self.is_feed_absent && self.played_at.is_none()).then_some(phase)
         }
     }
 }

@@ -15,10 +15,13 @@ const URGENT_PROBE_COUNT: usize = 4;
 /// The sustained interval between dials: 40,000 viewers then cause each of ten origins 1,000
 /// handshakes a second, half of what it admits.
 const DIAL_INTERVAL: Duration = Duration::from_secs(4);
-/// The dials that a viewer may make in a burst. The last two are reserved for one without an origin.
+/// The dials that a viewer may make in a burst. The last two are reserved for one without an origin
+/// that has the feed.
 const DIAL_BURST: usize = 6;
 /// A viewer without an origin dials two, which takes the nearer one and shows its NAT's mapping.
 const PARALLEL_DIAL_COUNT: usize = 2;
+/// The duration of a search for the feed over a transport with a set-up: one round of ten origins.
+const MAX_SETUP_SEARCH_DURATION: Duration = Duration::from_secs(4);
 
 /// Why a viewer looks for an origin.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,6 +32,8 @@ pub enum OriginSearch {
     Normal,
     /// Either of those, and it lacks the base layer.
     Urgent,
+    /// It lacks the base layer, and its primary origin answers that it has no feed.
+    Feed,
 }
 
 /// An attempt to reach the origin with this index in the descriptor.
@@ -45,10 +50,14 @@ pub struct OriginDialer {
     has_dialled: bool,
     /// Until then, the transport is opening the join's connections.
     setup_ends_at: Instant,
+    /// Whether a probe costs a connection of the transport.
+    has_setup: bool,
     probes: TokenBucket,
     dials: TokenBucket,
     /// The dials that may still be in progress.
     pending_dials: TokenBucket,
+    /// Those of them whose origin has the feed. No other dial delays one of these.
+    pending_feed_dials: TokenBucket,
     /// The origins that have refused, each with the time that it has named for the next attempt.
     refusals: SmallVec<[(usize, Instant); 2]>,
 }
@@ -60,9 +69,11 @@ impl OriginDialer {
             next_index: first_index,
             has_dialled: false,
             setup_ends_at: Instant::ZERO,
+            has_setup: false,
             probes: TokenBucket::new(PROBE_INTERVAL),
             dials: TokenBucket::new(DIAL_INTERVAL),
             pending_dials: TokenBucket::new(PROBE_INTERVAL),
+            pending_feed_dials: TokenBucket::new(PROBE_INTERVAL),
             refusals: SmallVec::new(),
         }
     }
@@ -85,8 +96,14 @@ impl OriginDialer {
             OriginSearch::Urgent if self.pending_dials.has_token(now, 1) => {
                 (URGENT_PROBE_COUNT, origin_count + origin_count.saturating_sub(1))
             }
+            OriginSearch::Feed if self.has_setup => (1, PARALLEL_DIAL_COUNT),
+            // The whole audience does this when the publisher fails, so it is one slower round.
+            OriginSearch::Feed if self.pending_feed_dials.has_token(now, 1) => {
+                (PARALLEL_DIAL_COUNT, origin_count)
+            }
             _ => (1, 1),
         };
+        let stride = if search == OriginSearch::Feed { compute_stride(origin_count) } else { 1 };
         self.refusals.retain(|(_, retry_at)| now < *retry_at);
         let mut attempts = SmallVec::new();
         for _ in 0..origin_count {
@@ -97,27 +114,41 @@ impl OriginDialer {
                 break;
             }
             let index = self.next_index % origin_count;
-            self.next_index = index + 1;
+            self.next_index = index + stride;
             if self.refusals.iter().all(|(other, _)| *other != index) {
                 self.probes.take_token(now, burst);
-                let is_dial = is_join && self.take_dial(now, search);
+                let is_dial = is_join && self.take_dial(now, search, false);
                 attempts.push(if is_dial { Attempt::Dial(index) } else { Attempt::Probe(index) });
             }
         }
         attempts
     }
 
-    /// Makes no attempt before `end`. Over a transport with a set-up, a probe costs a connection.
-    pub fn allow_setup(&mut self, end: Instant) {
-        self.setup_ends_at = end;
+    /// Makes no attempt for `setup_time`. Over a transport with a set-up, a probe costs a connection.
+    pub fn allow_setup(&mut self, now: Instant, setup_time: Duration) {
+        (self.setup_ends_at, self.has_setup) = (now + setup_time, setup_time > Duration::ZERO);
+    }
+
+    /// Returns whether a search for the feed that has lasted `duration` continues. It does not keep
+    /// a transport's connections to all origins open while the audience waits for a broadcast.
+    pub fn is_feed_search_allowed(&self, duration: Duration) -> bool {
+        !self.has_setup || duration < MAX_SETUP_SEARCH_DURATION
     }
 
     /// Returns whether to dial an origin that has answered a probe.
-    pub fn take_dial(&mut self, now: Instant, search: OriginSearch) -> bool {
-        let max_count = if search == OriginSearch::Replacement { 1 } else { PARALLEL_DIAL_COUNT };
-        self.dials.has_token(now, get_dial_burst(search))
-            && self.pending_dials.take_token(now, max_count)
-            && self.dials.take_token(now, DIAL_BURST)
+    pub fn take_dial(&mut self, now: Instant, search: OriginSearch, has_feed: bool) -> bool {
+        let max_count = match search {
+            OriginSearch::Replacement | OriginSearch::Feed => 1,
+            OriginSearch::Normal | OriginSearch::Urgent => PARALLEL_DIAL_COUNT,
+        };
+        let pending = if has_feed { &mut self.pending_feed_dials } else { &mut self.pending_dials };
+        let is_allowed = self.dials.has_token(now, get_dial_burst(search) - usize::from(!has_feed))
+            && pending.take_token(now, max_count)
+            && self.dials.take_token(now, DIAL_BURST);
+        if is_allowed && has_feed {
+            self.pending_dials.take_token(now, max_count);
+        }
+        is_allowed
     }
 
     /// Records that the origin `index` is busy, and must get no attempt before `retry_at`.
@@ -129,6 +160,15 @@ impl OriginDialer {
 fn get_dial_burst(search: OriginSearch) -> usize {
     match search {
         OriginSearch::Replacement => DIAL_BURST - PARALLEL_DIAL_COUNT,
-        OriginSearch::Normal | OriginSearch::Urgent => DIAL_BURST,
+        OriginSearch::Normal | OriginSearch::Urgent | OriginSearch::Feed => DIAL_BURST,
     }
+}
+
+/// Returns a step of about a third of `origin_count` that visits every index. Origins that are
+/// adjacent in the descriptor tend to share a site, and so a path to the publisher.
+fn compute_stride(origin_count: usize) -> usize {
+    let is_coprime = |stride: &usize| {
+        (1..origin_count).all(|step| !(step * stride).is_multiple_of(origin_count))
+    };
+    (origin_count / 3..origin_count).find(is_coprime).unwrap_or(1)
 }

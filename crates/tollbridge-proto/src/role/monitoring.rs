@@ -58,7 +58,7 @@ impl<S: Suite> Peer<S> {
     /// At an origin, counts the viewers that report to it. It visits every session.
     pub fn count_viewers(&self, now: Instant) -> ViewerCounts {
         match &self.role {
-            RoleState::Origin(origin) => origin.count_viewers(&self.endpoint, now),
+            RoleState::Origin(origin) => origin.count_viewers(&self.endpoint, &self.stream, now),
             RoleState::Publisher(_) | RoleState::Viewer(_) => ViewerCounts::default(),
         }
     }

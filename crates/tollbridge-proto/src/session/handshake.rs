@@ -9,7 +9,7 @@ use super::sessions::generate_seed;
 use super::table::{CompletedHandshake, Epoch, OutgoingHandshake, Phase, PreviousEpoch};
 use super::timers::{
     INITIATOR_REKEY_AGE, PREVIOUS_EPOCH_RETENTION, REKEY_JITTER, RESPONDER_REKEY_AGE,
-    get_handshake_deadline,
+    find_retransmit_time,
 };
 use super::{
     CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, SessionEvent, SessionId,
@@ -38,6 +38,8 @@ impl<S: Suite> Sessions<S> {
         let contact = Contact { key: remote_key, locator: self.table[id].locator };
         let cookie = (self.guard.compute_feed_cookie(&remote_key))
             .or_else(|| self.prober.find_cookie(now, contact));
+        let started_at = now + setup_time;
+        let expires_at = started_at + self.handshake_timeout.get_duration(now);
         self.table[id].state.outgoing = Some(Box::new(OutgoingHandshake {
             initiator,
             reference: InitiationReference { sender_index, mac1 },
@@ -45,9 +47,10 @@ impl<S: Suite> Sessions<S> {
             cookie,
             has_received_cookie: false,
             transmission_times: Vec::new(),
-            started_at: now + setup_time,
+            started_at,
+            expires_at,
             is_retransmitted: true,
-            deadline: get_handshake_deadline(now + setup_time, now),
+            deadline: find_retransmit_time(started_at, now).unwrap_or(expires_at),
         }));
         self.send_initiation(now, id);
         Some(())
@@ -119,6 +122,7 @@ impl<S: Suite> Sessions<S> {
         reference: InitiationReference,
         (message, transmission): (&[u8], u8),
     ) -> Result<(), DropReason> {
+        self.handshake_timeout.record_late_response(now, reference);
         let mut payload = vec![0; self.payload_bytes];
         let (id, handshake) = self.find_outgoing(reference)?;
         let sent_at = handshake.transmission_times.get(usize::from(transmission));
@@ -150,6 +154,9 @@ impl<S: Suite> Sessions<S> {
         let epoch = Epoch::new(keys, reference.sender_index, remote.index);
         self.install_epoch(now, id, CompletedHandshake { epoch, remote, authorization }, true);
         self.table[id].state.round_trip = round_trip;
+        if round_trip.is_some() {
+            self.handshake_timeout.record_answer(now, sent_at);
+        }
         if is_rekey {
             // The caller sees no rekey, so it may send nothing that confirms the keys.
             self.send_control(id, Control::EchoReply(0));

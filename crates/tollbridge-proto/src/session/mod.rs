@@ -11,6 +11,7 @@ mod crypto;
 mod event;
 mod guard;
 mod handshake;
+mod handshake_timeout;
 mod key_exchange;
 mod keys;
 mod noise;

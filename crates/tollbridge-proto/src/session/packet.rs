@@ -16,6 +16,8 @@ const PROBE_ANSWER_TYPE: u8 = 7;
 const BUSY_TYPE: u8 = 8;
 /// Makes a probe as long as its answer.
 const PROBE_PADDING: [u8; 2] = [0; 2];
+/// Set in the first byte of a probe answer's retry time if the sender has the feed.
+const FEED_FLAG: u8 = 1 << 7;
 
 /// Set in every receiver index, and so in the first byte of every transport packet.
 pub(super) const TRANSPORT_FLAG: u32 = 1 << 31;
@@ -70,6 +72,7 @@ pub(super) struct ProbeReply {
     pub nonce: u64,
     /// Zero if the sender accepts handshakes.
     pub retry_after: Duration,
+    pub has_feed: bool,
     pub cookie: Mac,
 }
 
@@ -161,6 +164,7 @@ impl<'a> Packet<'a> {
             PROBE_ANSWER_TYPE => Self::ProbeAnswer(ProbeReply {
                 version: *rest.split_off_first()?,
                 nonce: u64::from_be_bytes(take_array(&mut rest)?),
+                has_feed: rest.first()? & FEED_FLAG != 0,
                 retry_after: take_delay(&mut rest)?,
                 cookie: take_array(&mut rest)?,
             }),
@@ -224,7 +228,8 @@ impl InitiationReference {
 
 impl ProbeReply {
     pub fn encode(self) -> Vec<u8> {
-        let (nonce, delay) = (self.nonce.to_be_bytes(), encode_delay(self.retry_after));
+        let (nonce, mut delay) = (self.nonce.to_be_bytes(), encode_delay(self.retry_after));
+        delay[0] |= if self.has_feed { FEED_FLAG } else { 0 };
         [&[PROBE_ANSWER_TYPE, self.version][..], &nonce, &delay, &self.cookie].concat()
     }
 }
@@ -239,12 +244,14 @@ pub(super) fn peek_receiver_index(datagram: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(*datagram.first_chunk()?)).filter(|index| index & TRANSPORT_FLAG != 0)
 }
 
+/// Encodes `delay` in 15 bits of milliseconds.
 fn encode_delay(delay: Duration) -> [u8; 2] {
-    u16::try_from(delay.as_millis()).unwrap_or(u16::MAX).to_be_bytes()
+    i16::try_from(delay.as_millis()).unwrap_or(i16::MAX).to_be_bytes()
 }
 
 fn take_delay(input: &mut &[u8]) -> Option<Duration> {
-    Some(Duration::from_millis(u16::from_be_bytes(take_array(input)?).into()))
+    let [high, low] = take_array(input)?;
+    Some(Duration::from_millis(u16::from_be_bytes([high & !FEED_FLAG, low]).into()))
 }
 
 /// Returns the bytes of an initiation that precede `mac1` and `mac2`.

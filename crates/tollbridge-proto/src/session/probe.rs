@@ -10,12 +10,13 @@ use rand_chacha::rand_core::RngCore;
 use super::budget::MAX_RETRY_DELAY;
 use super::guard::COOKIE_EPOCH;
 use super::packet::{self, ProbeReply};
+use super::timers::CONFIRMATION_TIMEOUT;
 use super::version::WIRE_VERSION;
 use super::{Contact, DropReason, Mac, Sessions};
 use crate::{Duration, Instant, Locator, Suite};
 
 /// A later answer is ignored.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = CONFIRMATION_TIMEOUT;
 /// A contact that has not answered a probe for this long may speak an earlier wire version.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// Probes that are remembered, and answers that wait for the caller. The oldest is dropped.
@@ -30,6 +31,8 @@ pub struct ProbeAnswer {
     pub round_trip: Duration,
     /// When to return, or `None` if the node accepts handshakes now.
     pub retry_after: Option<Duration>,
+    /// Whether the node is an origin that receives chunks from a publisher.
+    pub has_feed: bool,
 }
 
 struct SentProbe {
@@ -45,6 +48,8 @@ struct SentProbe {
 pub(super) struct Prober {
     probes: VecDeque<SentProbe>,
     answers: VecDeque<ProbeAnswer>,
+    /// What the local node's own answers say.
+    has_feed: bool,
 }
 
 impl Prober {
@@ -77,6 +82,11 @@ impl<S: Suite> Sessions<S> {
         self.queue_transmit(contact.locator, datagram);
     }
 
+    /// Sets [`ProbeAnswer::has_feed`] for the answers of this node.
+    pub fn set_has_feed(&mut self, has_feed: bool) {
+        self.prober.has_feed = has_feed;
+    }
+
     /// Returns the next answer to a probe. Each probe has at most one.
     pub fn poll_probe_answer(&mut self) -> Option<ProbeAnswer> {
         self.prober.answers.pop_front()
@@ -98,7 +108,8 @@ impl<S: Suite> Sessions<S> {
         };
         self.counters.refused_count += u64::from(retry_after != Duration::ZERO);
         let cookie = self.guard.compute_cookie(now, source);
-        let reply = ProbeReply { version: WIRE_VERSION, nonce, retry_after, cookie };
+        let has_feed = self.prober.has_feed;
+        let reply = ProbeReply { version: WIRE_VERSION, nonce, retry_after, has_feed, cookie };
         self.queue_reply(now, source, reply.encode());
         self.version_detector.check_version(now, source, version)
     }
@@ -114,11 +125,13 @@ impl<S: Suite> Sessions<S> {
             .ok_or(DropReason::UnknownSession)?;
         probe.cookie = Some(reply.cookie);
         self.version_detector.check_version(now, probe.contact.locator, reply.version)?;
+        self.handshake_timeout.record_answer(now, probe.sent_at);
         let answer = ProbeAnswer {
             contact: probe.contact,
             round_trip: now - probe.sent_at,
             retry_after: Some(reply.retry_after.min(MAX_RETRY_DELAY))
                 .filter(|&delay| delay != Duration::ZERO),
+            has_feed: reply.has_feed,
         };
         push_bounded(&mut self.prober.answers, answer);
         Ok(())

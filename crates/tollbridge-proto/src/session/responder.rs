@@ -11,7 +11,7 @@ use super::key_exchange::{AuthenticInitiation, Grant, Outcome, Request, Step};
 use super::packet::{Initiation, InitiationReference};
 use super::sessions::generate_seed;
 use super::table::{CompletedHandshake, Epoch, IncomingHandshake, Phase};
-use super::timers::{CONFIRMATION_TIMEOUT, HANDSHAKE_TIMEOUT, REKEY_CONFIRMATION_TIMEOUT};
+use super::timers::{CONFIRMATION_TIMEOUT, REKEY_CONFIRMATION_TIMEOUT};
 use super::{
     Contact, DropReason, InboundPolicy, KeyExchange, KeyExchangeResult, SessionId, Sessions,
 };
@@ -262,7 +262,8 @@ impl<S: Suite> Sessions<S> {
         // After a simultaneous open, both sides send with the epoch that the greater key initiated.
         let is_superseded = state.is_same_session(&remote)
             && state.is_local_epoch
-            && handshake.received_at <= state.installed_at + HANDSHAKE_TIMEOUT
+            && handshake.received_at
+                <= state.installed_at + self.handshake_timeout.get_duration(now)
             && self.local_key > state.remote_key;
         if is_superseded {
             state.previous = Some(retain_epoch(now, handshake.completed.epoch));

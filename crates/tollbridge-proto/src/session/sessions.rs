@@ -9,6 +9,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use super::access::AccessControl;
 use super::budget::HandshakeBudget;
 use super::guard::Guard;
+use super::handshake_timeout::HandshakeTimeout;
 use super::packet::{self, Packet, Parameters};
 use super::probe::Prober;
 use super::table::{Phase, Session, Table};
@@ -70,6 +71,7 @@ pub struct Sessions<S: Suite> {
     pub(super) key_exchanges: VecDeque<KeyExchange<S>>,
     pub(super) counters: HandshakeCounters,
     pub(super) prober: Prober,
+    pub(super) handshake_timeout: HandshakeTimeout,
     pub(super) origin_retransmissions: TokenBucket,
 }
 
@@ -100,6 +102,7 @@ impl<S: Suite> Sessions<S> {
             key_exchanges: VecDeque::new(),
             counters: HandshakeCounters::default(),
             prober: Prober::default(),
+            handshake_timeout: HandshakeTimeout::default(),
             origin_retransmissions: TokenBucket::new(ORIGIN_RETRANSMIT_INTERVAL),
         }
     }

@@ -110,6 +110,8 @@ pub(super) struct OutgoingHandshake<S: SessionCrypto> {
     /// When each transmission was sent. A response names one by its index.
     pub transmission_times: Vec<Instant>,
     pub started_at: Instant,
+    /// The time of the failure.
+    pub expires_at: Instant,
     pub is_retransmitted: bool,
     /// The time of the next retransmission, or of the failure.
     pub deadline: Instant,

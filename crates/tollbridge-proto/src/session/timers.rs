@@ -14,8 +14,6 @@ const RETRANSMIT_OFFSETS: [Duration; 3] =
 /// retransmits when the origins are overloaded.
 pub(super) const ORIGIN_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(1);
 const ORIGIN_RETRANSMIT_BURST_COUNT: usize = 6;
-/// Time after the first initiation at which a handshake fails.
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// Time for which a responder waits for the first transport packet.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a rekey. The initiator already sends with the new keys, so discarding them during
@@ -65,10 +63,9 @@ impl TimerQueue {
     }
 }
 
-/// Returns the first retransmission time after `now`, or else the time of the failure.
-pub(super) fn get_handshake_deadline(started_at: Instant, now: Instant) -> Instant {
-    let offset = RETRANSMIT_OFFSETS.into_iter().find(|&offset| started_at + offset > now);
-    started_at + offset.unwrap_or(HANDSHAKE_TIMEOUT)
+/// Returns the first retransmission time after `now`.
+pub(super) fn find_retransmit_time(started_at: Instant, now: Instant) -> Option<Instant> {
+    RETRANSMIT_OFFSETS.into_iter().map(|offset| started_at + offset).find(|&time| time > now)
 }
 
 impl<S: Suite> Sessions<S> {
@@ -106,6 +103,11 @@ impl<S: Suite> Sessions<S> {
     }
 
     fn run_timers(&mut self, now: Instant, id: SessionId) {
+        if let Some(handshake) = &self.table[id].state.outgoing
+            && now >= handshake.expires_at
+        {
+            self.handshake_timeout.record_expiry(handshake.reference, handshake.started_at);
+        }
         if let Some(event) = self.find_terminal_timeout(now, id) {
             return self.terminate_session(event);
         }
@@ -127,7 +129,7 @@ impl<S: Suite> Sessions<S> {
     fn find_terminal_timeout(&self, now: Instant, id: SessionId) -> Option<SessionEvent> {
         let state = &self.table[id].state;
         match state.phase {
-            Phase::Connecting if now >= state.outgoing.as_ref()?.started_at + HANDSHAKE_TIMEOUT => {
+            Phase::Connecting if now >= state.outgoing.as_ref()?.expires_at => {
                 Some(SessionEvent::ConnectFailed { id })
             }
             Phase::Established if now >= self.access.get_deadline(state.authorization.expiry) => {
@@ -158,13 +160,14 @@ impl<S: Suite> Sessions<S> {
     fn run_handshake_timer(&mut self, now: Instant, id: SessionId) {
         let state = &mut self.table[id].state;
         match &mut state.outgoing {
-            Some(handshake) if now >= handshake.started_at + HANDSHAKE_TIMEOUT => {
+            Some(handshake) if now >= handshake.expires_at => {
                 state.outgoing = None;
                 state.rekey_at = now + REKEY_RETRY_DELAY;
             }
             Some(handshake) if now >= handshake.deadline => {
-                handshake.deadline = get_handshake_deadline(handshake.started_at, now);
-                let is_last = handshake.deadline == handshake.started_at + HANDSHAKE_TIMEOUT;
+                handshake.deadline =
+                    find_retransmit_time(handshake.started_at, now).unwrap_or(handshake.expires_at);
+                let is_last = handshake.deadline == handshake.expires_at;
                 if handshake.is_retransmitted {
                     self.retransmit_initiation(now, id, is_last);
                 }

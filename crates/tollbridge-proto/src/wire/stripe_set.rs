@@ -2,6 +2,8 @@
 
 use std::ops::{BitAnd, BitOr, Sub};
 
+use crate::LAYER_COUNT;
+use crate::stream::Layout;
 use serde::{Deserialize, Serialize};
 
 /// A set of stripe indices below [`StripeSet::CAPACITY`], as a bit mask.
@@ -21,6 +23,11 @@ impl StripeSet {
     /// Returns the stripes from 0 to `count - 1`.
     pub fn from_count(count: usize) -> Self {
         Self(((1u64 << count) - 1) as u32)
+    }
+
+    /// Returns the stripes of the lowest `layer_count` layers. The base layer always counts.
+    pub fn from_layers(layout: &Layout, layer_count: usize) -> Self {
+        Self::from_count(layout.get_cumulative_stripe_count(layer_count.clamp(1, LAYER_COUNT)))
     }
 
     pub fn contains(self, stripe: usize) -> bool {

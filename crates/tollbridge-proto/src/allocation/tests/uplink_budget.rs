@@ -18,6 +18,8 @@ fn create_input(max_upload_kbps: Option<u64>) -> BudgetInput {
         is_enabled: true,
         is_allowed: true,
         max_upload: max_upload_kbps.map(Bitrate::from_kbps),
+        max_layer_count: crate::LAYER_COUNT,
+        remaining_quota_bytes: None,
     }
 }
 

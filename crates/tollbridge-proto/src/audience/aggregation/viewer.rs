@@ -27,6 +27,8 @@ pub struct ViewerSample {
     pub downlink_capacity: Bitrate,
     /// The payload rate of the highest layer that the user allows, unless that is the top layer.
     pub max_payload_rate: Option<Bitrate>,
+    /// Whether the viewer waits for a broadcast to start.
+    pub is_waiting: bool,
     /// The viewer's uplink.
     pub uplink: UplinkSample,
 }
@@ -39,6 +41,8 @@ pub struct ViewerReporter {
     /// The origin that counts this viewer.
     origin: Option<SessionId>,
     reported_at: Instant,
+    /// When the viewer last waited for a broadcast, and so had nothing to skip.
+    waited_at: Instant,
 }
 
 impl ViewerReporter {
@@ -48,8 +52,12 @@ impl ViewerReporter {
             return;
         }
         let recent = self.history.get_increase(MAX_WINDOW);
+        if sample.is_waiting {
+            self.waited_at = now;
+        }
+        let broadcast_duration = recent.time.min(now - self.waited_at);
         // The playout reports no skips before its first chunk.
-        let skip_count = if counters.played_chunk_count == 0 && recent.time >= MAX_WINDOW {
+        let skip_count = if counters.played_chunk_count == 0 && broadcast_duration >= MAX_WINDOW {
             MAX_SKIP_COUNT
         } else {
             recent.skipped_chunk_count.min(MAX_SKIP_COUNT.into()) as u32

@@ -71,6 +71,16 @@ fn refused_viewer_changes_its_origin_less_often_and_one_that_pulls_the_base_laye
 }
 
 #[test]
+fn lack_of_capacity_needs_a_shortage_within_the_horizon() {
+    let (mut recovery, base) = (create_orphan(), create_base_layer(4_000));
+    let now = Instant::from_test_millis(4_000);
+    assert!(!recovery.lacks_capacity(now, base, HORIZON));
+    recovery.record_shortage(now);
+    assert!(recovery.lacks_capacity(now, base, HORIZON));
+    assert!(!recovery.lacks_capacity(now + HORIZON, base, HORIZON));
+}
+
+#[test]
 fn collapse_needs_a_queue_and_lasts_until_the_estimate_rises() {
     let mut recovery = Recovery::default();
     let steps = [(true, false), (true, true), (true, false), (false, true)];
@@ -85,6 +95,7 @@ proptest! {
     fn parent_and_segments_end_any_shortage(now_ms in 0..100_000_u64) {
         let (mut recovery, now) = (create_orphan(), Instant::from_test_millis(now_ms));
         recovery.record_playout(now, HORIZON, false);
+        recovery.record_shortage(now);
         recovery.record_base_parent(now, true);
         recovery.record_playout(now, HORIZON, false);
         prop_assert!(!recovery.is_refused() && !recovery.lacks_base_parent(now));

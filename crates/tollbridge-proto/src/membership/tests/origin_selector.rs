@@ -77,7 +77,8 @@ impl Viewer {
             self.selector.record_refusal(index, self.now + Duration::from_secs(1));
         }
         let is_accepted = matches!(self.origins[index], OriginState::Live | OriginState::Stalled);
-        (is_accepted && self.selector.take_dial(self.now)).then_some(index)
+        let has_feed = self.origins[index] == OriginState::Live;
+        (is_accepted && self.selector.take_dial(self.now, has_feed)).then_some(index)
     }
 
     fn get_primary_index(&self) -> Option<usize> {
@@ -92,7 +93,7 @@ fn join_probes_no_other_origin_while_its_connections_open() {
         selector.poll_attempts(Instant::from_test_millis(millis), true, ORIGIN_COUNT).count()
     };
     assert_eq!(count_attempts(&mut selector, 0), 2);
-    selector.allow_setup(Instant::from_test_millis(900));
+    selector.allow_setup(Instant::from_test_millis(0), Duration::from_millis(900));
     assert_eq!(count_attempts(&mut selector, 899), 0);
     assert!(count_attempts(&mut selector, 900) > 0);
 }
@@ -128,6 +129,25 @@ fn stall_of_every_origin_causes_no_urgent_search() {
     viewer.run_for(60_000);
     assert!(viewer.selector.is_feed_stalled());
     assert!(viewer.dials.len() < 40, "{:?}", viewer.dials);
+}
+
+#[test]
+fn long_stall_costs_a_transport_with_a_setup_one_connection_in_about_4_s() {
+    let mut viewer = Viewer::new(1);
+    viewer.selector.allow_setup(viewer.now, Duration::from_millis(900));
+    (viewer.origins, viewer.is_base_silent) = ([OriginState::Stalled; ORIGIN_COUNT], true);
+    viewer.run_for(60_000);
+    assert!(viewer.probes.len() <= ORIGIN_COUNT + 20, "{:?}", viewer.probes);
+}
+
+#[test]
+fn rotation_dials_no_origin_without_the_feed() {
+    let mut viewer = Viewer::new(1);
+    let primary = viewer.get_primary_index().unwrap();
+    viewer.origins = [OriginState::Stalled; ORIGIN_COUNT];
+    viewer.origins[primary] = OriginState::Live;
+    viewer.run_for(600_000);
+    assert_eq!((viewer.get_primary_index(), viewer.dials.len()), (Some(primary), 0));
 }
 
 #[test]
@@ -218,6 +238,16 @@ proptest! {
         viewer.run_for(1_500);
         prop_assert!(viewer.get_primary_index().is_some_and(|index| index != stalled));
         prop_assert!(!viewer.selector.is_feed_stalled());
+    }
+
+    #[test]
+    fn only_origin_with_the_feed_becomes_primary(seed: u64, live_index in 0..ORIGIN_COUNT) {
+        let mut viewer = Viewer::new(seed);
+        (viewer.origins, viewer.is_base_silent) = ([OriginState::Stalled; ORIGIN_COUNT], true);
+        viewer.origins[live_index] = OriginState::Live;
+        viewer.run_for(1_000);
+        prop_assert_eq!(viewer.get_primary_index(), Some(live_index));
+        prop_assert!(viewer.dials.len() <= 2);
     }
 
     #[test]

@@ -24,10 +24,10 @@ use crate::membership::{Advertiser, Introducer, Neighbours};
 use crate::parameters::{Deadlines, NEIGHBOUR_SAMPLE_COUNT, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::Segment;
-use crate::wire::{Bid, Demand, Message, Reachability, StripeSet, TreePath};
+use crate::wire::{Advertisement, Bid, Demand, Message, Reachability, StripeSet, TreePath};
 use crate::{
-    Bitrate, Duration, Instant, PacketBuffer, PeerConfig, Role, Status, Suite, Transmit,
-    ViewerLimits,
+    Bitrate, Duration, Instant, LAYER_COUNT, PacketBuffer, PeerConfig, Role, Status, Suite,
+    Transmit, ViewerLimits,
 };
 
 /// Periodic messages wait this long for a report or a block to carry them, which saves a packet.
@@ -209,7 +209,10 @@ impl Relay {
         }
         self.update_budget(endpoint, now, elapsed, &deadlines, supply.is_enabled);
         let budget = self.budget.get_budget();
-        let held = if budget > Bitrate::ZERO { supply.received } else { StripeSet::EMPTY };
+        let layer_count = if self.is_origin { LAYER_COUNT } else { self.limits.max_layer_count };
+        let allowed = StripeSet::from_layers(&stream.get_layout(), layer_count);
+        let held =
+            if budget > Bitrate::ZERO { supply.received & allowed } else { StripeSet::EMPTY };
         let withdrawn = self.advertiser.update_stripes(
             &deadlines,
             &self.availability,
@@ -221,7 +224,12 @@ impl Relay {
             self.revoke_child(endpoint, stream, now, &child);
         }
         if let Some(limit) = self.budget.poll_handover(now) {
-            for (id, stripe) in self.allocator.list_excess_children(limit) {
+            let mut children = self.allocator.list_excess_children(limit);
+            for stripe in (supply.received - allowed).iter() {
+                children
+                    .extend(self.allocator.iter_children(stripe).map(|child| (child.id, stripe)));
+            }
+            for (id, stripe) in children {
                 let notice = Message::Revoke { stripe: stripe as u8, is_draining: true };
                 endpoint.send_message(now, id, &notice);
             }
@@ -238,6 +246,15 @@ impl Relay {
         deadline: Instant,
         id: SessionId,
     ) {
+        let message = Message::Advertisement(self.build_advertisement(endpoint, stream));
+        endpoint.send_message(deadline, id, &message);
+    }
+
+    pub fn build_advertisement<S: Suite>(
+        &self,
+        endpoint: &Endpoint<S>,
+        stream: &StreamState<S>,
+    ) -> Advertisement {
         let mut advertisement = self.advertiser.describe_stripes();
         advertisement.budget_kbps = self.budget.get_budget().as_kbps() as u32;
         advertisement.spare_kbps = self.get_spare().as_kbps() as u32;
@@ -249,8 +266,7 @@ impl Relay {
         advertisement.transports = endpoint.get_viewer_transports();
         advertisement.unseeded = self.allocator.get_unseeded_stripes();
         advertisement.epoch = stream.get_store().get_epoch_tag().unwrap_or_default();
-        let message = Message::Advertisement(advertisement);
-        endpoint.send_message(deadline, id, &message);
+        advertisement
     }
 
     /// Pushes a verified segment to the children whose credit covers it.
@@ -354,6 +370,7 @@ impl Relay {
         // What the uplink cannot send within the horizon would arrive too late.
         let rate = capacity.max(self.allocator.get_granted());
         self.uploads.set_max_backlog(rate.get_transfer_bytes(horizon));
+        let used_bytes = self.limits.get_quota_used_bytes(endpoint.get_counters().sent.get_total());
         let input = BudgetInput {
             measured,
             debt: self.uploads.get_debt(),
@@ -362,6 +379,9 @@ impl Relay {
             is_enabled,
             is_allowed: self.is_relaying_allowed(endpoint),
             max_upload: endpoint.get_max_upload(),
+            max_layer_count: self.limits.max_layer_count,
+            remaining_quota_bytes: (self.limits.upload_quota_bytes)
+                .map(|quota_bytes| quota_bytes.saturating_sub(used_bytes)),
         };
         self.budget.update_limits(now, &input);
     }

@@ -161,7 +161,8 @@ fn probe_leaves_no_state_has_one_answer_and_saves_the_cookie_round_trip() {
     let mut network = create_broadcast(1, limits);
     network.duplicate_ratio = 1.0;
     let contact = network.get_contact(ORIGIN);
-    let expected = ProbeAnswer { contact, round_trip: ROUND_TRIP, retry_after: None };
+    let expected =
+        ProbeAnswer { contact, round_trip: ROUND_TRIP, retry_after: None, has_feed: false };
     assert_eq!(probe_origin(&mut network), Some(expected));
     assert_eq!(network.nodes[VIEWER].sessions.poll_probe_answer(), None);
     assert_eq!(network.list_sizes(), [28; 3]);

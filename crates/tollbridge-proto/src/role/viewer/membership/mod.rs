@@ -11,7 +11,7 @@ use crate::delivery::StreamState;
 use crate::membership::{AddressMonitor, Discovery, OriginSelector, Signalling, Urgency};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
-use crate::session::{InboundPolicy, SessionId};
+use crate::session::{InboundPolicy, PublicKey, SessionId};
 use crate::transport::ReachabilityTester;
 use crate::wire::{Demand, Message, Query, Reachability};
 use crate::{Duration, Instant, Suite};
@@ -21,6 +21,8 @@ const STANDBY_COUNT: usize = 4;
 
 pub struct Membership {
     origins: OriginSelector,
+    /// An origin with a session, which the next tick pings because of its answer to a probe.
+    candidate: Option<PublicKey>,
     discovery: Discovery,
     tester: ReachabilityTester,
     address: AddressMonitor,
@@ -34,6 +36,7 @@ impl Membership {
     pub fn new(random: &mut fastrand::Rng) -> Self {
         Self {
             origins: OriginSelector::new(random.fork()),
+            candidate: None,
             discovery: Discovery::new(random.fork()),
             tester: ReachabilityTester::default(),
             address: AddressMonitor::default(),

@@ -49,15 +49,20 @@ impl Membership {
         if reception.window.is_closed() {
             return;
         }
+        if let Some(id) = self.candidate.take().and_then(|key| endpoint.find_connection(&key)) {
+            self.send_initial_requests(endpoint, stream, relay, now, id);
+        }
         let origin_count = endpoint.get_directory().get_origins().len();
         for attempt in self.origins.poll_attempts(now, is_base_silent, origin_count) {
             let (Attempt::Probe(index) | Attempt::Dial(index)) = attempt;
             let origin = endpoint.get_directory().get_origins()[index];
-            let session = endpoint.find_connection(&origin.key);
+            // In an outage, pings in place of probes would keep sessions to all origins open.
+            let session =
+                endpoint.find_connection(&origin.key).filter(|_| !self.origins.is_feed_stalled());
             match session.filter(|&id| self.is_working_session(endpoint, now, id)) {
                 Some(id) => self.send_initial_requests(endpoint, stream, relay, now, id),
                 None if attempt == Attempt::Dial(index) => {
-                    self.origins.allow_setup(now + endpoint.get_setup_time(origin.locator));
+                    self.origins.allow_setup(now, endpoint.get_setup_time(origin.locator));
                     self.connect(endpoint, now, origin);
                 }
                 None => {
@@ -73,7 +78,7 @@ impl Membership {
         &mut self,
         endpoint: &mut Endpoint<S>,
         now: Instant,
-        ProbeAnswer { contact, retry_after, .. }: ProbeAnswer,
+        ProbeAnswer { contact, retry_after, has_feed, .. }: ProbeAnswer,
     ) {
         if let Some(retry_after) = retry_after {
             return self.record_refusal(endpoint, contact.key, now + retry_after);
@@ -83,9 +88,23 @@ impl Membership {
             !endpoint.get_connections()[id].is_established()
                 && endpoint.get_contact(id) == Some(contact)
         };
-        if session.is_some_and(|id| is_dialled(id) || self.is_working_session(endpoint, now, id))
-            || !self.origins.take_dial(now)
-        {
+        // After a change of a DNS record, the process at the old address may still answer.
+        let has_moved = |id| {
+            let origins = endpoint.get_directory().get_origins();
+            has_feed && endpoint.get_contact(id).is_some_and(|own| !origins.contains(&own))
+        };
+        if session.is_some_and(|id| self.is_working_session(endpoint, now, id) && !has_moved(id)) {
+            let is_useful =
+                has_feed || (self.candidate.is_none() && session != self.origins.get_primary());
+            if is_useful
+                && self.origins.is_feed_stalled()
+                && self.origins.is_replaceable(now, has_feed)
+            {
+                self.candidate = Some(contact.key);
+            }
+            return;
+        }
+        if session.is_some_and(is_dialled) || !self.origins.take_dial(now, has_feed) {
             return;
         }
         // A key has one session at a time, and this one has not answered where the probe has.
@@ -134,8 +153,10 @@ impl Membership {
         id: SessionId,
     ) -> bool {
         let connection = &endpoint.get_connections()[id];
-        let is_suspect = self.origins.get_primary().is_none()
-            && connection.get_silence(now) > BASE_SILENCE_TIMEOUT;
+        // A new session is silent until the answer to its first ping.
+        let max_silence = BASE_SILENCE_TIMEOUT.max(connection.get_round_trip().get_timeout());
+        let is_suspect =
+            self.origins.get_primary().is_none() && connection.get_silence(now) > max_silence;
         connection.is_established() && !is_suspect
     }
 }

@@ -1,0 +1,70 @@
+//! Origins with several addresses, or with a new one.
+
+use tollbridge_proto::{Duration, Phase, Role};
+
+use crate::network::{Network, PUBLISHER_ROLE, build_contact, get_locator};
+
+/// No node has an address from this index on.
+const UNUSED_INDEX: usize = 100;
+
+#[test]
+fn publisher_feeds_within_2_s_ten_origins_whose_first_addresses_are_dead() {
+    for dead_count in [1, 5] {
+        let mut network = Network::new(10, 3);
+        let list_contacts = |origin| {
+            let dead_indices = (0..dead_count).map(move |index| UNUSED_INDEX + 10 * index + origin);
+            dead_indices.chain([origin]).map(move |index| build_contact(origin, index))
+        };
+        network.descriptor.origins = (0..10).flat_map(list_contacts).collect();
+        network.add_node(PUBLISHER_ROLE);
+        network.run_for(2_000);
+        let phases: Vec<_> = (0..10).map(|origin| network.get_phase(origin)).collect();
+        assert_eq!(phases, [Phase::Live; 10], "dead_count={dead_count}");
+    }
+}
+
+#[test]
+fn publisher_keeps_one_session_with_a_distant_origin_that_answers_at_every_address() {
+    let mut network = Network::new(1, 3);
+    let indices = UNUSED_INDEX..UNUSED_INDEX + 4;
+    network.descriptor.origins = indices.clone().map(|index| build_contact(0, index)).collect();
+    network.nodes[0].locators = indices.map(get_locator).collect();
+    network.nodes[0].uplink_delay = Duration::from_millis(500);
+    let publisher = network.add_node(PUBLISHER_ROLE);
+    network.run_for(1_500);
+    for _ in 0..200 {
+        assert_eq!(network.get_status(publisher).neighbour_count, 1);
+        network.run_for(50);
+    }
+    assert_eq!(network.get_phase(0), Phase::Live);
+}
+
+#[test]
+fn publisher_follows_a_changed_record_once_the_new_address_answers() {
+    let mut network = Network::new(1, 3);
+    let publisher = network.add_node(PUBLISHER_ROLE);
+    network.run_for(3_000);
+    let contacts = vec![build_contact(0, network.nodes.len())];
+    network.nodes[publisher].peer.set_origins(network.now, contacts);
+    network.run_for(10_000);
+    assert_eq!(network.get_phase(0), Phase::Live);
+    let new_origin = network.add_node_with_key(Role::Origin, 0);
+    network.run_for(2_000);
+    assert_eq!(network.get_phase(new_origin), Phase::Live);
+}
+
+#[test]
+fn viewer_leaves_an_outdated_address_that_answers_without_the_feed() {
+    let mut network = Network::new(1, 3);
+    let nodes = [PUBLISHER_ROLE, Role::Viewer].map(|role| network.add_node(role));
+    network.run_for(10_000);
+    let contact = build_contact(0, network.add_node_with_key(Role::Origin, 0));
+    for index in nodes {
+        network.nodes[index].peer.set_origins(network.now, vec![contact]);
+    }
+    network.run_for(10_000);
+    let status = network.get_status(nodes[1]);
+    let parent = status.stripes.first().map(|stripe| stripe.parent);
+    assert_eq!(parent, Some(contact.locator.get_address()));
+    assert_eq!((status.phase, status.counters.skipped_chunk_count), (Phase::Live, 0));
+}
