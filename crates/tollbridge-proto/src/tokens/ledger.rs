@@ -1,5 +1,6 @@
 //! The claims and revocations that one origin or publisher knows.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
 
@@ -32,6 +33,8 @@ pub struct TokenStatus {
     pub claimed_count: usize,
     /// Revoked tokens.
     pub revoked_count: usize,
+    /// Equal at servers that have the same revoked tokens.
+    pub revoked_checksum: u32,
     /// Times that a token has passed from one device to another.
     pub takeover_count: u64,
 }
@@ -53,6 +56,8 @@ pub struct TokenLedger {
     next_version: u64,
     revoked: BTreeSet<TokenId>,
     revocation_log: Vec<TokenId>,
+    /// The wrapping sum of the revoked identifiers, which are hashes.
+    checksum: u64,
     takeover_count: u64,
 }
 
@@ -69,7 +74,7 @@ impl TokenLedger {
     }
 
     /// Records the `claim` of a device that has presented `token` to this origin at `unix_time`.
-    /// A repeated claim never becomes later.
+    /// A repeated claim keeps its time.
     pub fn claim_token(
         &mut self,
         unix_time: Duration,
@@ -77,7 +82,10 @@ impl TokenLedger {
         claim: Claim,
     ) -> Result<(), Refusal> {
         let time_ms = claim.time_ms.min((unix_time + MAX_CLOCK_SKEW).as_millis());
-        self.merge_claims(token, &[Claim { time_ms, ..claim }]);
+        let mut claims = self.records.get(&token).into_iter().flat_map(|record| &record.claims);
+        if claims.all(|other| other.device != claim.device) {
+            self.merge_claims(token, &[Claim { time_ms, ..claim }]);
+        }
         // Logging an unchanged record lets a new publisher get the active tokens first.
         self.log_record(token);
         match self.get_admission((token, claim.device)) {
@@ -91,6 +99,7 @@ impl TokenLedger {
     pub fn revoke_token(&mut self, token: TokenId) {
         if self.revoked.insert(token) {
             self.revocation_log.push(token);
+            self.checksum = self.checksum.wrapping_add(u64::from_be_bytes(token.0));
         }
     }
 
@@ -109,6 +118,7 @@ impl TokenLedger {
         TokenStatus {
             claimed_count: self.records.len(),
             revoked_count: self.revoked.len(),
+            revoked_checksum: self.checksum as u32,
             takeover_count: self.takeover_count,
         }
     }
@@ -126,6 +136,10 @@ impl TokenLedger {
         }
     }
 
+    pub(crate) fn get_checksum(&self) -> u64 {
+        self.checksum
+    }
+
     pub(super) fn get_next_version(&self) -> u64 {
         self.next_version
     }
@@ -138,7 +152,8 @@ impl TokenLedger {
             .map(|(&version, token)| (version, *token, &self.records[token].claims))
     }
 
-    /// Keeps the earliest claim of each device, and returns the claims before the merge.
+    /// Returns the claims before the merge. It keeps the latest time of each device, because an
+    /// origin with a slow clock lowers the times that it records.
     fn merge_claims(&mut self, token: TokenId, received: &[Claim]) -> Claims {
         if !self.records.contains_key(&token) {
             self.evict_excess_record();
@@ -146,7 +161,7 @@ impl TokenLedger {
         }
         let claims = &mut self.records.entry(token).or_default().claims;
         let mut merged = [claims, received].concat();
-        merged.sort_unstable_by_key(|claim| (claim.device, claim.time_ms));
+        merged.sort_unstable_by_key(|claim| (claim.device, Reverse(claim.time_ms)));
         merged.dedup_by_key(|claim| claim.device);
         merged.sort_unstable_by(|left, right| right.cmp(left));
         merged.truncate(MAX_CLAIM_COUNT);

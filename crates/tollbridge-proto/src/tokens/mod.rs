@@ -1,12 +1,14 @@
 //! Admits one device per viewer token, and none for a revoked token.
 //!
 //! Each device claims its token at the origins, and the latest claim holds it. Origins exchange
-//! claims and revocations through the publishers. A relay asks its primary origin about its
+//! claims and revocations with each other and with the publishers.
+//! A relay asks its primary origin about its
 //! neighbours. Only a known later claim or revocation refuses a device, so no outage does.
 
 mod ledger;
 mod neighbour_checker;
 mod replicator;
+mod synchronization;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +17,7 @@ pub(crate) use neighbour_checker::NeighbourChecker;
 pub(crate) use replicator::Replicator;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+pub(crate) use synchronization::Synchronization;
 
 use crate::session::{PublicKey, TokenId};
 
@@ -39,7 +42,7 @@ pub type TokenUse = (TokenId, DeviceId);
 /// A device's claim to a token. The greatest one holds the token.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Claim {
-    /// The Unix time of the device's first answer from an origin.
+    /// The Unix time of the device's start, by the clock of the first origin that answered it.
     pub time_ms: u64,
     /// The claimant.
     pub device: DeviceId,
@@ -66,6 +69,8 @@ pub struct LedgerUpdate {
     pub sequence: u32,
     /// Revoked tokens.
     pub revocations: Vec<TokenId>,
+    /// Whether the sender has further revocations that the receiver may lack.
+    pub has_more_revocations: bool,
     /// Tokens with their claims.
     pub records: Vec<(TokenId, Claims)>,
 }
@@ -86,10 +91,15 @@ pub enum TokenMessage {
     Check(Vec<TokenUse>),
     /// Those of a [`Self::Check`] that the origin refuses, if there are any.
     CheckAnswer(Vec<TokenUse>),
-    /// Between an origin and a publisher, repeated until it is acknowledged.
+    /// Between two servers, repeated until it is acknowledged.
     Update(LedgerUpdate),
-    /// Acknowledges the update with this sequence number.
-    Acknowledgement(u32),
+    /// Acknowledges an update.
+    Acknowledgement {
+        /// The update's sequence number.
+        sequence: u32,
+        /// The checksum of the sender's revocations, after the update.
+        checksum: u64,
+    },
 }
 
 impl TokenMessage {

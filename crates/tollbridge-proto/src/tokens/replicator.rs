@@ -1,4 +1,4 @@
-//! Sends a ledger's logs over one session between an origin and a publisher, by stop-and-wait.
+//! Sends a ledger's logs over one session between two servers, by stop-and-wait.
 
 use super::{Claim, LedgerUpdate, TokenLedger};
 use crate::session::TokenId;
@@ -8,13 +8,16 @@ use crate::{Duration, Instant};
 pub(super) const MAX_UPDATE_BYTES: usize = 640;
 const RETRANSMIT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The sender's cursors. Revocations go first, then the changes since the start of the session, and
-/// then the earlier ones from the newest, so that no backlog delays a takeover.
+/// The sender's cursors. Revocations go before claims. Of each, the changes since the start of the
+/// session go first, and then the earlier ones from the newest, so that no backlog delays a change.
 #[derive(Debug)]
 pub struct Replicator {
-    sent_revocation_count: usize,
+    /// The indices of the revocations that have been sent.
+    sent_revocations: std::ops::Range<usize>,
     /// The versions of the change log that have been sent.
     sent_versions: std::ops::Range<u64>,
+    /// What the receiver was last told. It assumes true.
+    has_more_revocations: bool,
     sequence: u32,
     /// The unacknowledged update, and the time of its next transmission.
     pending: Option<(LedgerUpdate, Instant)>,
@@ -22,9 +25,10 @@ pub struct Replicator {
 
 impl Replicator {
     pub fn new(ledger: &TokenLedger) -> Self {
-        let version = ledger.get_next_version();
+        let (version, count) = (ledger.get_next_version(), ledger.list_revocations().len());
         Self {
-            sent_revocation_count: 0,
+            sent_revocations: count..count,
+            has_more_revocations: true,
             sent_versions: version..version,
             sequence: 0,
             pending: None,
@@ -41,16 +45,24 @@ impl Replicator {
         Some(update.clone())
     }
 
-    pub fn handle_acknowledgement(&mut self, sequence: u32) {
+    /// A receiver whose `checksum` equals that of `ledger` needs none of its revocations.
+    pub fn handle_acknowledgement(&mut self, ledger: &TokenLedger, sequence: u32, checksum: u64) {
         self.pending.take_if(|(update, _)| update.sequence == sequence);
+        if checksum == ledger.get_checksum() {
+            self.sent_revocations = 0..ledger.list_revocations().len();
+        }
     }
 
     fn build_update(&mut self, ledger: &TokenLedger) -> Option<LedgerUpdate> {
-        let unsent = &ledger.list_revocations()[self.sent_revocation_count..];
-        let revocations = &unsent[..unsent.len().min(MAX_UPDATE_BYTES / size_of::<TokenId>())];
-        self.sent_revocation_count += revocations.len();
+        let (log, sent) = (ledger.list_revocations(), self.sent_revocations.clone());
+        let max_count = MAX_UPDATE_BYTES / size_of::<TokenId>();
+        let end = log.len().min(sent.end + max_count);
+        let start = sent.start.saturating_sub(max_count - (end - sent.end));
+        let revocations = [&log[start..sent.start], &log[sent.end..end]].concat();
+        self.sent_revocations = start..end;
+        let has_more_revocations = end - start < log.len();
 
-        let (mut byte_count, mut records) = (size_of_val(revocations), Vec::new());
+        let (mut byte_count, mut records) = (size_of_val(&revocations[..]), Vec::new());
         let sent = &mut self.sent_versions;
         let earlier_changes = ledger.iter_changes(..sent.start).rev();
         for (version, token, claims) in ledger.iter_changes(sent.end..).chain(earlier_changes) {
@@ -61,9 +73,10 @@ impl Replicator {
             *sent = sent.start.min(version)..sent.end.max(version + 1);
             records.push((token, claims.clone()));
         }
-        (byte_count > 0).then(|| {
+        let had_more = std::mem::replace(&mut self.has_more_revocations, has_more_revocations);
+        (byte_count > 0 || had_more).then(|| {
             self.sequence = self.sequence.wrapping_add(1);
-            LedgerUpdate { sequence: self.sequence, revocations: revocations.to_vec(), records }
+            LedgerUpdate { sequence: self.sequence, revocations, has_more_revocations, records }
         })
     }
 }

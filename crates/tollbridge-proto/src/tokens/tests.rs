@@ -58,7 +58,11 @@ impl Servers {
                     receiver.merge_update(&update, is_publisher);
                 }
                 if loss_mask & 3 == 0 {
-                    replicators[direction].handle_acknowledgement(update.sequence);
+                    replicators[direction].handle_acknowledgement(
+                        sender,
+                        update.sequence,
+                        receiver.get_checksum(),
+                    );
                 }
                 (update_count, loss_mask) = (update_count + 1, loss_mask >> 2);
             }
@@ -83,7 +87,8 @@ fn latest_claim_holds_the_token_however_often_the_others_are_repeated() {
     }
     assert_eq!(claim_token(&mut ledger, 2, 0), Ok(()));
     assert_eq!(ledger.get_admission(create_use(1, 19)), Admission::Admitted);
-    let expected = TokenStatus { claimed_count: 2, revoked_count: 0, takeover_count: 19 };
+    let expected =
+        TokenStatus { claimed_count: 2, revoked_count: 0, revoked_checksum: 0, takeover_count: 19 };
     assert_eq!(ledger.get_status(), expected);
 }
 
@@ -127,6 +132,82 @@ fn takeover_and_revocation_precede_the_backlog_of_a_new_publisher() {
     servers.run_until_idle();
     assert_eq!(servers.publisher.get_status().claimed_count, 4_000);
     assert_eq!(servers.origins[2].get_status().claimed_count, 1, "only conflicts are forwarded");
+}
+
+#[test]
+fn new_revocation_precedes_the_earlier_ones_and_equal_lists_are_not_sent() {
+    let mut servers = Servers::default();
+    (1..=4_000).for_each(|token| servers.origins[0].revoke_token(create_use(token, 0).0));
+    servers.restart_publisher();
+    let token = create_use(9_000, 0).0;
+    servers.origins[0].revoke_token(token);
+    servers.run_round(0);
+    assert_eq!(servers.origins[2].check_revocation(token), Err(Refusal::Revoked));
+    servers.run_until_idle();
+    assert_eq!(servers.origins[2].get_status(), servers.origins[0].get_status());
+
+    let create_pair = |origin| [origin, &servers.publisher].map(Replicator::new);
+    servers.replicators = servers.origins.iter().map(create_pair).collect();
+    assert_eq!([(); 3].map(|()| servers.run_round(0)), [6, 6, 0]);
+}
+
+#[test]
+fn status_differs_between_different_revocations_of_equal_count() {
+    let statuses = [1, 2].map(|token| {
+        let mut ledger = TokenLedger::default();
+        ledger.revoke_token(create_use(token, 0).0);
+        ledger.get_status()
+    });
+    assert_ne!(statuses[0], statuses[1]);
+}
+
+#[test]
+fn synchronization_waits_for_each_first_server_while_it_makes_progress() {
+    let [first, second, third] = [0, 1, 2].map(crate::session::SessionId::from_index);
+    let get_time = |seconds| Instant::ZERO + Duration::from_secs(seconds);
+    let partial = LedgerUpdate { sequence: 1, has_more_revocations: true, ..Default::default() };
+    let mut synchronization = Synchronization::default();
+    assert!(!synchronization.is_pending(get_time(0)));
+    synchronization.add_session(get_time(0), first, true);
+    synchronization.add_session(get_time(0), second, false);
+    synchronization.record_update(get_time(0), first, &LedgerUpdate::default());
+    for seconds in [1, 2] {
+        synchronization.record_update(get_time(seconds), second, &partial);
+        assert!(synchronization.is_pending(get_time(seconds)));
+    }
+    synchronization.add_session(get_time(3), third, false);
+    assert!(!synchronization.is_pending(get_time(3)), "a repeated update is no progress");
+}
+
+#[test]
+fn origin_with_a_slow_clock_does_not_displace_the_holder() {
+    let mut servers = Servers::default();
+    servers.restart_publisher();
+    (1..=2).for_each(|device| claim_token(&mut servers.origins[0], 1, device).unwrap());
+    let (token, device) = create_use(1, 2);
+    let claim = Claim { time_ms: UNIX_TIME.as_millis() + 2, device };
+    // The first has no record of the token yet, and the second has.
+    for index in [1, 2] {
+        let slow_time = UNIX_TIME - Duration::from_secs(3_600);
+        assert_eq!(servers.origins[index].claim_token(slow_time, token, claim), Ok(()));
+        servers.run_until_idle();
+        for origin in &servers.origins {
+            assert_eq!(origin.get_admission((token, device)), Admission::Admitted);
+        }
+    }
+}
+
+/// Known issue: claims are ordered by the origins' wall clocks.
+#[test]
+#[should_panic(expected = "the device that started last is refused")]
+fn latest_device_holds_the_token_after_a_clock_steps_back_or_with_clock_skew() {
+    let mut ledger = TokenLedger::default();
+    let results =
+        [(1, UNIX_TIME + Duration::from_secs(5)), (2, UNIX_TIME)].map(|(device, time)| {
+            let (token, device) = create_use(1, device);
+            ledger.claim_token(time, token, Claim { time_ms: time.as_millis(), device })
+        });
+    assert!(results[1].is_ok(), "the device that started last is refused");
 }
 
 proptest! {

@@ -25,7 +25,7 @@ impl Tokens {
         match config.role {
             _ if config.descriptor.token_key.is_none() => Self::Disabled,
             Role::Viewer => Self::Viewer(Box::default()),
-            Role::Origin | Role::Publisher { .. } => Self::Server(Box::default()),
+            role => Self::Server(Box::new(ServerTokens::new(role != Role::Origin))),
         }
     }
 
@@ -65,7 +65,7 @@ impl Tokens {
         event: ConnectionEvent,
     ) {
         match (self, event) {
-            (Self::Server(server), _) => server.handle_connection_event(endpoint, event),
+            (Self::Server(server), _) => server.handle_connection_event(endpoint, now, event),
             (Self::Viewer(viewer), ConnectionEvent::Established { id, .. }) => {
                 viewer.add_session(endpoint, now, id)
             }
@@ -93,12 +93,19 @@ impl<S: Suite> Peer<S> {
         Some(&mut server.ledger)
     }
 
+    /// Returns whether this server, after a start or an outage, is still receiving the revocations of
+    /// the others. It must admit no token meanwhile.
+    pub fn is_synchronizing_tokens(&self, now: Instant) -> bool {
+        matches!(&self.tokens, Tokens::Server(server) if server.synchronization.is_pending(now))
+    }
+
     pub(super) fn run_token_tick(&mut self, now: Instant) {
         match (&mut self.tokens, &self.role) {
             (Tokens::Server(server), _) => server.send_updates(&mut self.endpoint, now),
             // A drained peer opens no session, so a refusal is final.
             (Tokens::Viewer(tokens), _) if tokens.get_refusal().is_some() => self.start_drain(now),
             (Tokens::Viewer(tokens), RoleState::Viewer(viewer)) => {
+                tokens.record_start(now);
                 tokens.send_check(&mut self.endpoint, now, viewer.membership.get_primary_origin())
             }
             _ => {}

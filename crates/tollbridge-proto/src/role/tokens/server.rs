@@ -1,23 +1,32 @@
-//! An origin's admission of viewers, and the replication between origins and publishers.
+//! An origin's admission of viewers, and the replication between servers.
 
 use std::collections::BTreeMap;
 
 use super::{get_token_use, send_message};
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
 use crate::session::SessionId;
-use crate::tokens::{Admission, Claim, Refusal, Replicator, TokenLedger, TokenMessage};
+use crate::tokens::{
+    Admission, Claim, Refusal, Replicator, Synchronization, TokenLedger, TokenMessage,
+};
 use crate::wire::Message;
 use crate::{Instant, Suite};
 
 #[derive(Default)]
 pub struct ServerTokens {
     pub ledger: TokenLedger,
-    /// One for each session between an origin and a publisher.
+    pub synchronization: Synchronization,
+    is_publisher: bool,
+    /// One for each session with another server.
     replicators: BTreeMap<SessionId, Replicator>,
 }
 
 impl ServerTokens {
+    pub fn new(is_publisher: bool) -> Self {
+        Self { is_publisher, ..Self::default() }
+    }
+
     /// Returns whether the role may handle `message`. A viewer without a claim gets only the clock.
+    /// None gets an answer while the ledger may lack its revocation, so it turns to another origin.
     pub fn admit_message<S: Suite>(
         &self,
         endpoint: &mut Endpoint<S>,
@@ -26,6 +35,11 @@ impl ServerTokens {
         message: &Message<'_>,
     ) -> bool {
         match get_token_use(endpoint, id).map(|viewer| self.ledger.get_admission(viewer)) {
+            Some(Admission::Admitted | Admission::Unclaimed)
+                if self.synchronization.is_pending(now) =>
+            {
+                false
+            }
             None | Some(Admission::Admitted) => true,
             Some(Admission::Unclaimed) => {
                 send_message(endpoint, now, id, TokenMessage::ClaimRequest);
@@ -68,12 +82,18 @@ impl ServerTokens {
                 }
             }
             (TokenMessage::Update(update), Some(_)) => {
-                let is_publisher = endpoint.get_connections()[id].get_kind() == PeerKind::Origin;
-                self.ledger.merge_update(update, is_publisher);
-                send_message(endpoint, now, id, TokenMessage::Acknowledgement(update.sequence));
+                self.ledger.merge_update(update, self.is_publisher);
+                self.synchronization.record_update(now, id, update);
+                let (sequence, checksum) = (update.sequence, self.ledger.get_checksum());
+                send_message(
+                    endpoint,
+                    now,
+                    id,
+                    TokenMessage::Acknowledgement { sequence, checksum },
+                );
             }
-            (&TokenMessage::Acknowledgement(sequence), Some(replicator)) => {
-                replicator.handle_acknowledgement(sequence);
+            (&TokenMessage::Acknowledgement { sequence, checksum }, Some(replicator)) => {
+                replicator.handle_acknowledgement(&self.ledger, sequence, checksum);
                 self.send_updates(endpoint, now);
             }
             _ => {}
@@ -82,17 +102,23 @@ impl ServerTokens {
 
     pub fn handle_connection_event<S: Suite>(
         &mut self,
-        endpoint: &Endpoint<S>,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
         event: ConnectionEvent,
     ) {
         match event {
             ConnectionEvent::Established { id, .. } => {
                 let connection = endpoint.get_connections().get(id);
                 if connection.is_some_and(|other| other.get_kind() != PeerKind::Viewer) {
+                    self.synchronization.add_session(now, id, self.replicators.is_empty());
                     self.replicators.insert(id, Replicator::new(&self.ledger));
+                    self.send_updates(endpoint, now);
                 }
             }
-            ConnectionEvent::Removed { id, .. } => drop(self.replicators.remove(&id)),
+            ConnectionEvent::Removed { id, .. } => {
+                self.replicators.remove(&id);
+                self.synchronization.remove_session(id);
+            }
         }
     }
 

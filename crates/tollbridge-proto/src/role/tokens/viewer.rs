@@ -9,7 +9,9 @@ use crate::{Duration, Instant, Suite};
 
 #[derive(Default)]
 pub struct ViewerTokens {
-    /// The Unix time of the first answer from an origin.
+    /// The time of the first tick.
+    started_at: Option<Instant>,
+    /// The Unix time of the start, by the first origin that answers.
     claim_time: Option<Duration>,
     /// The origin to send the claim to.
     claim_receiver: Option<SessionId>,
@@ -20,6 +22,10 @@ pub struct ViewerTokens {
 impl ViewerTokens {
     pub fn get_refusal(&self) -> Option<Refusal> {
         self.refusal
+    }
+
+    pub fn record_start(&mut self, now: Instant) {
+        self.started_at.get_or_insert(now);
     }
 
     pub fn handle_message<S: Suite>(
@@ -66,7 +72,9 @@ impl ViewerTokens {
     /// Sends nothing before the first pong, which arrives with the origin's request for the claim.
     pub fn send_due_claim<S: Suite>(&mut self, endpoint: &mut Endpoint<S>, now: Instant) {
         let Some(id) = self.claim_receiver.take() else { return };
-        self.claim_time = self.claim_time.or(endpoint.get_sessions().get_unix_time(now));
+        let uptime = now - self.started_at.unwrap_or(now);
+        let start_time = endpoint.get_sessions().get_unix_time(now).map(|time| time - uptime);
+        self.claim_time = self.claim_time.or(start_time);
         if let Some(time) = self.claim_time {
             send_message(endpoint, now, id, TokenMessage::Claim { time_ms: time.as_millis() });
         }

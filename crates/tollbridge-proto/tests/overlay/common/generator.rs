@@ -124,9 +124,10 @@ impl<'a> Generator<'a, '_> {
             5 => TokenMessage::Update(LedgerUpdate {
                 sequence: time_ms as u32,
                 revocations: vec![token],
+                has_more_revocations: time_ms.is_multiple_of(2),
                 records: vec![(token, [Claim { time_ms, device }].into())],
             }),
-            _ => TokenMessage::Acknowledgement(time_ms as u32),
+            _ => TokenMessage::Acknowledgement { sequence: time_ms as u32, checksum: time_ms },
         })
     }
 
