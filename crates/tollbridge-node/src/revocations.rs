@@ -46,13 +46,20 @@ impl RevocationStore {
     /// error, since ignoring it would admit revoked tokens.
     pub(crate) fn open(path: PathBuf) -> Result<(Self, Vec<TokenId>), FileError> {
         let version = read_version(&path);
-        let lines = read_lines(&path).map_err(|cause| FileError::new(&path, cause))?;
-        let tokens: Vec<_> = lines.into_iter().collect::<Result<_, _>>().map_err(|number| {
-            FileError::from_contents(
-                &path,
-                format!("line {number}: expected 16 hexadecimal digits"),
-            )
-        })?;
+        let text = read_text(&path).map_err(|cause| FileError::new(&path, cause))?;
+        if text.as_ref().is_some_and(|text| !text.ends_with('\n')) {
+            let line_number = text.iter().flat_map(|text| text.split('\n')).count();
+            let message =
+                format!("line {line_number}: no line break, so the file may be truncated");
+            return Err(FileError::from_contents(&path, message));
+        }
+        let tokens: Vec<_> =
+            parse_lines(&text.unwrap_or_default()).collect::<Result<_, _>>().map_err(|number| {
+                FileError::from_contents(
+                    &path,
+                    format!("line {number}: expected 16 hexadecimal digits"),
+                )
+            })?;
         let saved_count = BTreeSet::from_iter(&tokens).len();
         let file = Arc::new(Mutex::new(RevocationFile { path, saved_count, version }));
         Ok((Self { file, final_tokens: Arc::default() }, tokens))
@@ -117,13 +124,13 @@ impl RevocationFile {
         let directory = create_parent_directory(&self.path).and_then(File::open);
         let directory =
             directory.and_then(|own| own.lock().map(|()| own)).map_err(convert_error)?;
-        let lines = read_lines(&self.path).map_err(convert_error)?;
-        let mut stored: Vec<_> = lines.iter().flatten().copied().collect();
+        let stored_text = read_text(&self.path).map_err(convert_error)?.unwrap_or_default();
+        let mut stored: Vec<_> = parse_lines(&stored_text).flatten().collect();
         let mut unique = BTreeSet::new();
         let merged = stored.iter().chain(tokens).filter(|token| unique.insert(**token));
-        let text: String = merged.map(|token| hex::encode(token.0) + "\n").collect();
+        let text = merged.map(|token| hex::encode(token.0)).collect::<Vec<_>>().join("\n") + "\n";
         // Two processes that replaced a complete file would take turns forever.
-        if fs::read(&self.path).is_ok_and(|bytes| bytes == text.as_bytes()) {
+        if stored_text == text {
             (File::open(&self.path).and_then(|file| file.sync_all()))
                 .and_then(|()| directory.sync_all())
                 .map_err(convert_error)?;
@@ -141,13 +148,16 @@ fn read_version(path: &Path) -> Option<FileVersion> {
     path.metadata().ok().map(|own| (own.ino(), own.size(), own.ctime(), own.ctime_nsec()))
 }
 
+fn read_text(path: &Path) -> io::Result<Option<String>> {
+    let read = || fs::read(path).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    (!is_absent(path)).then(read).transpose()
+}
+
 /// Returns the token of each line that is not blank, or the number of a line that has none.
-fn read_lines(path: &Path) -> io::Result<Vec<Result<TokenId, usize>>> {
-    let bytes = if is_absent(path) { Vec::new() } else { fs::read(path)? };
-    let text = String::from_utf8_lossy(&bytes);
+fn parse_lines(text: &str) -> impl Iterator<Item = Result<TokenId, usize>> {
     let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
-    let filled_lines = lines.filter(|(_, line)| !line.is_empty());
-    Ok(filled_lines.map(|(number, line)| parse_token_id(line).ok_or(number)).collect())
+    (lines.filter(|(_, line)| !line.is_empty()))
+        .map(|(number, line)| parse_token_id(line).ok_or(number))
 }
 
 fn parse_token_id(text: &str) -> Option<TokenId> {

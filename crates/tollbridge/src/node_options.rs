@@ -96,7 +96,7 @@ impl NodeOptions {
             tracing::warn!(%http_address, "other hosts can read the HTTP interface");
         }
         tracing::info!(%udp_address, %http_address, "started");
-        print_line_with_timeout(format!("http://{http_address}/"))?;
+        print_line_with_timeout(format!("http://{http_address}/"));
         Ok((node, service))
     }
 }

@@ -27,9 +27,11 @@ pub fn print_line(line: impl Display) -> anyhow::Result<()> {
     write_output(|output| writeln!(output, "{line}"))
 }
 
-/// Like [`print_line`], for a node, which must start although the reader has stalled.
-pub fn print_line_with_timeout(line: String) -> anyhow::Result<()> {
-    run_with_timeout(|| print_line(line)).unwrap_or(Ok(()))
+/// Like [`print_line`], for a node, which must start although the write stalls or fails.
+pub fn print_line_with_timeout(line: String) {
+    if let Some(Err(error)) = run_with_timeout(|| print_line(line)) {
+        tracing::warn!("{error:#}");
+    }
 }
 
 /// Returns the result of `write`, or `None` after [`WRITE_TIMEOUT`], when it continues on its thread.

@@ -64,6 +64,6 @@ pub fn start_public_listener(node: &mut Node, config: PublicConfig) -> anyhow::R
     let address = config.address;
     let listener = PublicListener::start(node, config)
         .with_context(|| format!("--public: cannot serve on {address}"))?;
-    print_line_with_timeout(format!("{}watch", listener.get_url()))?;
+    print_line_with_timeout(format!("{}watch", listener.get_url()));
     Ok(())
 }

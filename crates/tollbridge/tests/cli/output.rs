@@ -96,6 +96,17 @@ fn log_statement_of_a_node_has_a_rate_limit_of_its_own() {
     assert!(log.contains("draining"));
 }
 
+#[test]
+fn node_runs_with_a_full_disk_behind_both_outputs() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let _origin = stream.start_origin(0, "");
+    let open_full_device = || File::options().write(true).open("/dev/full").unwrap();
+    let arguments = "publish stream.toml --source synthetic --duration 2s --log-level info";
+    let mut command = stream.build_command(arguments);
+    let status = command.stdout(open_full_device()).stderr(open_full_device()).status().unwrap();
+    assert_eq!(status.code(), Some(0));
+}
+
 fn create_stream_with_scenario() -> Stream {
     let stream = Stream::create(&["127.0.0.1"], "--require-token");
     let scenario = include_str!("../../../../scenarios/smoke.toml");

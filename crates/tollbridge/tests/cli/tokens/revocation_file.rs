@@ -1,6 +1,7 @@
 //! The file of revoked tokens, under faults of the disk and of the operator.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -15,14 +16,17 @@ fn state_directory_that_cannot_be_searched_stops_the_start() {
     for target in ["state", "unmounted"] {
         let stream = create_stream();
         symlink(target, stream.get_path("state")).unwrap();
-        let mut command = stream.build_command("origin stream.toml --key origin-0.key");
-        // An origin that starts fails too, when it prints its URL.
-        let full_device = File::options().write(true).open("/dev/full").unwrap();
-        let output = command.stdout(full_device).stderr(Stdio::piped()).output().unwrap();
-        assert!(
-            String::from_utf8_lossy(&output.stderr).contains("state/tollbridge/"),
-            "{output:?}"
-        );
+        assert!(read_start_error(&stream).contains("state/tollbridge/"), "{target}");
+    }
+}
+
+#[test]
+fn truncated_file_stops_the_start() {
+    let stream = create_stream();
+    assert_eq!(revoke_token(&stream.start_origin(0, ""), &stream.issue_token()), 200);
+    for byte_count in [16, 0] {
+        File::options().write(true).open(find_file(&stream)).unwrap().set_len(byte_count).unwrap();
+        assert!(read_start_error(&stream).contains("line 1: no line break"), "{byte_count}");
     }
 }
 
@@ -91,6 +95,18 @@ fn write_that_hangs_gives_500_is_completed_later_and_does_not_prevent_the_exit()
     revoke_while_locked();
     origin.send_signal(Signal::TERM);
     assert!(origin.wait_for_exit().success());
+}
+
+/// Returns an origin's first line on standard error that is no warning, whether or not it starts.
+fn read_start_error(stream: &Stream) -> String {
+    let mut command =
+        stream.build_command("origin stream.toml --key origin-0.key --log-level info");
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| !line.contains("WARN")).unwrap();
+    child.kill().unwrap();
+    child.wait().unwrap();
+    line
 }
 
 fn create_stream() -> Stream {
