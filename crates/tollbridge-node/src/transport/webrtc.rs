@@ -385,6 +385,25 @@ mod tests {
         assert!(transport.counts_by_client.is_empty());
     }
 
+    /// Known issue: a connection without a session or a token keeps its slot against a new client.
+    #[test]
+    #[should_panic(expected = "idle connections have filled the table")]
+    fn idle_connections_of_a_few_addresses_leave_room_for_a_new_client() {
+        let mut now = read_clock();
+        let mut peer = Peer::new(build_config(([192, 0, 2, 99], 1000).into()), [3; 32], now);
+        let mut transport = WebRtcTransport::new(STREAM_KEY, false);
+        let mut connect_client = |host, port| {
+            now += ACCEPT_INTERVAL * 5;
+            let locator = Locator::new(TransportId::WEBRTC, ([192, 0, 2, host], port).into());
+            let credentials = [IceCreds::new(), IceCreds::new()];
+            transport.insert_connection(now, &mut peer, locator, credentials).is_some()
+        };
+        for host in 1..=24 {
+            (1000..2000).all(|port| connect_client(host, port));
+        }
+        assert!(connect_client(25, 1000), "idle connections have filled the table");
+    }
+
     #[test]
     fn check_from_the_address_of_another_connection_does_not_take_it() {
         let [first, second]: [SocketAddr; 2] =

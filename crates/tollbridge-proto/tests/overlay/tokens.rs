@@ -59,3 +59,15 @@ fn displaced_or_revoked_device_gets_no_media_from_an_origin_or_a_relay() {
         assert_eq!(status.counters.skipped_chunk_count, 0);
     }
 }
+
+/// Known issue: a relay refuses only the devices that its origin knows to be displaced or revoked.
+#[test]
+#[should_panic(expected = "a second device gets media")]
+fn device_that_makes_no_claim_gets_no_media_from_a_relay() {
+    let mut swarm = Swarm::with_tokens(true);
+    let claim = Claim { time_ms: UNIX_TIME.as_millis(), device: DeviceId([9; 8]) };
+    let ledger = swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap();
+    ledger.claim_token(UNIX_TIME, issue_token(HOSTILE as u8).get_id::<TestSuite>(), claim).unwrap();
+    request_blocks(&mut swarm, RELAY, 10);
+    assert_eq!(request_blocks(&mut swarm, RELAY, 4), 0, "a second device gets media");
+}

@@ -7,6 +7,7 @@ use std::time::Instant;
 use tollbridge_proto::Phase;
 
 use crate::harness::{NodeProcess, Stream, wait_until};
+use crate::player::Player;
 
 impl Stream {
     pub fn issue_token(&self) -> String {
@@ -120,4 +121,40 @@ fn token_file_flag_overrides_the_token_of_the_configuration_file() {
         let output = stream.run_command(&format!("view stream.toml --config node.toml {flags}"));
         assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
     }
+}
+
+#[test]
+fn origins_without_a_publisher_share_revocations_and_order_claims_by_the_devices_starts() {
+    let stream = Stream::create(&["127.0.0.1"; 2], "--require-token");
+    let [token, revoked_token] = [(); 2].map(|()| stream.issue_token());
+    let origin = stream.start_origin(0, "");
+    assert_eq!(origin.send_request("POST", "/tokens/revoke", &[], &revoked_token).status(), 200);
+    let [earlier, revoked] =
+        [&token, &revoked_token].map(|own| start_viewer(&stream, own, Some(1)));
+    wait_for_phase(&earlier, Phase::Unreachable);
+    let later = start_viewer(&stream, &token, Some(0));
+    wait_for_phase(&later, Phase::Waiting);
+
+    let _origin = stream.start_origin(1, "");
+    wait_for_phase(&revoked, Phase::Revoked);
+    wait_for_phase(&earlier, Phase::Displaced);
+    assert_eq!(later.get_status().phase, Phase::Waiting);
+}
+
+/// Known issue: a refused viewer has no session over which to learn the end.
+#[test]
+#[should_panic(expected = "skips continue after the end")]
+fn chunks_of_a_revoked_viewer_end_with_the_broadcast() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let (origin, mut publisher) = (stream.start_origin(0, ""), stream.start_publisher(""));
+    let token = stream.issue_token();
+    let viewer = start_viewer(&stream, &token, None);
+    wait_for_phase(&viewer, Phase::Live);
+    assert_eq!(origin.send_request("POST", "/tokens/revoke", &[], &token).status(), 200);
+    wait_for_phase(&viewer, Phase::Revoked);
+    publisher.send_request("POST", "/end", &[], "");
+    publisher.wait_for_exit();
+    let mut player = Player::read_digests(&viewer);
+    // These chunks last longer than the playout delay and the log of past chunks together.
+    assert!((0..50).any(|_| player.read_line().is_none()), "skips continue after the end");
 }

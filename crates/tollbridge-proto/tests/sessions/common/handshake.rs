@@ -278,6 +278,22 @@ fn full_table_keeps_reserve_for_connect() {
     assert_eq!(network.try_connect(0, 19), None);
 }
 
+/// Known issue: no limit on sessions counts by IP address.
+#[test]
+#[should_panic(expected = "one host has filled the table")]
+fn keys_of_one_host_leave_a_session_for_another_host() {
+    let limits = SessionLimits { capacity: 16, ..SessionLimits::VIEWER };
+    let mut network = Network::new((0..18).map(|number| create_limited_config(number, limits)));
+    for number in 1..17 {
+        network.nodes[number].address = ([203, 0, 113, 1], 7_000 + number as u16).into();
+        network.connect(number, 0);
+    }
+    network.run_for_millis(1_000);
+    let id = network.connect(17, 0);
+    network.run_for_millis(1_000);
+    assert!(network.nodes[17].sessions.is_established(id), "one host has filled the table");
+}
+
 #[test]
 fn refusing_responder_ends_the_retransmissions_and_keeps_no_state() {
     let mut network = Network::create_pair();
