@@ -2,7 +2,7 @@
 //!
 //! A probe and its answer name their version. Versions 1 and 2 have no probe, and their initiations
 //! are one byte shorter. They ignore an initiation of this version, so an initiator that gets no
-//! response sends one of version 2 to name the cause.
+//! response sends one of version 2 or 1, in turn, to name the cause.
 
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use crate::{Duration, Instant, Locator, Suite};
 pub(super) const WIRE_VERSION: u8 = 4;
 /// The last version without probes.
 const PREVIOUS_VERSION: u8 = 2;
+const FIRST_VERSION: u8 = 1;
 /// Least time between two log lines, and between the first two version probes.
 const MISMATCH_INTERVAL: Duration = Duration::from_secs(3);
 /// The interval between version probes doubles up to this.
@@ -40,7 +41,11 @@ pub(super) fn create_identity<S: SessionCrypto>(
 pub(super) struct VersionDetector<S: SessionCrypto> {
     /// That of the previous version.
     identity: Arc<S::Identity>,
+    /// That of version 1.
+    first_identity: Arc<S::Identity>,
     probe: Option<(S::Initiator, InitiationReference, Locator)>,
+    /// The version of the last probe.
+    probe_version: u8,
     probe_at: Instant,
     probe_interval: Duration,
     log_at: Instant,
@@ -50,7 +55,9 @@ impl<S: SessionCrypto> VersionDetector<S> {
     pub fn new(config: &SessionConfig) -> Self {
         Self {
             identity: create_identity::<S>(config, PREVIOUS_VERSION),
+            first_identity: create_identity::<S>(config, FIRST_VERSION),
             probe: None,
+            probe_version: FIRST_VERSION,
             probe_at: Instant::ZERO,
             probe_interval: MISMATCH_INTERVAL,
             log_at: Instant::ZERO,
@@ -96,7 +103,7 @@ impl<S: SessionCrypto> VersionDetector<S> {
         if let Some((mut initiator, _, locator)) = self.probe.take_if(|probe| probe.1 == reference)
             && S::read_response(&mut initiator, message, &mut payload).is_some()
         {
-            self.log_mismatch(now, locator, PREVIOUS_VERSION, "");
+            self.log_mismatch(now, locator, self.probe_version, "");
             return DropReason::VersionMismatch;
         }
         DropReason::UnknownSession
@@ -128,12 +135,16 @@ impl<S: Suite> Sessions<S> {
             .encode(self.access.get_local_credential());
         let mut message = vec![0; INITIATION_OVERHEAD_BYTES + payload.len()];
         let (detector, seed) = (&mut self.version_detector, generate_seed(&mut self.random));
-        let initiator =
-            S::write_initiation(&detector.identity, &contact.key, seed, &payload, &mut message)?;
+        let (version, identity) = match detector.probe_version {
+            PREVIOUS_VERSION => (FIRST_VERSION, &detector.first_identity),
+            _ => (PREVIOUS_VERSION, &detector.identity),
+        };
+        let initiator = S::write_initiation(identity, &contact.key, seed, &payload, &mut message)?;
         let prefix = packet::encode_initiation_prefix(index, &message);
         let mac1 = self.guard.compute_mac1(&contact.key, &prefix);
         let reference = InitiationReference { sender_index: index, mac1 };
         detector.probe = Some((initiator, reference, contact.locator));
+        detector.probe_version = version;
         detector.probe_at = now + detector.probe_interval;
         detector.probe_interval = (detector.probe_interval * 2).min(MAX_PROBE_INTERVAL);
         self.queue_transmit(contact.locator, [&prefix[..], &mac1, &PROBE_MAC2].concat());
@@ -190,15 +201,15 @@ mod tests {
         node.handle_datagram(START, get_contact(9).locator, &mut datagram).err()
     }
 
-    /// Returns what node 1 would answer if it spoke version 2.
-    fn respond_in_previous_version(datagram: &[u8]) -> Option<Vec<u8>> {
+    /// Returns what node 1 would answer if it spoke `version`, which is 1 or 2.
+    fn respond_in_previous_version(datagram: &[u8], version: u8) -> Option<Vec<u8>> {
         let Packet::Initiation(initiation @ Initiation { transmission: None, .. }) =
             Packet::parse_unencrypted(datagram, PAYLOAD_BYTES)?
         else {
             return None;
         };
-        let (identity, mut payload) =
-            (create_node(1).version_detector.identity, [0; PAYLOAD_BYTES]);
+        let (detector, mut payload) = (create_node(1).version_detector, [0; PAYLOAD_BYTES]);
+        let identity = if version == 1 { detector.first_identity } else { detector.identity };
         let (responder, _) =
             StandardSuite::read_initiation(&identity, [0; 32], initiation.message, &mut payload)?;
         let mut message = [0; RESPONSE_OVERHEAD_BYTES + PAYLOAD_BYTES];
@@ -220,10 +231,20 @@ mod tests {
         prober.send_probe(now, get_contact(1));
         for mut node in [dialler, prober] {
             let datagrams = take_datagrams(&mut node, now);
-            let response = datagrams.iter().find_map(|sent| respond_in_previous_version(sent));
+            let response = datagrams.iter().find_map(|sent| respond_in_previous_version(sent, 2));
             let reason = deliver_datagram(&mut node, response.unwrap());
             assert_eq!(reason, Some(DropReason::VersionMismatch));
         }
+    }
+
+    #[test]
+    fn second_version_probe_detects_a_responder_of_version_1() {
+        let (mut node, now) = (create_node(0), START + MISMATCH_INTERVAL);
+        assert_eq!(respond_in_previous_version(&create_version_probe(&mut node), 1), None);
+        node.send_version_probe(now, get_contact(1));
+        let response = respond_in_previous_version(&take_datagrams(&mut node, now)[0], 1);
+        let reason = deliver_datagram(&mut node, response.unwrap());
+        assert_eq!(reason, Some(DropReason::VersionMismatch));
     }
 
     #[test]
