@@ -31,7 +31,7 @@ pub struct Arguments {
     /// The directory to write to. No file is ever replaced
     #[arg(long, short, value_name = "DIR")]
     output: PathBuf,
-    /// The public address of one origin, or its several addresses separated by commas
+    /// The public address of one origin, or its several addresses, with one port, separated by commas
     #[arg(long, required = true, value_name = "HOST:PORT", value_parser = parse_origin)]
     origin: Vec<OriginAddresses>,
     /// Time from the publication of a chunk to its playout, 2000 to 10000
@@ -105,5 +105,12 @@ impl FileSet {
 }
 
 fn parse_origin(text: &str) -> anyhow::Result<OriginAddresses> {
-    Ok(text.split(',').map(str::parse).collect::<Result<_, _>>()?)
+    let addresses: OriginAddresses = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
+    for [first, second] in addresses.array_windows() {
+        ensure!(
+            first.get_port() == second.get_port(),
+            "an origin listens on one port, but the ports of {first} and {second} differ"
+        );
+    }
+    Ok(addresses)
 }

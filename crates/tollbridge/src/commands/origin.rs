@@ -48,6 +48,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let origin = descriptor.origins.iter().find(|origin| origin.key == key).with_context(|| {
         format!("{}: does not match any origin's key in the descriptor", arguments.key.display())
     })?;
+    let port = origin.address.get_port();
+    for other in descriptor.origins.iter().filter(|other| other.key == key) {
+        if other.address.get_port() != port {
+            tracing::warn!("an origin listens on one port; forward {} to that port", other.address);
+        }
+    }
     #[cfg(feature = "public")]
     let public_config = arguments.public.build_config()?;
     let resolver = OriginResolver::start(&descriptor);
@@ -59,11 +65,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         limits: ViewerLimits { max_upload: arguments.max_upload, ..ViewerLimits::default() },
         mechanisms: Mechanisms::default(),
     };
-    let (mut node, service) = arguments.node.start_node(
-        config,
-        origin.address.get_port(),
-        ServerNames::new(&descriptor, None),
-    )?;
+    let (mut node, service) =
+        arguments.node.start_node(config, port, ServerNames::new(&descriptor, None))?;
     let [stream_id, origin_id] = [descriptor.verifying_key.0, key.0].map(format_key_prefix);
     let end_path = get_state_directory().join(format!("end-{stream_id}-{origin_id}.toml"));
     node.set_end_store(EndStore::open(end_path));

@@ -33,6 +33,7 @@ fn bad_flags_and_files_are_named() {
     for (arguments, expected) in [
         ("keygen -o new --origin 127.0.0.1", &["--origin", "HOST:PORT"][..]),
         ("keygen -o new --origin [::1]:7 --origin [::1]:7", &["--origin", "twice"]),
+        ("keygen -o new --origin 127.0.0.1:7,[::1]:8", &["--origin", "one port", "[::1]:8"]),
         ("keygen -o new --origin [::1]:7 --playout-delay-ms 5", &["playout_delay_ms", "2000"]),
         ("view absent.toml", &["absent.toml", "No such file"]),
         ("view large.toml", &["large.toml", "larger than"]),
