@@ -97,7 +97,7 @@ impl BudgetController {
     }
 
     /// Hands over the children that `remaining_bytes` cannot serve for a whole handover, and sheds
-    /// those that it cannot serve for another chunk.
+    /// those that it cannot serve for half of one, which covers the burst of a keyframe.
     fn limit_to_quota(&mut self, now: Instant, remaining_bytes: u64) {
         if remaining_bytes < self.retention_limit.get_transfer_bytes(HANDOVER_DURATION) {
             let rate = Bitrate::from_transfer(remaining_bytes, HANDOVER_DURATION);
@@ -108,8 +108,7 @@ impl BudgetController {
             };
             self.handover.get_or_insert(handover);
             (self.budget, self.retention_limit) = (self.budget.min(rate), rate);
-            self.shedding_limit =
-                self.shedding_limit.min(Bitrate::from_transfer(remaining_bytes, CHUNK_DURATION));
+            self.shedding_limit = self.shedding_limit.min(rate * 2);
         }
     }
 }

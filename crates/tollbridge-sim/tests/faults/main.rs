@@ -5,11 +5,13 @@ mod broadcast;
 mod collapse;
 mod cross_traffic;
 mod false_capacity;
+mod feed_loss;
 mod handover;
 mod harness;
 mod large_subtree;
 mod logged_peer;
 mod partition;
+mod reported_capacity;
 #[path = "../support/seeds.rs"]
 mod seeds;
 mod shortage;

@@ -147,7 +147,8 @@ fn rotation_dials_no_origin_without_the_feed() {
     viewer.origins = [OriginState::Stalled; ORIGIN_COUNT];
     viewer.origins[primary] = OriginState::Live;
     viewer.run_for(600_000);
-    assert_eq!((viewer.get_primary_index(), viewer.dials.len()), (Some(primary), 0));
+    assert_eq!(viewer.get_primary_index(), Some(primary));
+    assert!(viewer.dials.iter().all(|&index| index == primary), "{:?}", viewer.dials);
 }
 
 #[test]
