@@ -2,7 +2,7 @@
 //!
 //! A step in one track is a gap, and is kept, if as much time has passed on the arrival clock or in
 //! the other track. Any other large step is a jump of the sender's clock, and is removed. The second
-//! track that jumps adopts the offset of the first, which keeps lip sync.
+//! track that takes a step treats it as the first did, which keeps lip sync.
 
 use tollbridge_media::ingest_protocol::{Timestamps, TrackKind};
 
@@ -20,6 +20,21 @@ const MAX_SKEW_MS: i64 = 2000;
 const MAX_OVERLAP_MS: i64 = 1000;
 /// A presentation time further than this after the decode time is corrupt.
 const MAX_PRESENTATION_DELAY_MS: i64 = 10_000;
+
+/// Bounds the memory and the time for timestamps that jump with every packet.
+const MAX_DISCONTINUITY_COUNT: usize = 16;
+
+/// A large step of one track's timestamps, whether it was kept as a gap or removed.
+#[derive(Debug, Clone, Copy)]
+struct Discontinuity {
+    kind: TrackKind,
+    /// The result of [`TrackState::measure_discontinuity`].
+    sizes_ms: [i64; 2],
+    /// The change of the track's offset.
+    shift_ms: i64,
+    /// The decode time of the packet after it.
+    time_ms: i64,
+}
 
 /// The last packet of a track.
 #[derive(Debug, Clone, Copy)]
@@ -43,6 +58,15 @@ impl TrackState {
     fn predict_time(&self, arrival_ms: i64) -> i64 {
         self.time_ms + arrival_ms - self.arrival_ms
     }
+
+    /// If the step to the sender's `decode_ms` is large, returns its excess over the track's interval,
+    /// and over the time that has passed.
+    fn measure_discontinuity(&self, decode_ms: i64, arrival_ms: i64) -> Option<[i64; 2]> {
+        let step_ms = decode_ms + self.offset_ms - self.time_ms;
+        let excess_ms = step_ms - self.interval_ms;
+        (step_ms < -MAX_REORDER_MS || excess_ms.abs() > LIVE_TOLERANCE_MS)
+            .then(|| [excess_ms, excess_ms.min(step_ms - (arrival_ms - self.arrival_ms))])
+    }
 }
 
 /// A timeline whose first packet is at 0.
@@ -51,12 +75,25 @@ pub(crate) struct Timeline {
     tracks: [Option<TrackState>; 2],
     /// The state of each track before its last packet.
     previous_tracks: [Option<TrackState>; 2],
+    /// The recent steps that only one track has taken, oldest first.
+    discontinuities: Vec<Discontinuity>,
+    /// How far the sender's video timestamps were ahead of its audio timestamps under one offset.
+    usual_skew_ms: Option<i64>,
+    /// The time of each track since which the offsets have differed despite the usual skew.
+    mismatch_start_ms: Option<[i64; 2]>,
 }
 
 impl Timeline {
     /// The packets of a feed that `is_live` have arrival times. Those of a file all arrive at 0.
     pub(crate) fn new(is_live: bool) -> Self {
-        Self { is_live, tracks: [None; 2], previous_tracks: [None; 2] }
+        Self {
+            is_live,
+            tracks: [None; 2],
+            previous_tracks: [None; 2],
+            discontinuities: Vec::new(),
+            usual_skew_ms: None,
+            mismatch_start_ms: None,
+        }
     }
 
     pub(crate) fn map_timestamps(
@@ -70,8 +107,9 @@ impl Timeline {
             (-MAX_REORDER_MS..=MAX_PRESENTATION_DELAY_MS).contains(&(presentation_ms - decode_ms));
         let presentation_ms = if is_valid { presentation_ms } else { decode_ms };
         self.forget_outlier(kind, decode_ms);
+        self.restore_sync();
         let offset_ms =
-            self.choose_offset(kind, Timestamps { decode_ms, presentation_ms }, arrival_ms);
+            self.choose_shared_offset(kind, Timestamps { decode_ms, presentation_ms }, arrival_ms);
         let (time_ms, presentation_ms) = (decode_ms + offset_ms, presentation_ms + offset_ms);
 
         let track = &mut self.tracks[kind as usize];
@@ -100,8 +138,75 @@ impl Timeline {
         let is_far =
             |track: &TrackState| !(-MAX_REORDER_MS..=LIVE_TOLERANCE_MS).contains(&get_step(track));
         if previous.as_ref().is_some_and(is_near) && track.as_ref().is_some_and(is_far) {
+            let outlier_ms = track.map(|track| track.time_ms);
+            self.discontinuities
+                .retain(|step| (step.kind, Some(step.time_ms)) != (kind, outlier_ms));
             *track = previous;
         }
+    }
+
+    /// Gives the audio the video's offset once the sender's timestamps show that the tracks have taken
+    /// the same steps. A gap can hide a step from one track.
+    fn restore_sync(&mut self) {
+        let [Some(video), Some(audio)] = &mut self.tracks else { return };
+        let error_ms = video.offset_ms - audio.offset_ms;
+        let skew_ms = video.time_ms - audio.time_ms - error_ms;
+        if error_ms == 0 && skew_ms.abs() <= MAX_SKEW_MS + LIVE_TOLERANCE_MS {
+            // It approaches the median, so a step or a pause hardly moves it.
+            let usual_ms = self.usual_skew_ms.get_or_insert(skew_ms);
+            *usual_ms += (skew_ms - *usual_ms).signum();
+        }
+        let is_mismatch = (self.usual_skew_ms).is_some_and(|usual_ms| {
+            (skew_ms - usual_ms).abs() < MAX_OVERLAP_MS.min(error_ms.abs() / 2)
+        });
+        let start_ms = self.mismatch_start_ms.unwrap_or([video.time_ms, audio.time_ms]);
+        self.mismatch_start_ms = is_mismatch.then_some(start_ms);
+        if is_mismatch
+            && (video.time_ms - start_ms[0]).min(audio.time_ms - start_ms[1]) > MAX_OVERLAP_MS
+        {
+            audio.offset_ms += error_ms;
+            audio.time_ms += error_ms;
+            audio.presentation_ms += error_ms;
+            self.previous_tracks[TrackKind::Audio as usize] = None;
+            self.discontinuities.clear();
+        }
+    }
+
+    /// Treats a step as the other track has treated the same step. Judged separately, it can be a jump
+    /// in the track that is sent first, and a gap in the other.
+    fn choose_shared_offset(
+        &mut self,
+        kind: TrackKind,
+        timestamps: Timestamps,
+        arrival_ms: i64,
+    ) -> i64 {
+        let offset_ms = self.choose_offset(kind, timestamps, arrival_ms);
+        let Some(own) = self.tracks[kind as usize] else { return offset_ms };
+        let Some(sizes_ms) = own.measure_discontinuity(timestamps.decode_ms, arrival_ms) else {
+            return offset_ms;
+        };
+        self.discontinuities.retain(|step| {
+            self.tracks[step.kind as usize]
+                .is_some_and(|track| track.time_ms - step.time_ms <= MAX_SKEW_MS + MAX_OVERLAP_MS)
+        });
+        let is_same_step = |step: &Discontinuity| {
+            let is_near = |(own_ms, other_ms): (i64, i64)| {
+                (own_ms - other_ms).abs() < MAX_OVERLAP_MS.min(own_ms.abs().min(other_ms.abs()))
+            };
+            let time_ms = timestamps.decode_ms + own.offset_ms + step.shift_ms;
+            step.kind != kind
+                && own.time_ms - time_ms <= MAX_OVERLAP_MS
+                && sizes_ms.into_iter().zip(step.sizes_ms).any(is_near)
+        };
+        if let Some(index) = self.discontinuities.iter().position(is_same_step) {
+            return own.offset_ms + self.discontinuities.remove(index).shift_ms;
+        }
+        if self.discontinuities.len() == MAX_DISCONTINUITY_COUNT {
+            self.discontinuities.remove(0);
+        }
+        let (shift_ms, time_ms) = (offset_ms - own.offset_ms, timestamps.decode_ms + offset_ms);
+        self.discontinuities.push(Discontinuity { kind, sizes_ms, shift_ms, time_ms });
+        offset_ms
     }
 
     fn choose_offset(&self, kind: TrackKind, timestamps: Timestamps, arrival_ms: i64) -> i64 {
@@ -122,7 +227,8 @@ impl Timeline {
             let presentation_range = 1..=arrival_ms - own.arrival_ms + tolerance_ms;
             // After a pause, a track must also be near the other, which may have jumped meanwhile.
             let is_stale = other.is_some_and(|other| {
-                other.offset_ms != own.offset_ms && other.time_ms - own.time_ms > MAX_SKEW_MS
+                other.offset_ms != own.offset_ms
+                    && other.time_ms - own.time_ms > MAX_SKEW_MS + LIVE_TOLERANCE_MS
             });
             !is_stale
                 && (decode_range.contains(&(decode_ms + own.offset_ms))
@@ -192,6 +298,86 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// Sends 20 s with `skew_ms` more delay for the audio than for the video. `get_timestamp` gives the
+    /// sender's timestamp for a true time and a send time. Returns the final difference of the offsets.
+    fn measure_sync_error(
+        is_live: bool,
+        skew_ms: i64,
+        audio_interval_ms: i64,
+        get_timestamp: impl Fn(TrackKind, i64, i64) -> Option<i64>,
+    ) -> i64 {
+        let (mut timeline, mut offsets_ms) = (Timeline::new(is_live), [0; 2]);
+        for send_ms in (0..20_000).step_by(20) {
+            for (kind, delay_ms, interval_ms) in
+                [(TrackKind::Video, -skew_ms, 40), (TrackKind::Audio, skew_ms, audio_interval_ms)]
+            {
+                let time_ms = send_ms - delay_ms.max(0);
+                if time_ms >= 0
+                    && time_ms % interval_ms == 0
+                    && let Some(decode_ms) = get_timestamp(kind, time_ms, send_ms)
+                {
+                    let timestamps = Timestamps { decode_ms, presentation_ms: decode_ms };
+                    let mapped =
+                        timeline.map_timestamps(kind, timestamps, send_ms * i64::from(is_live));
+                    offsets_ms[kind as usize] = mapped.decode_ms - decode_ms;
+                }
+            }
+        }
+        offsets_ms[0] - offsets_ms[1]
+    }
+
+    #[test]
+    fn step_of_both_tracks_keeps_lip_sync_at_any_skew() {
+        type Sender = fn(TrackKind, i64, i64, i64) -> Option<i64>;
+        let senders: [(&str, Sender); 7] = [
+            ("jump", |_, time_ms, _, step_ms| Some(time_ms + step_ms * i64::from(time_ms >= 8000))),
+            ("splice", |_, time_ms, send_ms, step_ms| {
+                Some(time_ms + step_ms * i64::from(send_ms >= 8000))
+            }),
+            ("two jumps", |_, time_ms, _, step_ms| {
+                Some(time_ms + step_ms * (i64::from(time_ms >= 8000) + i64::from(time_ms >= 9000)))
+            }),
+            ("jump and return", |_, time_ms, _, step_ms| {
+                Some(time_ms + step_ms * i64::from((8000..9000).contains(&time_ms)))
+            }),
+            ("dropout", |_, time_ms, send_ms, step_ms| {
+                (!(8000..8000 + step_ms).contains(&send_ms)).then_some(time_ms)
+            }),
+            ("jump in a dropout", |_, time_ms, send_ms, step_ms| {
+                (!(7500..8500).contains(&send_ms))
+                    .then_some(time_ms + step_ms * i64::from(time_ms >= 8000))
+            }),
+            ("jump in an audio gap", |kind, time_ms, _, step_ms| {
+                (kind == TrackKind::Video || !(7500..9000).contains(&time_ms))
+                    .then_some(time_ms + step_ms * i64::from(time_ms >= 8000))
+            }),
+        ];
+        let mut failures = Vec::new();
+        for (name, sender) in senders {
+            for (is_live, interval_ms) in [(true, 20), (true, 320), (false, 20), (false, 320)] {
+                for skew_ms in (-2000..=2000).step_by(200) {
+                    for step_ms in (-5000..=5000).step_by(200) {
+                        let error_ms = measure_sync_error(
+                            is_live,
+                            skew_ms,
+                            interval_ms,
+                            |kind, time_ms, send_ms| sender(kind, time_ms, send_ms, step_ms),
+                        );
+                        failures.extend((error_ms != 0).then_some((
+                            name,
+                            is_live,
+                            interval_ms,
+                            skew_ms,
+                            step_ms,
+                            error_ms,
+                        )));
+                    }
+                }
+            }
+        }
+        assert!(failures.is_empty(), "{failures:?}");
     }
 
     #[test]

@@ -89,6 +89,19 @@ pub enum Input {
     Frames,
 }
 
+/// What a feed has played. The publisher keeps it, so that the next process plays the same streams.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// The program of the playing video stream, which is 0 outside MPEG-TS.
+    pub program: Option<u16>,
+    /// The playing stream of each [`TrackKind`].
+    pub stream_ids: [Option<u32>; 2],
+    /// The programs that were declared together with `program`, and so are not its new number.
+    pub known_programs: Vec<u16>,
+    /// The streams that `program` had together, in the order of declaration.
+    pub known_streams: Vec<(u32, TrackKind)>,
+}
+
 /// The first message to an ingest process. [`Request`]s follow it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -100,6 +113,8 @@ pub struct Job {
     pub program: Option<u16>,
     /// The only audio track to play, counted from 1 in the order of declaration.
     pub audio_track: Option<NonZero<u8>>,
+    /// The last [`Report::Selection`] of an earlier process.
+    pub selection: Selection,
     /// Whether rates above 35 frames/s are kept, up to 70, and each field becomes a picture.
     pub is_high_frame_rate: bool,
 }
@@ -141,6 +156,10 @@ pub enum Report {
     FileRead { byte_count: u64 },
     /// The container has been recognized, or another program plays.
     Container { name: String, program: Option<u16> },
+    /// The selection has changed.
+    Selection(Selection),
+    /// The selected program has left the tables, which list only `declared_programs`.
+    ProgramAbsence { program: u16, declared_programs: Vec<u16> },
     /// A track has started or changed its format.
     Track { kind: TrackKind, description: String },
     /// Packets of a playing track were missing or marked as corrupt.

@@ -57,7 +57,7 @@ pub enum FeedFault {
     /// The audio track was audible, and is now silent.
     #[error("the sound is lost: the audio track has become silent")]
     SoundSilent,
-    /// Packet loss or decode errors recur.
-    #[error("the feed is damaged: it has repeated packet loss or decode errors")]
+    /// Packet loss, decode errors or dropouts of picture or sound recur.
+    #[error("the feed is damaged: it has repeated packet loss, decode errors or dropouts")]
     Damaged,
 }

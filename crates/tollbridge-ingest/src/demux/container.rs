@@ -9,8 +9,8 @@ use ffmpeg_next::format::stream::{Disposition, Stream};
 use ffmpeg_next::{Error, Packet};
 use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
 
-use super::get_track_kind;
 use super::selector::{Candidate, Selector};
+use super::{get_track_kind, report_selection};
 use crate::decode::{Geometry, Orientation, StreamFormat};
 use crate::libav::{self, convert_to_ms};
 use crate::output::Output;
@@ -42,7 +42,8 @@ pub(super) fn read_container(
     }
     let mut router =
         Router::new(job, timing.may_jump.then(|| Timeline::new(false)), start_ms, output);
-    let (mut selector, mut formats) = (Selector::new(job.audio_track), Vec::new());
+    let (mut selector, mut formats) =
+        (Selector::new(job.audio_track, job.selection.clone()), Vec::new());
     let (mut end_ms, mut is_last_corrupt) = (None, false);
     let error = loop {
         let mut packet = Packet::empty();
@@ -52,7 +53,7 @@ pub(super) fn read_container(
         // Some containers declare a stream with its first packet.
         if formats.len() != input.nb_streams() as usize {
             formats = input.streams().map(|stream| build_format(&stream).map(Rc::new)).collect();
-            selector.set_candidates(list_candidates(&formats)?);
+            selector.set_candidates(vec![0], list_candidates(&formats)?);
         }
         let Some(stream) = input.stream(packet.stream()) else { continue };
         let convert_time = |time| convert_to_ms(time, stream.time_base()) - timing.start_ms;
@@ -70,6 +71,7 @@ pub(super) fn read_container(
             }
             router.route_packet(input);
         }
+        report_selection(&mut selector, output);
     };
     selector.take_waiting_packets().into_iter().for_each(|input| router.route_packet(input));
     router.finish_tracks();

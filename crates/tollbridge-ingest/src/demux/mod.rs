@@ -23,6 +23,7 @@ use crate::libav;
 use crate::output::Output;
 use crate::router::{InputPacket, Router};
 use crate::timeline::Timeline;
+use selector::Selector;
 
 /// The start of a file, by which a transport stream is recognized.
 const PROBE_BYTES: u64 = 64 << 10;
@@ -32,6 +33,12 @@ fn get_track_kind(parameters: &Parameters) -> Option<TrackKind> {
         media::Type::Video => Some(TrackKind::Video),
         media::Type::Audio => Some(TrackKind::Audio),
         _ => None,
+    }
+}
+
+fn report_selection(selector: &mut Selector, output: &Output) {
+    if let Some(selection) = selector.take_changed_selection() {
+        output.send_report(&Report::Selection(selection));
     }
 }
 

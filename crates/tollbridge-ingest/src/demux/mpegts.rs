@@ -9,13 +9,13 @@ use ffmpeg_next::Packet;
 use ffmpeg_next::Stream;
 use ffmpeg_next::codec::Id;
 use ffmpeg_next::format::context::{Input, StreamIo};
-use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
+use tollbridge_media::ingest_protocol::{Job, Report, Selection, TrackKind};
 
 use super::codec_probe::CodecProbe;
-use super::get_track_kind;
 use super::packet_filter::PacketFilter;
 use super::selector::{Candidate, Selector};
-use super::tables::Program;
+use super::tables::{DeclaredStream, Program};
+use super::{get_track_kind, report_selection};
 use crate::decode::StreamFormat;
 use crate::libav;
 use crate::output::Output;
@@ -49,15 +49,17 @@ impl SharedInput {
         self.0.lock().expect("a panic aborts the process")
     }
 
-    /// Reads until there are tables. Fails if they lack `program`.
-    fn wait_for_tables(&self, program: Option<u16>) -> Result<(), String> {
+    /// Reads until there are tables, and returns whether there are. Fails if they lack `program`.
+    fn wait_for_tables(&self, program: Option<u16>) -> Result<bool, String> {
         let (parts, filter) = &mut *self.lock_state();
+        if filter.skip_to_map() {
+            return Ok(true);
+        }
         let mut first_table_ms = None;
         for (arrival_ms, bytes) in parts {
             filter.push_input(arrival_ms, &bytes);
-            filter.read_output(&mut []);
-            if filter.have_tables_changed() {
-                return Ok(());
+            if filter.skip_to_map() {
+                return Ok(true);
             }
             let numbers = filter.list_program_numbers();
             if program.is_some_and(|program| !numbers.is_empty() && !numbers.contains(&program))
@@ -70,7 +72,7 @@ impl SharedInput {
             (Some(program), numbers) if !numbers.is_empty() && !numbers.contains(&program) => {
                 Err(format!("it has no program {program}, only {numbers:?}"))
             }
-            _ => Ok(()),
+            _ => Ok(false),
         }
     }
 }
@@ -98,23 +100,23 @@ pub(super) fn read_transport_stream(
 ) -> Result<(), String> {
     let input =
         SharedInput(Arc::new(Mutex::new((Box::new(parts.fuse()), PacketFilter::new(job.program)))));
-    input.wait_for_tables(job.program)?;
+    // A file is read from its start again, which repeats the choices of the previous process.
+    let selection = if output.is_live() { job.selection.clone() } else { Selection::default() };
     let mut reader = TransportReader {
         input,
-        selector: Selector::new(job.audio_track),
+        selector: Selector::new(job.audio_track, selection),
+        counts_unknown_audio: job.audio_track.is_some(),
+        reported_absence: None,
         router: Router::new(job, Some(Timeline::new(output.is_live())), start_ms, output),
         last_ticks: 0,
         reported_program: None,
         output,
     };
-    while reader.input.lock_state().1.have_tables_changed() {
-        reader
-            .read_until_table_change()
-            .map_err(|error| format!("its tables are invalid: {error}"))?;
-    }
+    let result = reader.read_input(job.program);
     let TransportReader { input, mut selector, mut router, .. } = reader;
     selector.take_waiting_packets().into_iter().for_each(|packet| router.route_packet(packet));
     router.finish_tracks();
+    result?;
     if !output.is_live() && input.lock_state().1.has_partial_packet() {
         output.send_report(&Report::Truncation { cause: "it ends within a packet".into() });
     }
@@ -124,14 +126,28 @@ pub(super) fn read_transport_stream(
 struct TransportReader<'a> {
     input: SharedInput,
     selector: Selector,
+    /// Whether audio in an unknown codec is a candidate, so that it has its track number.
+    counts_unknown_audio: bool,
     router: Router,
     /// The last timestamp, unwrapped.
     last_ticks: i64,
     reported_program: Option<u16>,
+    reported_absence: Option<u16>,
     output: &'a Output,
 }
 
 impl TransportReader<'_> {
+    fn read_input(&mut self, program: Option<u16>) -> Result<(), String> {
+        while self.input.wait_for_tables(program)? {
+            self.read_until_table_change()
+                .map_err(|error| format!("its tables are invalid: {error}"))?;
+            if !self.input.lock_state().1.have_tables_changed() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn read_until_table_change(&mut self) -> Result<(), ffmpeg_next::Error> {
         let programs = self.input.lock_state().1.restart_output();
         let io = StreamIo::from_read(self.input.clone())?;
@@ -159,13 +175,24 @@ impl TransportReader<'_> {
                 formats.remove(&stream.id());
             }
             let format = formats.entry(stream.id()).or_insert_with(|| {
-                self.selector.set_candidates(list_candidates(&programs, &demuxer));
+                self.declare_streams(&programs, &demuxer);
                 build_format(&programs, &stream).map(Rc::new)
             });
             if let Some(format) = format.clone() {
                 self.handle_packet(format, packet);
             }
         }
+    }
+
+    fn declare_streams(&mut self, programs: &[Program], demuxer: &Input) {
+        let declared_programs: Vec<_> = programs.iter().map(|program| program.number).collect();
+        let candidates = list_candidates(programs, demuxer, self.counts_unknown_audio);
+        self.selector.set_candidates(declared_programs.clone(), candidates);
+        let absence = self.selector.get_absent_program();
+        if let Some(program) = absence.filter(|_| absence != self.reported_absence) {
+            self.output.send_report(&Report::ProgramAbsence { program, declared_programs });
+        }
+        self.reported_absence = absence;
     }
 
     fn handle_packet(&mut self, format: Rc<StreamFormat>, mut packet: Packet) {
@@ -181,6 +208,7 @@ impl TransportReader<'_> {
         packet.set_dts(packet.dts().map(&mut convert_ticks));
         packet.set_pts(packet.pts().map(&mut convert_ticks));
         let selected = self.selector.select_packets(InputPacket { format, packet, arrival_ms });
+        report_selection(&mut self.selector, self.output);
         let program = self.selector.get_program();
         if program.is_some() && program != self.reported_program {
             self.reported_program = program;
@@ -193,16 +221,24 @@ impl TransportReader<'_> {
     }
 }
 
-fn list_candidates(programs: &[Program], demuxer: &Input) -> Vec<Candidate> {
+fn list_candidates(
+    programs: &[Program],
+    demuxer: &Input,
+    counts_unknown_audio: bool,
+) -> Vec<Candidate> {
     let kinds: BTreeMap<_, _> = (demuxer.streams())
         .filter_map(|stream| build_format(programs, &stream))
         .map(|format| (format.id, format.kind))
         .collect();
     let list_streams = |Program { number, streams }: &Program| match streams {
         None => vec![Candidate { program: *number, id: None, kind: TrackKind::Video }],
-        Some(streams) => (streams.iter().map(|&(pid, _)| u32::from(pid)))
-            .filter_map(|id| {
-                Some(Candidate { program: *number, id: Some(id), kind: *kinds.get(&id)? })
+        Some(streams) => (streams.iter())
+            .filter_map(|stream| {
+                let id = u32::from(stream.pid);
+                let declared_kind =
+                    (counts_unknown_audio && stream.is_audio).then_some(TrackKind::Audio);
+                let kind = declared_kind.or(kinds.get(&id).copied())?;
+                Some(Candidate { program: *number, id: Some(id), kind })
             })
             .collect(),
     };
@@ -212,7 +248,8 @@ fn list_candidates(programs: &[Program], demuxer: &Input) -> Vec<Candidate> {
 /// Returns `None` unless `stream` is video or audio.
 fn build_format(programs: &[Program], stream: &Stream) -> Option<StreamFormat> {
     let mut declarations = programs.iter().flat_map(|program| &program.streams).flatten();
-    let &(pid, stream_type) = declarations.find(|entry| i32::from(entry.0) == stream.id())?;
+    let &DeclaredStream { pid, stream_type, .. } =
+        declarations.find(|entry| i32::from(entry.pid) == stream.id())?;
     let mut parameters = stream.parameters().clone();
     // libavformat leaves these to a probe, for which one packet is not enough.
     let id = match stream_type {

@@ -9,7 +9,7 @@ use std::mem;
 
 use mpeg2ts_reader::packet::Packet;
 
-use super::tables::{Program, ProgramTables};
+use super::tables::{DeclaredStream, Program, ProgramTables};
 
 /// The distances between packets: plain, after a timecode, after an RTP header, or with parity.
 const PACKET_STRIDES: [usize; 5] = [188, 192, 200, 204, 208];
@@ -85,7 +85,9 @@ impl PacketFilter {
     pub(super) fn restart_output(&mut self) -> Vec<Program> {
         let programs = self.tables.list_programs();
         let mut previous = mem::take(&mut self.streams);
-        for &(pid, stream_type) in programs.iter().flat_map(|program| &program.streams).flatten() {
+        for &DeclaredStream { pid, stream_type, .. } in
+            programs.iter().flat_map(|program| &program.streams).flatten()
+        {
             let stream = previous.remove(&pid).filter(|stream| stream.stream_type == stream_type);
             let stream = (self.streams.entry(pid))
                 .or_insert(stream.unwrap_or(Stream { stream_type, ..Stream::default() }));
@@ -98,6 +100,16 @@ impl PacketFilter {
         (self.have_tables_changed, self.read_byte_count) = (false, 0);
         self.arrivals.clear();
         programs
+    }
+
+    /// Discards the input so far up to a PMT of a followed program. Returns whether there is one.
+    pub(super) fn skip_to_map(&mut self) -> bool {
+        while !self.tables.has_map() {
+            self.streams.clear();
+            let Some(bytes) = self.take_packet() else { break };
+            self.filter_packet(&Packet::new(&bytes));
+        }
+        self.tables.has_map()
     }
 
     pub(super) fn list_program_numbers(&self) -> Vec<u16> {

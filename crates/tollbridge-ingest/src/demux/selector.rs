@@ -1,18 +1,21 @@
 //! Chooses the video stream and the audio stream that play.
 //!
 //! The order of declaration is the order of preference, but a declared stream may be empty. So a
-//! stream also plays once it has had [`WAIT_MS`] of packets while no preferred one had any. The
-//! program of the first playing video stream stays selected for as long as it is declared, so that a
-//! pause never puts another channel on air.
+//! stream also plays once it has had [`WAIT_MS`] of packets while no preferred one had any.
+//!
+//! A program or stream that has played is not replaced by a less preferred one that was declared
+//! together with it, whether it pauses or leaves the tables. Only a new number or id can succeed it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZero;
 
-use tollbridge_media::ingest_protocol::TrackKind;
+use tollbridge_media::ingest_protocol::{Selection, TrackKind};
 
 use crate::router::InputPacket;
 
 const WAIT_MS: i64 = 2000;
+/// A sender that changes its ids may declare the old and the new ones together for this long.
+const MAX_TRANSITION_MS: i64 = 5000;
 /// These two end the wait of a stream whose timestamps do not advance.
 const MAX_WAITING_COUNT: usize = 1024;
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -47,19 +50,36 @@ impl Backlog {
 pub(super) struct Selector {
     /// The only audio track of a program that may play, counted from 1.
     audio_track: Option<NonZero<u8>>,
-    /// In the order of preference.
+    declared_programs: Vec<u16>,
+    declared_streams: Vec<Candidate>,
+    /// The streams in the order of preference, with those that have left the selected program.
+    ranked_streams: Vec<Candidate>,
+    /// `ranked_streams` without the audio tracks that `audio_track` excludes.
     candidates: Vec<Candidate>,
+    /// The selected program, while it is declared.
     program: Option<u16>,
-    selected_ids: [Option<u32>; 2],
+    selection: Selection,
+    reported_selection: Selection,
+    /// The duration of the video that has played since the declarations changed.
+    stable_ms: i64,
+    last_video_ms: Option<i64>,
     backlogs: BTreeMap<u32, Backlog>,
 }
 
 impl Selector {
-    pub(super) fn new(audio_track: Option<NonZero<u8>>) -> Self {
-        Self { audio_track, ..Self::default() }
+    pub(super) fn new(audio_track: Option<NonZero<u8>>, selection: Selection) -> Self {
+        Self { audio_track, selection, ..Self::default() }
     }
 
-    pub(super) fn set_candidates(&mut self, mut candidates: Vec<Candidate>) {
+    /// Sets the declared `programs`, which include those without a stream, and their `streams`.
+    pub(super) fn set_candidates(&mut self, programs: Vec<u16>, streams: Vec<Candidate>) {
+        if (&programs, &streams) != (&self.declared_programs, &self.declared_streams) {
+            self.stable_ms = 0;
+        }
+        self.program = self.selection.program.filter(|program| programs.contains(program));
+        (self.declared_programs, self.declared_streams) = (programs, streams);
+        self.ranked_streams = self.rank_streams();
+        let mut candidates = self.ranked_streams.clone();
         if let Some(audio_track) = self.audio_track {
             let mut track_counts = BTreeMap::<u16, usize>::new();
             candidates.retain(|candidate| {
@@ -69,13 +89,25 @@ impl Selector {
                 !is_audio || *track_count == usize::from(audio_track.get())
             });
         }
-        self.program.take_if(|program| candidates.iter().all(|other| other.program != *program));
         self.backlogs.retain(|id, _| candidates.iter().any(|candidate| candidate.id == Some(*id)));
         self.candidates = candidates;
     }
 
     pub(super) fn get_program(&self) -> Option<u16> {
         self.program
+    }
+
+    /// Returns the selected program if it is not declared, and no other may succeed it.
+    pub(super) fn get_absent_program(&self) -> Option<u16> {
+        self.selection.program.filter(|_| self.program.is_none() && self.candidates.is_empty())
+    }
+
+    /// Returns the selection if it has changed since the last call.
+    pub(super) fn take_changed_selection(&mut self) -> Option<Selection> {
+        (self.selection != self.reported_selection).then(|| {
+            self.reported_selection = self.selection.clone();
+            self.selection.clone()
+        })
     }
 
     /// Returns the packets to play now: none, `packet`, or those of its stream that have waited.
@@ -88,7 +120,15 @@ impl Selector {
             })
             .collect();
         let find_rank = |id| rivals.iter().position(|rival| rival.id == Some(id));
-        let Some(rank) = find_rank(id) else { return VecDeque::new() };
+        let is_own =
+            |rival: &&Candidate| rival.id == Some(id) && self.declared_streams.contains(rival);
+        let Some(rank) = rivals.iter().position(is_own) else { return VecDeque::new() };
+        let selected_rank = self.get_selected_id(kind).and_then(find_rank);
+        if selected_rank.is_some_and(|selected_rank| rank > selected_rank)
+            && self.selection.known_streams.contains(&(id, kind))
+        {
+            return VecDeque::new();
+        }
         let own_program = rivals[rank].program;
         // Sound has to wait for the choice of a program, in every program.
         let is_undecided = kind == TrackKind::Audio && program.is_none();
@@ -97,6 +137,7 @@ impl Selector {
         for rival_id in outranked.filter_map(|rival| rival.id).filter(|&rival_id| rival_id != id) {
             self.backlogs.remove(&rival_id);
         }
+        let time_ms = packet.get_decode_time();
         let backlog = self.backlogs.entry(id).or_default();
         backlog.byte_count += packet.packet.size();
         backlog.packets.push_back(packet);
@@ -107,24 +148,21 @@ impl Selector {
             }
             return VecDeque::new();
         }
-        let selected_rank = self.selected_ids[kind as usize].and_then(find_rank).unwrap_or(0);
-        if rank > selected_rank && !backlog.is_full() {
+        if rank > selected_rank.unwrap_or(0) && !backlog.is_full() {
             return VecDeque::new();
         }
-        self.selected_ids[kind as usize] = Some(id);
-        if kind == TrackKind::Video {
-            self.program = Some(own_program);
-        }
+        self.record_selection(Candidate { program: own_program, id: Some(id), kind }, time_ms);
         self.backlogs.remove(&id).unwrap_or_default().packets
     }
 
     /// Returns, at the end of the input, the packets that wait for a kind that has never played.
     pub(super) fn take_waiting_packets(&mut self) -> Vec<InputPacket> {
         let mut packets = Vec::new();
-        for kind in [TrackKind::Video, TrackKind::Audio] {
+        let kinds = [TrackKind::Video, TrackKind::Audio];
+        for (kind, selected_id) in kinds.map(|kind| (kind, self.get_selected_id(kind))) {
             let waiting = self.candidates.iter().find_map(|candidate| {
                 let is_eligible = candidate.kind == kind
-                    && self.selected_ids[kind as usize].is_none()
+                    && selected_id.is_none()
                     && self.program.is_none_or(|program| program == candidate.program);
                 Some((
                     candidate.program,
@@ -140,10 +178,65 @@ impl Selector {
         packets
     }
 
+    fn rank_streams(&mut self) -> Vec<Candidate> {
+        let Selection { known_programs, known_streams, .. } = &mut self.selection;
+        let declared = self.declared_streams.iter().copied();
+        let Some(program) = self.program else {
+            return declared.filter(|stream| !known_programs.contains(&stream.program)).collect();
+        };
+        let declared: Vec<_> =
+            declared.filter(|stream| stream.program == program && stream.id.is_some()).collect();
+        if known_streams.is_empty() {
+            // A new connection has only the program and the ids of the previous one.
+            *known_streams = list_program_streams(&declared, program);
+            known_programs.clone_from(&self.declared_programs);
+        }
+        let known =
+            known_streams.iter().map(|&(id, kind)| Candidate { program, id: Some(id), kind });
+        // If streams have only been removed, they keep their ranks.
+        let mut remaining = known.clone();
+        let is_subsequence = declared.iter().all(|stream| remaining.any(|other| other == *stream));
+        if is_subsequence { known.collect() } else { declared }
+    }
+
+    /// Records that the packet of `stream` at `time_ms` plays.
+    fn record_selection(&mut self, stream: Candidate, time_ms: Option<i64>) {
+        let Candidate { program, id, kind } = stream;
+        let was_stable = self.stable_ms >= MAX_TRANSITION_MS;
+        let is_new = self.get_selected_id(kind) != id;
+        if kind == TrackKind::Video {
+            if self.selection.program.replace(program).is_some_and(|previous| previous != program) {
+                self.selection.stream_ids = [None; 2];
+            }
+            self.program = Some(program);
+            let step_ms = time_ms.and_then(|now| Some(now - self.last_video_ms.replace(now)?));
+            self.stable_ms += step_ms.filter(|step_ms| step_ms.abs() <= WAIT_MS).unwrap_or(0);
+        } else if self.program != self.selection.program {
+            return;
+        }
+        self.selection.stream_ids[kind as usize] = id;
+        if is_new || (!was_stable && self.stable_ms >= MAX_TRANSITION_MS) {
+            if self.program.is_some() {
+                self.selection.known_programs.clone_from(&self.declared_programs);
+            }
+            self.selection.known_streams = list_program_streams(&self.ranked_streams, program);
+        }
+    }
+
+    /// The ids of a program that is not declared say nothing about the streams of another.
+    fn get_selected_id(&self, kind: TrackKind) -> Option<u32> {
+        self.selection.stream_ids[kind as usize].filter(|_| self.program == self.selection.program)
+    }
+
     fn get_only_program(&self) -> Option<u16> {
         let program = self.candidates.first()?.program;
         self.candidates.iter().all(|other| other.program == program).then_some(program)
     }
+}
+
+fn list_program_streams(streams: &[Candidate], program: u16) -> Vec<(u32, TrackKind)> {
+    let streams = streams.iter().filter(|stream| stream.program == program);
+    streams.filter_map(|stream| Some((stream.id?, stream.kind))).collect()
 }
 
 #[cfg(test)]
@@ -163,7 +256,8 @@ mod tests {
     fn play_streams(streams: &[(u16, TrackKind, Range<i64>)]) -> Vec<Vec<i64>> {
         let mut selector = Selector::default();
         let declare_stream = |(id, &(program, kind, _))| Candidate { program, id: Some(id), kind };
-        selector.set_candidates((0..).zip(streams).map(declare_stream).collect());
+        let programs = streams.iter().map(|stream| stream.0).collect();
+        selector.set_candidates(programs, (0..).zip(streams).map(declare_stream).collect());
         let mut selected = Vec::new();
         for time_ms in (0..8000).step_by(100) {
             // The least preferred stream comes first.
@@ -223,11 +317,8 @@ mod tests {
     }
 
     #[test]
-    fn second_track_plays_only_while_the_first_has_no_packets() {
+    fn second_track_plays_only_until_the_first_has_played() {
         let times_ms = play_streams(&[(1, Audio, 3000..5000), (1, Audio, 0..8000)]);
-        assert_eq!(
-            times_ms,
-            [list_times(3000..5000), [list_times(0..3100), list_times(5000..8000)].concat()]
-        );
+        assert_eq!(times_ms, [list_times(3000..5000), list_times(0..3100)]);
     }
 }

@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 
+use mpeg2ts_reader::descriptor::{Descriptor, DescriptorError};
 use mpeg2ts_reader::mpegts_crc;
 use mpeg2ts_reader::packet::Packet;
 use mpeg2ts_reader::psi::pat::{PatSection, ProgramDescriptor};
-use mpeg2ts_reader::psi::pmt::PmtSection;
+use mpeg2ts_reader::psi::pmt::{PmtSection, StreamInfo};
 
 const PAT_PID: u16 = 0;
 const PAT_TABLE_ID: u8 = 0;
@@ -27,8 +28,48 @@ const MAX_PROGRAM_COUNT: usize = 256;
 pub(super) struct Program {
     /// 0 stands for the programs of a section of the PAT that has not arrived.
     pub(super) number: u16,
-    /// The PID and the stream type of each stream, or `None` until the PMT arrives.
-    pub(super) streams: Option<Vec<(u16, u8)>>,
+    /// `None` until the PMT arrives.
+    pub(super) streams: Option<Vec<DeclaredStream>>,
+}
+
+/// An entry of a PMT.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct DeclaredStream {
+    pub(super) pid: u16,
+    pub(super) stream_type: u8,
+    /// Whether the entry declares audio, even in a codec that libavformat does not know.
+    pub(super) is_audio: bool,
+}
+
+impl DeclaredStream {
+    fn from_info(info: &StreamInfo) -> Self {
+        let stream_type = u8::from(info.stream_type());
+        // MPEG-1, MPEG-2, AAC, LATM, raw MPEG-4, the two of MPEG-H, and ATSC's AC-3.
+        let is_audio = matches!(stream_type, 0x03 | 0x04 | 0x0f | 0x11 | 0x1c | 0x2d | 0x2e | 0x81)
+            || info.descriptors().flatten().any(|descriptor: StreamDescriptor| descriptor.is_audio);
+        Self { pid: info.elementary_pid().into(), stream_type, is_audio }
+    }
+}
+
+struct StreamDescriptor {
+    is_audio: bool,
+}
+
+impl Descriptor<'_> for StreamDescriptor {
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DescriptorError> {
+        let is_audio = match bytes {
+            // A registration of AC-4, DTS or SMPTE 302M.
+            [0x05, _, name @ ..] => {
+                [&b"AC-4"[..], b"DTS", b"BSSD"].iter().any(|prefix| name.starts_with(prefix))
+            }
+            // AC-3, E-AC-3, DTS and AAC in ETSI EN 300 468.
+            [0x6a | 0x7a..=0x7c, ..] => true,
+            // Its extensions: supplementary audio, DTS-HD, DTS Neural, AC-4, preselection, DTS-UHD.
+            [0x7f, _, 0x06 | 0x0e | 0x0f | 0x15 | 0x19 | 0x21, ..] => true,
+            _ => false,
+        };
+        Ok(Self { is_audio })
+    }
 }
 
 /// A whole section that applies now and has a correct CRC.
@@ -92,7 +133,7 @@ impl ProgramTables {
         Self { selected_program, ..Self::default() }
     }
 
-    /// Returns whether `packet` has changed the tables, and they now have a PMT.
+    /// Returns whether `packet` has changed the tables, and they now have a PMT or have lost a program.
     pub(super) fn read_packet(&mut self, packet: &Packet) -> bool {
         let pid = u16::from(packet.pid());
         let is_table = pid == PAT_PID || self.programs.iter().any(|&(_, map_pid)| map_pid == pid);
@@ -115,29 +156,33 @@ impl ProgramTables {
             self.partial_sections.insert(pid, bytes);
         }
         let sections = sections.into_iter().filter_map(Section::parse);
+        let previous_programs = self.programs.clone();
         let change_count = sections
             .map(|section| self.apply_section(pid, section))
             .filter(|&is_changed| is_changed)
             .count();
-        change_count > 0 && !self.maps.is_empty()
+        let is_removed = |old: &(u16, u16)| self.programs.iter().all(|new| new.0 != old.0);
+        change_count > 0 && (self.has_map() || previous_programs.iter().any(is_removed))
+    }
+
+    /// Returns whether a followed program has a PMT.
+    pub(super) fn has_map(&self) -> bool {
+        !self.maps.is_empty()
     }
 
     /// Returns the followed programs in the order of the PAT.
     pub(super) fn list_programs(&self) -> Vec<Program> {
-        let list_streams =
-            |table: &Table| {
-                let mut streams = Vec::new();
-                for map in table
-                    .0
-                    .values()
-                    .filter_map(|section| PmtSection::from_bytes(section.get_body()).ok())
-                {
-                    streams.extend(map.streams().map(|info| {
-                        (u16::from(info.elementary_pid()), u8::from(info.stream_type()))
-                    }));
-                }
-                streams
-            };
+        let list_streams = |table: &Table| {
+            let mut streams = Vec::new();
+            for map in table
+                .0
+                .values()
+                .filter_map(|section| PmtSection::from_bytes(section.get_body()).ok())
+            {
+                streams.extend(map.streams().map(|info| DeclaredStream::from_info(&info)));
+            }
+            streams
+        };
         let programs = (self.programs.iter())
             .map(|key| Program { number: key.0, streams: self.maps.get(key).map(list_streams) });
         let sections = &self.association.0;
@@ -265,7 +310,14 @@ pub(super) mod tests {
         assert_eq!(count_changes(&mut tables, &corrupt), 0);
         assert_eq!(
             tables.list_programs(),
-            [Program { number: 1, streams: Some(vec![(0x41, 0x24)]) }]
+            [Program {
+                number: 1,
+                streams: Some(vec![DeclaredStream {
+                    pid: 0x41,
+                    stream_type: 0x24,
+                    is_audio: false
+                }])
+            }]
         );
     }
 

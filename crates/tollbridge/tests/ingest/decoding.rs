@@ -8,7 +8,8 @@ use std::{fs, iter, thread};
 
 use tempfile::NamedTempFile;
 use tollbridge_media::ingest_protocol::{
-    Input, Job, Report, Request, TrackKind, VERSION_ARGUMENT, encode_message, read_message,
+    Input, Job, Report, Request, Selection, TrackKind, VERSION_ARGUMENT, encode_message,
+    read_message,
 };
 
 use crate::INGEST_PROGRAM;
@@ -16,6 +17,7 @@ use crate::support::*;
 
 mod files;
 mod pictures;
+mod selection;
 mod transport_stream;
 
 const FEED_OPTIONS: &str =
@@ -82,7 +84,14 @@ fn run_job(input: Input, program: Option<u16>, requests: Vec<Request>) -> Decode
 
 fn build_job(input: Input) -> Job {
     let heights = vec![360, 540, 720];
-    Job { input, heights, program: None, audio_track: None, is_high_frame_rate: false }
+    Job {
+        input,
+        heights,
+        program: None,
+        audio_track: None,
+        selection: Selection::default(),
+        is_high_frame_rate: false,
+    }
 }
 
 fn run_process(job: &Job, requests: Vec<Request>) -> Decoded {

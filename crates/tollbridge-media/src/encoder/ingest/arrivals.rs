@@ -37,9 +37,12 @@ pub(super) struct ArrivalWindow([VecDeque<Arrival>; 2]);
 impl ArrivalWindow {
     pub(super) fn record_arrival(&mut self, kind: TrackKind, decode_ms: i64, arrival_ms: i64) {
         self.0[kind as usize].push_back(Arrival { arrival_ms, lead_ms: decode_ms - arrival_ms });
+        self.discard_before(arrival_ms - WINDOW_MS);
+    }
+
+    pub(super) fn discard_before(&mut self, arrival_ms: i64) {
         for track in &mut self.0 {
-            let expired_count =
-                track.partition_point(|old| old.arrival_ms < arrival_ms - WINDOW_MS);
+            let expired_count = track.partition_point(|old| old.arrival_ms < arrival_ms);
             track.drain(..expired_count.max(track.len().saturating_sub(MAX_ARRIVAL_COUNT)));
         }
     }

@@ -8,6 +8,7 @@ use std::mem;
 
 use super::FeedRead;
 use super::arrivals::{ArrivalWindow, MAX_AUDIO_BATCH_MS};
+use super::dropouts::Dropout;
 use super::lateness::{LatenessWindow, MAX_LATENESS_MS};
 use super::media_queue::MediaQueue;
 use super::monitor::ChunkSound;
@@ -36,6 +37,13 @@ const FILE_MAX_LEVEL_MS: i64 = 1400;
 /// A longer pause of both tracks of a file is skipped.
 const MAX_FILE_PAUSE_MS: i64 = 60_000;
 
+/// The first packet of a stall's backlog, which has arrived after the chunk for its time was read.
+#[derive(Debug, Clone, Copy)]
+struct BacklogStart {
+    decode_ms: i64,
+    arrival_ms: i64,
+}
+
 pub(super) struct FeedBuffer {
     is_live: bool,
     media: MediaQueue,
@@ -44,6 +52,7 @@ pub(super) struct FeedBuffer {
     min_jitter_ms: i64,
     /// Whether, since the last read, media has arrived that an earlier chunk lacked.
     has_missed_media: bool,
+    backlog_start: Option<BacklogStart>,
     position_ms: i64,
     /// The time up to which input has reached the decoders.
     input_end_ms: i64,
@@ -51,6 +60,7 @@ pub(super) struct FeedBuffer {
     last_input_ms: i64,
     /// The sound of the last read, unless that was an underrun.
     last_sound: Option<ChunkSound>,
+    last_dropout: Dropout,
     /// Whether the next chunk will not continue the previous one.
     is_filling: bool,
     is_picture_frozen: bool,
@@ -68,6 +78,8 @@ impl FeedBuffer {
             lateness: LatenessWindow::default(),
             min_jitter_ms: min_jitter_ms.min(MAX_LATENESS_MS),
             has_missed_media: false,
+            backlog_start: None,
+            last_dropout: Dropout::default(),
             position_ms: 0,
             input_end_ms: 0,
             last_input_ms: 0,
@@ -99,6 +111,12 @@ impl FeedBuffer {
 
     /// Records that input up to `decode_ms` on the timeline arrived at `arrival_ms`.
     pub(super) fn record_input(&mut self, kind: TrackKind, decode_ms: i64, arrival_ms: i64) {
+        // One packet of sound can cover the time of later packets of the other track.
+        let covered_ms = self.input_end_ms.max(self.media.get_end_time() - MISS_TOLERANCE_MS);
+        let unplayed_ms = covered_ms + 1..self.position_ms - MISS_TOLERANCE_MS;
+        if self.is_live && !self.is_filling && unplayed_ms.contains(&decode_ms) {
+            self.backlog_start.get_or_insert(BacklogStart { decode_ms, arrival_ms });
+        }
         self.input_end_ms = self.input_end_ms.max(decode_ms);
         if self.is_live {
             self.arrivals.record_arrival(kind, decode_ms, arrival_ms);
@@ -162,6 +180,10 @@ impl FeedBuffer {
         self.last_sound
     }
 
+    pub(super) fn get_last_dropout(&self) -> Dropout {
+        self.last_dropout
+    }
+
     /// Takes the next chunk. `now_ms` is the scheduled time of the read, on the arrival clock.
     pub(super) fn read_chunk(&mut self, now_ms: i64) -> FeedRead {
         if self.is_live && self.is_filling {
@@ -171,6 +193,15 @@ impl FeedBuffer {
         if !self.is_live {
             self.skip_long_pause();
         }
+        if self.is_live
+            && self.has_ended
+            && !self.is_filling
+            && self.media.has_overflowed(self.position_ms)
+        {
+            (self.is_filling, self.last_sound) = (true, None);
+            return FeedRead::Underrun;
+        }
+        let planned_ms = self.position_ms;
         let span_ms = match (self.has_ended, self.is_live) {
             // The frames that the decoders held since a stall are not worth a chunk after a skip.
             (true, true) if self.arrivals.get_last_arrival().is_none() => None,
@@ -184,9 +215,13 @@ impl FeedBuffer {
         self.is_filling = read.is_none();
         self.last_sound = read.as_ref().map(|(span_ms, chunk)| {
             let peak = chunk.samples.iter().flatten().map(|sample| sample.unsigned_abs()).max();
-            let has_sound = self.media.has_sound(self.position_ms, *span_ms);
+            let has_sound = self.media.measure_sound(self.position_ms, *span_ms) > 0;
             ChunkSound { time_ms: self.position_ms, peak: peak.filter(|_| has_sound) }
         });
+        self.last_dropout = match &read {
+            Some((span_ms, _)) => self.measure_dropout(*span_ms, planned_ms - self.position_ms),
+            None => Dropout::WHOLE_CHUNK,
+        };
         let Some((span_ms, chunk)) = read else {
             return if self.has_ended { FeedRead::End } else { FeedRead::Underrun };
         };
@@ -196,8 +231,23 @@ impl FeedBuffer {
         FeedRead::Chunk(chunk)
     }
 
+    /// Returns what `span_ms` from the position lacks, after the position has moved back by `delay_ms`.
+    fn measure_dropout(&self, span_ms: i64, delay_ms: i64) -> Dropout {
+        if !self.is_live || self.has_ended {
+            // The gaps of a file are its content, and the tracks of a feed need not end together.
+            return Dropout::default();
+        }
+        let is_picture_missing = self.media.is_picture_missing(self.position_ms);
+        Dropout {
+            picture_ms: if is_picture_missing { CHUNK_MS } else { 0 },
+            sound_ms: span_ms - self.media.measure_sound(self.position_ms, span_ms),
+            delay_ms: delay_ms.max(0),
+        }
+    }
+
     /// Corrects the position, and returns the time to read, or `None` for an underrun.
     fn plan_live_read(&mut self, now_ms: i64) -> Option<i64> {
+        let backlog_start = self.backlog_start.take();
         let clock = self.arrivals.read_clock(now_ms)?;
         let silence_ms = now_ms - self.arrivals.get_last_arrival()?.max(self.last_input_ms);
         let end_ms = self.media.get_end_time();
@@ -227,10 +277,25 @@ impl FeedBuffer {
             }
         } else if steady_lag_ms > MAX_STEADY_LAG_MS || lag_ms > MAX_LAG_MS {
             tracing::warn!("the feed is {lag_ms} ms ahead of its reader; skipping that time");
-            self.position_ms += lag_ms;
+            let next_ms = self.media.find_next_time(self.position_ms);
+            self.position_ms = target_ms;
+            if next_ms.is_none_or(|next_ms| next_ms < target_ms) {
+                // The underrun shows viewers the omission as a skip.
+                return None;
+            }
         } else if has_missed_media && lag_ms < -DRIFT_TOLERANCE_MS {
             tracing::warn!("the feed arrives late; delaying it by {} ms", -lag_ms);
             self.position_ms += lag_ms;
+        }
+        // A single late picture is still shown, so it takes two packets to omit one.
+        if let Some(start) = backlog_start.filter(|start| start.decode_ms < self.input_end_ms) {
+            let missed_ms = self.position_ms - start.decode_ms;
+            self.position_ms = self.position_ms.min(start.decode_ms);
+            if missed_ms > CHUNK_MS {
+                tracing::warn!("{missed_ms} ms of the feed are too late for the jitter buffer");
+                self.arrivals.discard_before(start.arrival_ms);
+                return None;
+            }
         }
         self.media.discard_before(self.position_ms);
         if self.position_ms - end_ms > DECODE_TIMEOUT_MS {
@@ -264,7 +329,7 @@ impl FeedBuffer {
 
     /// Returns whether the last chunk repeated a picture that is over [`FROZEN_PICTURE_MS`] old.
     pub(super) fn is_picture_frozen(&self) -> bool {
-        self.is_picture_frozen && !self.is_filling
+        self.is_picture_frozen
     }
 
     fn report_frozen_picture(&mut self) {

@@ -9,7 +9,7 @@ use std::time::Instant;
 use super::process::IngestProcess;
 use super::{Feed, POLL_INTERVAL, RESTART_INTERVAL};
 use crate::encoder::{EncoderError, lock_mutex, sleep_until};
-use crate::ingest_protocol::{Input, Request};
+use crate::ingest_protocol::{Input, Request, Selection};
 
 /// Number of times that the process may crash before the first picture.
 const MAX_FAILED_START_COUNT: i64 = 3;
@@ -25,6 +25,7 @@ pub(super) fn play_file(
     is_looping: bool,
 ) -> Result<(), EncoderError> {
     loop {
+        *lock_mutex(&feed.selection) = Selection::default();
         play_once(feed, path)?;
         if !is_looping || feed.is_stopping() {
             return Ok(());

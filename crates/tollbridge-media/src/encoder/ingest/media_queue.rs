@@ -16,6 +16,9 @@ const MAX_CHUNK_COUNT: usize = 18;
 const MAX_SEGMENT_COUNT: usize = 2048;
 /// Contiguous sound is joined into segments of at least this length.
 const MIN_SEGMENT_MS: usize = 20;
+/// After an interval of at most the first of these, an interval above the second is a gap.
+const MAX_MOTION_INTERVAL_MS: i64 = 100;
+const MIN_PICTURE_GAP_MS: i64 = 600;
 
 struct AudioSegment {
     /// The index on the timeline of the first sample.
@@ -38,6 +41,10 @@ pub(super) struct MediaQueue {
     /// The times at which the last pushed picture and the last pushed sound end.
     picture_end_ms: i64,
     sound_end_ms: i64,
+    /// The time of the last picture that was discarded for lack of room.
+    overflow_ms: Option<i64>,
+    /// The time from the predecessor of the first picture to that picture.
+    first_interval_ms: Option<i64>,
 }
 
 impl MediaQueue {
@@ -53,7 +60,7 @@ impl MediaQueue {
             Err(index) => self.pictures.insert(index, (time_ms, Arc::new(picture))),
         }
         if self.pictures.len() > MAX_CHUNK_COUNT * self.get_chunk_picture_count() as usize {
-            self.pictures.pop_front();
+            self.overflow_ms = self.pictures.pop_front().map(|(time_ms, _)| time_ms);
         }
         self.picture_end_ms = time_ms + 1;
     }
@@ -90,12 +97,26 @@ impl MediaQueue {
         [self.picture_end_ms + interval_ms * 3 / 2 - 1, self.sound_end_ms - 1]
     }
 
-    /// Returns whether `span_ms` from `position_ms` has any sample.
-    pub(super) fn has_sound(&self, position_ms: i64, span_ms: i64) -> bool {
-        self.segments.iter().any(|segment| {
-            segment.start_index < get_sample_index(position_ms + span_ms)
-                && segment.get_end_index() > get_sample_index(position_ms)
-        })
+    /// Returns how many milliseconds of `span_ms` from `position_ms` have samples, rounded up.
+    pub(super) fn measure_sound(&self, position_ms: i64, span_ms: i64) -> i64 {
+        let sample_counts = self.segments.iter().map(|segment| {
+            let end_index = segment.get_end_index().min(get_sample_index(position_ms + span_ms));
+            (end_index - segment.start_index.max(get_sample_index(position_ms))).max(0) as usize
+        });
+        span_ms.min(sample_counts.sum::<usize>().div_ceil(SAMPLES_PER_MS) as i64)
+    }
+
+    /// Returns whether a picture from `position_ms` on was discarded for lack of room.
+    pub(super) fn has_overflowed(&self, position_ms: i64) -> bool {
+        self.overflow_ms >= Some(position_ms)
+    }
+
+    /// Returns whether the pictures have stopped at `position_ms`, and do not just have a low rate.
+    pub(super) fn is_picture_missing(&self, position_ms: i64) -> bool {
+        self.first_interval_ms.is_some_and(|interval_ms| interval_ms <= MAX_MOTION_INTERVAL_MS)
+            && self
+                .get_first_picture_time()
+                .is_some_and(|time_ms| position_ms - time_ms > MIN_PICTURE_GAP_MS)
     }
 
     pub(super) fn get_first_picture_time(&self) -> Option<i64> {
@@ -120,6 +141,7 @@ impl MediaQueue {
     pub(super) fn discard_before(&mut self, position_ms: i64) {
         self.segments.retain(|segment| segment.get_end_index() > get_sample_index(position_ms));
         while self.pictures.get(1).is_some_and(|(time_ms, _)| *time_ms <= position_ms) {
+            self.first_interval_ms = Some(self.pictures[1].0 - self.pictures[0].0);
             self.pictures.pop_front();
         }
     }

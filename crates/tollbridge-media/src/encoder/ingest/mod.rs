@@ -7,6 +7,7 @@
 
 mod arrivals;
 mod buffer;
+mod dropouts;
 mod file;
 mod flv;
 mod lateness;
@@ -24,7 +25,7 @@ use std::fs::File;
 use std::io;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -33,6 +34,7 @@ use super::{
     DatagramSource, EncoderConfig, EncoderError, RawChunk, ScopedThread, Source, ladder, lock_mutex,
 };
 use crate::IngestStatus;
+use crate::ingest_protocol::Selection;
 use buffer::FeedBuffer;
 use monitor::FeedMonitor;
 pub(super) use process::get_default_program;
@@ -47,8 +49,6 @@ const MEDIA_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least time between two starts of the ingest process, or two calls, after a failure.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
-/// libsrt's default.
-const DEFAULT_SRT_LATENCY_MS: u32 = 120;
 /// A closed listener still reads for this long, because sent data may be in transit.
 const CLOSE_DELAY: Duration = Duration::from_millis(300);
 
@@ -71,6 +71,9 @@ struct Feed {
     max_height: u32,
     audio_track: Option<NonZero<u8>>,
     is_high_frame_rate: bool,
+    selection: Mutex<Selection>,
+    /// The negotiated latency of the last SRT connection that has played, or 0.
+    srt_latency_ms: AtomicU32,
     buffer: Mutex<FeedBuffer>,
     monitor: Mutex<FeedMonitor>,
     fatal_error: Mutex<Option<EncoderError>>,
@@ -138,6 +141,8 @@ impl Ingest {
             is_high_frame_rate: config.is_high_frame_rate(),
             buffer: Mutex::new(FeedBuffer::new(is_live, config.jitter_buffer_ms.into())),
             monitor: Mutex::new(FeedMonitor::new(config.audio_track)),
+            selection: Mutex::default(),
+            srt_latency_ms: AtomicU32::new(0),
             fatal_error: Mutex::default(),
             close_time: OnceLock::new(),
             is_aborted: AtomicBool::new(false),
@@ -177,12 +182,7 @@ impl Ingest {
     /// Returns how long before `due_time` the end of the last chunk arrived, or 0 for a file.
     pub(super) fn get_delay_ms(&self, due_time: Instant) -> u16 {
         let due_ms = self.feed.get_arrival_time(due_time);
-        let latency_ms = match self.feed.source {
-            Source::Srt { latency_ms, .. } | Source::SrtCaller { latency_ms, .. } => {
-                latency_ms.unwrap_or(DEFAULT_SRT_LATENCY_MS)
-            }
-            _ => 0,
-        };
+        let latency_ms = self.feed.srt_latency_ms.load(Ordering::Relaxed);
         let delay_ms = lock_mutex(&self.feed.buffer).get_delay(due_ms) + i64::from(latency_ms);
         delay_ms.clamp(0, u16::MAX.into()) as u16
     }
@@ -199,12 +199,8 @@ impl Ingest {
             return Err(error);
         }
         let now_ms = self.feed.get_arrival_time(read_time);
-        let (read, sound) = {
-            let mut buffer = lock_mutex(&self.feed.buffer);
-            (buffer.read_chunk(now_ms), buffer.get_last_sound())
-        };
-        lock_mutex(&self.feed.monitor).record_read(now_ms, sound);
-        Ok(read)
+        let mut buffer = lock_mutex(&self.feed.buffer);
+        Ok(read_monitored_chunk(&mut buffer, &mut lock_mutex(&self.feed.monitor), now_ms))
     }
 }
 
@@ -212,6 +208,17 @@ impl Drop for Ingest {
     fn drop(&mut self) {
         self.feed.is_aborted.store(true, Ordering::Relaxed);
     }
+}
+
+fn read_monitored_chunk(
+    buffer: &mut FeedBuffer,
+    monitor: &mut FeedMonitor,
+    now_ms: i64,
+) -> FeedRead {
+    let read = buffer.read_chunk(now_ms);
+    monitor.record_dropout(buffer.get_last_dropout());
+    monitor.record_read(now_ms, buffer.get_last_sound());
+    read
 }
 
 /// Returns the source with its bound address, and the task that reads it.

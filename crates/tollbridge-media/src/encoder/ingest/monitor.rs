@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::num::NonZero;
 
+use super::dropouts::{Dropout, DropoutWindow};
 use crate::ingest_protocol::TrackKind;
 use crate::payload::CHUNK_MS;
 use crate::{FeedFault, IngestStatus};
@@ -38,6 +39,8 @@ pub(super) struct ChunkSound {
 struct Session {
     /// The time of the first audio packet.
     sound_start_ms: Option<i64>,
+    /// Whether a chunk has had samples.
+    has_had_sound: bool,
     has_been_audible: bool,
     /// The consecutive chunks that lack the samples of an audio track, and that are silent.
     lost_chunk_count: u32,
@@ -50,6 +53,8 @@ struct Session {
 pub(super) struct FeedMonitor {
     status: IngestStatus,
     session: Session,
+    /// `None` before the first chunk. It outlasts a session, because reconnects cause dropouts too.
+    dropouts: Option<DropoutWindow>,
     /// The audio track that the operator has chosen. A feed without it has lost its sound.
     audio_track: Option<NonZero<u8>>,
     /// The bytes of input in each of the last seconds.
@@ -128,6 +133,13 @@ impl FeedMonitor {
         self.mark_damaged_second(now_ms);
     }
 
+    /// Records what the chunk interval of the next [`Self::record_read`] lacked.
+    pub(super) fn record_dropout(&mut self, dropout: Dropout) {
+        if let Some(dropouts) = &mut self.dropouts {
+            dropouts.record_interval(dropout, self.session.has_had_sound);
+        }
+    }
+
     /// Updates the rate, the level and the fault after a read, which is `None` for an underrun.
     pub(super) fn record_read(&mut self, now_ms: i64, sound: Option<ChunkSound>) {
         let second = now_ms / 1000;
@@ -144,10 +156,15 @@ impl FeedMonitor {
         }
         self.status.audio_level_dbfs = (self.peaks.iter().max())
             .map(|&peak| (20.0 * (f64::from(peak) / 32768.0).log10()).max(MIN_LEVEL_DBFS));
-        let fault = sound.and_then(|_| self.find_fault());
+        if sound.is_none() {
+            // Only a chunk can show that a fault has ended.
+            return;
+        }
+        self.dropouts.get_or_insert_default();
+        let fault = self.find_fault();
         match (mem::replace(&mut self.status.fault, fault), fault) {
             (previous, Some(fault)) if previous != Some(fault) => tracing::warn!("{fault}"),
-            (Some(_), None) if sound.is_some() => tracing::info!("the feed is intact again"),
+            (Some(_), None) => tracing::info!("the feed is intact again"),
             _ => {}
         }
     }
@@ -172,6 +189,7 @@ impl FeedMonitor {
         let is_audible = peak > Some(MAX_SILENT_PEAK);
         session.lost_chunk_count = if is_lost { session.lost_chunk_count + 1 } else { 0 };
         session.silent_chunk_count = if is_audible { 0 } else { session.silent_chunk_count + 1 };
+        session.has_had_sound |= peak.is_some();
         session.has_been_audible |= is_audible;
         if let Some(number) = absent_track.filter(|_| session.lost_chunk_count == LOST_CHUNK_COUNT)
         {
@@ -191,8 +209,9 @@ impl FeedMonitor {
         } else if session.silent_chunk_count >= SILENT_CHUNK_COUNT && session.has_been_audible {
             Some(FeedFault::SoundSilent)
         } else {
-            (session.damaged_seconds.len() >= MIN_DAMAGED_SECOND_COUNT)
-                .then_some(FeedFault::Damaged)
+            (session.damaged_seconds.len() >= MIN_DAMAGED_SECOND_COUNT
+                || self.dropouts.as_ref().is_some_and(DropoutWindow::is_recurring))
+            .then_some(FeedFault::Damaged)
         }
     }
 

@@ -91,6 +91,7 @@ impl IngestProcess {
             heights: heights.collect(),
             program: feed.program,
             audio_track: feed.audio_track,
+            selection: lock_mutex(&feed.selection).clone(),
             is_high_frame_rate: feed.is_high_frame_rate,
         };
         process.queue_bytes(encode_message(&job));

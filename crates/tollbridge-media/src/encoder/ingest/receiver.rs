@@ -87,6 +87,10 @@ impl ReportReceiver {
             }
             Report::FileRead { byte_count } => monitor().record_bytes(now_ms, byte_count),
             Report::Container { name, program } => monitor().set_container(name, program),
+            Report::Selection(selection) => *lock_mutex(&feed.selection) = selection,
+            Report::ProgramAbsence { program, declared_programs } => tracing::error!(
+                "the feed no longer has program {program}, only {declared_programs:?}; waiting for it"
+            ),
             Report::Track { kind, description } => monitor().set_track(kind, description),
             Report::Loss { packet_count } => monitor().record_loss(now_ms, packet_count),
             Report::DecodeError { kind, cause } => {

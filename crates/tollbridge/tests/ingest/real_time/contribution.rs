@@ -212,3 +212,32 @@ fn missing_ingest_executable_is_named_at_the_start() {
     let error = Encoder::start(config, 0, Instant::now()).err().unwrap();
     assert!(error.to_string().starts_with("cannot run absent/ingest"), "{error}");
 }
+
+#[test]
+fn srt_latency_buffer_is_played_after_a_disconnect_and_after_the_end() {
+    let cases = [false, true].map(|is_caller| [(is_caller, false), (is_caller, true)]);
+    run_cases(cases.concat(), |(is_caller, is_disconnected)| {
+        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (scheme, mode) = if is_caller { ("srt-caller", "listener") } else { ("srt", "caller") };
+        let mut encoder = start_encoder(&format!("{scheme}://{address}"), None).unwrap();
+        let limit = if is_disconnected { "-t 6" } else { "" };
+        let mut sender = Sender::start(&format!(
+            "{limit} -f mpegts srt://{address}?latency=3000000&mode={mode}"
+        ));
+        read_chunks(&mut encoder, 1);
+        let delay_ms = encoder.get_status().ingest.delay_ms;
+        let chunk_count = if is_disconnected {
+            while sender.0.try_wait().unwrap().is_none() {
+                encoder.wait_for_output().unwrap();
+            }
+            let outputs = iter::repeat_with(|| encoder.wait_for_output().unwrap()).take(20);
+            outputs.filter(|output| matches!(output, Output::Chunk(_))).count()
+        } else {
+            encoder.end_feed();
+            read_chunks(&mut encoder, usize::MAX).len()
+        };
+        // libsrt holds 15 chunks, and the later stages at most 7.
+        assert!(chunk_count >= 10, "{chunk_count} chunks");
+        assert!(delay_ms >= 3000, "the delay of {delay_ms} ms omits the sender's latency");
+    });
+}

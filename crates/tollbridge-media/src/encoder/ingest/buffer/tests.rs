@@ -1,4 +1,7 @@
+use super::super::monitor::FeedMonitor;
+use super::super::read_monitored_chunk;
 use super::*;
+use crate::FeedFault;
 use crate::encoder::config::DEFAULT_JITTER_BUFFER_MS;
 
 const FRAME_MS: i64 = 40;
@@ -14,6 +17,7 @@ struct OutputFrame {
     /// `None` for silence.
     audio_index: Option<i64>,
     is_in_sync: bool,
+    fault: Option<FeedFault>,
 }
 
 /// Plays `duration_ms` of a live feed. `get_arrival` gives the arrival time of a track's frame from
@@ -39,6 +43,7 @@ fn play_feed_with_buffer(
     let mut arrivals = arrivals.into_iter().peekable();
     let mut buffer = FeedBuffer::new(true, min_jitter_ms);
     buffer.start_session(0);
+    let mut monitor = FeedMonitor::default();
     let (mut output, mut underrun_count) = (Vec::new(), 0);
     for read_ms in (0..duration_ms).step_by(CHUNK_MS as usize) {
         // The worker waits for pending media.
@@ -48,15 +53,16 @@ fn play_feed_with_buffer(
             buffer.record_input(kind, index * FRAME_MS, arrival_ms);
             push_frame(&mut buffer, kind, index, arrival_ms);
         }
-        let FeedRead::Chunk(raw) = buffer.read_chunk(read_ms) else {
+        let FeedRead::Chunk(raw) = read_monitored_chunk(&mut buffer, &mut monitor, read_ms) else {
             underrun_count += usize::from(!output.is_empty());
             continue;
         };
+        let fault = monitor.get_status().fault;
         for (picture, samples) in raw.pictures.iter().zip(raw.samples.chunks(1920)) {
             let picture_index = i64::from_le_bytes(*picture.get_data().first_chunk().unwrap());
             let audio_index = (samples[960][0] != 0).then(|| i64::from(samples[960][0]) - 1);
             let is_in_sync = samples.as_flattened().contains(&encode_index(picture_index));
-            output.push(OutputFrame { read_ms, picture_index, audio_index, is_in_sync });
+            output.push(OutputFrame { read_ms, picture_index, audio_index, is_in_sync, fault });
         }
     }
     (output, underrun_count)
@@ -214,7 +220,7 @@ fn track_that_is_sent_late_regains_sync_without_an_underrun() {
 
 #[test]
 fn delay_returns_after_a_network_stall() {
-    for (stall_ms, has_underrun) in [(500, false), (1100, false), (4000, true)] {
+    for (stall_ms, has_underrun) in [(500, false), (800, false), (1100, true), (4000, true)] {
         let (output, underrun_count) = play_feed(200_000, |_, time_ms| {
             Some(if time_ms < 3000 { time_ms } else { time_ms.max(3000 + stall_ms) })
         });
@@ -268,4 +274,136 @@ fn end_follows_the_buffered_media_but_not_a_stall() {
         let reads = std::iter::repeat_with(|| buffer.read_chunk(end_ms));
         assert_eq!(reads.take_while(|read| !matches!(read, FeedRead::End)).count(), expected_count);
     }
+}
+
+#[test]
+fn backlog_after_a_stall_is_played_or_follows_an_underrun() {
+    for stall_ms in (300..4000).step_by(100) {
+        for speed_percent in [110, 130, 200, 100_000] {
+            let (output, _) = play_feed(45_000, |_, time_ms| {
+                let backlog_ms = 4000 + stall_ms + (time_ms - 4000) * 100 / speed_percent;
+                Some(if time_ms < 4000 { time_ms } else { time_ms.max(backlog_ms) })
+            });
+            // The correction of drift drops single pictures.
+            let cut = output.windows(2).find(|pair| {
+                pair[1].picture_index - pair[0].picture_index > 2
+                    && pair[1].read_ms - pair[0].read_ms <= CHUNK_MS
+            });
+            assert!(cut.is_none(), "{stall_ms} ms, {speed_percent} %: {cut:?}");
+            let faulty = output.iter().find(|frame| frame.fault.is_some());
+            assert!(faulty.is_none(), "{stall_ms} ms, {speed_percent} %: {faulty:?}");
+        }
+    }
+}
+
+#[test]
+fn backlog_that_overflows_at_the_end_follows_an_underrun() {
+    let mut buffer = FeedBuffer::new(true, JITTER_MS);
+    buffer.start_session(0);
+    for index in 0..250 {
+        let now_ms = (index * FRAME_MS).min(1000);
+        buffer.record_input(TrackKind::Video, index * FRAME_MS, now_ms);
+        push_frame(&mut buffer, TrackKind::Video, index, now_ms);
+        if index == 25 {
+            assert!(matches!(buffer.read_chunk(1000), FeedRead::Chunk(_)));
+        }
+    }
+    buffer.end_feed();
+    let reads = [1200, 1400].map(|now_ms| buffer.read_chunk(now_ms));
+    assert!(matches!(reads, [FeedRead::Underrun, FeedRead::Chunk(_)]));
+}
+
+/// Asserts that `output` is damaged from 20 to 30 s, and intact in the first 6 s and from 45 s on.
+#[track_caller]
+fn assert_temporary_damage(output: &[OutputFrame], case: &str) {
+    for frame in output {
+        match frame.read_ms {
+            20_000..30_000 => {
+                assert_eq!(frame.fault, Some(FeedFault::Damaged), "{case}: {frame:?}")
+            }
+            ..6000 | 45_000.. => assert_eq!(frame.fault, None, "{case}: {frame:?}"),
+            _ => {}
+        }
+    }
+    assert!(output.iter().any(|frame| frame.fault.is_some()), "{case}");
+}
+
+#[test]
+fn feed_is_damaged_while_it_arrives_slower_than_real_time() {
+    for speed_percent in [30, 60, 75, 85] {
+        for has_audio in [true, false] {
+            let (output, _) = play_feed(50_000, |kind, time_ms| {
+                let slow_ms = (time_ms - 6000).clamp(0, 240 * speed_percent);
+                (has_audio || kind == TrackKind::Video)
+                    .then_some(time_ms - slow_ms + slow_ms * 100 / speed_percent)
+            });
+            assert_temporary_damage(&output, &format!("{speed_percent} %, {has_audio}"));
+        }
+    }
+}
+
+#[test]
+fn feed_is_damaged_while_a_track_has_recurring_gaps() {
+    for (gap_kind, period_ms, gap_ms) in [
+        (TrackKind::Audio, 200, 80),
+        (TrackKind::Audio, 3000, 2000),
+        (TrackKind::Video, 2000, 1500),
+    ] {
+        let (output, _) = play_feed(50_000, |kind, time_ms| {
+            let is_in_gap = (6000..30_000).contains(&time_ms) && time_ms % period_ms < gap_ms;
+            (kind != gap_kind || !is_in_gap).then_some(time_ms)
+        });
+        assert_temporary_damage(&output, &format!("{gap_kind}, {gap_ms} ms"));
+    }
+}
+
+#[test]
+fn low_frame_rate_or_late_track_is_no_fault() {
+    for (interval_ms, audio_delay_ms) in
+        [(1000, None), (1000, Some(0)), (200, Some(0)), (40, Some(1500))]
+    {
+        let (output, _) = play_feed(20_000, |kind, time_ms| match kind {
+            TrackKind::Video => (time_ms < 4000 || time_ms % interval_ms == 0).then_some(time_ms),
+            TrackKind::Audio => Some(time_ms + audio_delay_ms?),
+        });
+        assert!(
+            output.iter().all(|frame| frame.fault.is_none()),
+            "{interval_ms}, {audio_delay_ms:?}"
+        );
+    }
+}
+
+#[test]
+fn fault_outlasts_a_disconnect() {
+    for stopped_kind in [TrackKind::Video, TrackKind::Audio] {
+        let (mut buffer, mut monitor) = (FeedBuffer::new(true, JITTER_MS), FeedMonitor::default());
+        buffer.start_session(0);
+        monitor.expect_sound(0);
+        for now_ms in (0..10_000).step_by(FRAME_MS as usize) {
+            for kind in [TrackKind::Video, TrackKind::Audio] {
+                if now_ms < if kind == stopped_kind { 1000 } else { 6000 } {
+                    buffer.record_input(kind, now_ms, now_ms);
+                    push_frame(&mut buffer, kind, now_ms / FRAME_MS, now_ms);
+                }
+            }
+            if now_ms == 6000 {
+                buffer.end_session();
+            }
+            if now_ms % CHUNK_MS == 0 {
+                read_monitored_chunk(&mut buffer, &mut monitor, now_ms);
+                let is_faulty = buffer.is_picture_frozen() || monitor.get_status().fault.is_some();
+                assert!(is_faulty || now_ms < 5000, "{stopped_kind} at {now_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn late_picture_within_a_batch_of_sound_is_no_backlog() {
+    let mut buffer = FeedBuffer::new(true, JITTER_MS);
+    (buffer.is_filling, buffer.position_ms) = (false, 300);
+    buffer.record_input(TrackKind::Audio, 0, 0);
+    buffer.push_audio(0, vec![[1; 2]; 48 * 350], 0);
+    buffer.record_input(TrackKind::Video, 40, 0);
+    assert!(buffer.backlog_start.is_none());
 }

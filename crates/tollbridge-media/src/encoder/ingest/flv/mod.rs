@@ -5,7 +5,7 @@
 mod codec;
 mod tag;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::num::NonZero;
 
 use crate::ingest_protocol::{Frame, Timestamps, TrackKind};
@@ -14,7 +14,8 @@ use tag::{Content, TrackData, parse_tag};
 
 /// With 256 track ids, this limit bounds the memory of the stored sequence headers.
 const MAX_CONFIGURATION_BYTES: usize = 64 << 10;
-/// When the selected track has sent nothing for this long, another track replaces it.
+/// When the selected track has sent nothing for this long, a track that has not been sent together
+/// with it replaces it.
 const TRACK_TIMEOUT_MS: u64 = 1000;
 
 #[derive(Debug, thiserror::Error)]
@@ -70,12 +71,16 @@ struct Track {
     configuration: Vec<u8>,
 }
 
-/// The tracks of one kind. The selected one has the lowest id of those that are being sent.
+/// The tracks of one kind. The selected one has the lowest id of those that are sent together.
 #[derive(Default)]
 struct TrackSet {
     tracks: HashMap<u8, Track>,
     /// The id of the selected track, and the time of its last tag.
     selection: Option<(u8, i64)>,
+    /// The tracks that have had a frame since the selected track's last one.
+    recent_ids: BTreeSet<u8>,
+    /// The tracks whose frames have alternated with those of the selected track.
+    concurrent_ids: BTreeSet<u8>,
 }
 
 impl TrackSet {
@@ -86,16 +91,27 @@ impl TrackSet {
         TrackData { track_id, codec, content }: TrackData,
     ) -> Result<Option<Frame>, FlvError> {
         let is_selected = self.selection.is_none_or(|(selected_id, last_ms)| {
-            track_id <= selected_id || decode_ms.abs_diff(last_ms) > TRACK_TIMEOUT_MS
+            track_id <= selected_id
+                || (decode_ms.abs_diff(last_ms) > TRACK_TIMEOUT_MS
+                    && !self.concurrent_ids.contains(&track_id))
         });
         if is_selected {
             self.selection = Some((track_id, decode_ms));
+        }
+        match content {
+            Content::Frame { .. } if is_selected => {
+                self.concurrent_ids.append(&mut self.recent_ids)
+            }
+            Content::Frame { .. } => self.recent_ids.extend([track_id]),
+            _ => {}
         }
         let create_track = |bytes: &[u8]| Track { codec, configuration: bytes.into() };
         match content {
             Content::Configuration(bytes) if bytes.len() > MAX_CONFIGURATION_BYTES => {
                 Err(FlvError::MalformedTag)
             }
+            // It does not replace a valid one. A frame of another codec starts a new track itself.
+            Content::Configuration([]) => Ok(None),
             Content::Configuration(bytes) => {
                 self.tracks.insert(track_id, create_track(bytes));
                 Ok(None)

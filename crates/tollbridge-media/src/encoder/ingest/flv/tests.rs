@@ -144,3 +144,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn concurrent_track_does_not_replace_one_that_pauses() {
+    let [first, second]: [&[u8]; 2] = [b"\x91Opusa", b"\x95\x01Opus\x01b"];
+    let tags = [(0, first), (0, second), (20, first), (20, second), (3000, second), (3020, first)];
+    let data: Vec<_> = read_packets(Audio, &tags).into_iter().flat_map(|p| p.data).collect();
+    assert_eq!(data, b"aaa");
+}
+
+#[test]
+fn empty_sequence_header_keeps_the_configuration() {
+    let cases: [(_, [&[u8]; 3]); 2] = [
+        (Audio, [b"\xaf\0config", b"\xaf\0", b"\xaf\x01a"]),
+        (Video, [b"\x17\0\0\0\0config", b"\x17\0\0\0\0", b"\x17\x01\0\0\0a"]),
+    ];
+    for (kind, bodies) in cases {
+        let packets = read_packets(kind, &bodies.map(|body| (0, body)));
+        assert_eq!(packets[0].format.configuration, b"config");
+    }
+}

@@ -6,12 +6,13 @@ mod socket;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use super::sink::FeedSink;
-use super::{Feed, IDLE_TIMEOUT, POLL_INTERVAL, RESTART_INTERVAL};
-use crate::encoder::Secret;
+use super::{CLOSE_DELAY, Feed, IDLE_TIMEOUT, POLL_INTERVAL, RESTART_INTERVAL};
+use crate::encoder::{ScopedThread, Secret};
 use crate::ingest_protocol::Input;
 pub(super) use socket::SrtSocket;
 
@@ -25,17 +26,33 @@ struct Session {
     socket: SrtSocket,
     sink: FeedSink,
     last_receive_time: Instant,
+    /// Whether the connection has ended. libsrt still releases its messages, each at its time.
+    is_disconnected: bool,
 }
 
 impl Session {
     fn new(feed: &Arc<Feed>, socket: SrtSocket, sender: SocketAddr) -> Self {
         let sink = FeedSink::new(feed, sender, Input::TransportStream);
-        Self { socket, sink, last_receive_time: Instant::now() }
+        feed.srt_latency_ms.store(socket.get_latency_ms(), Ordering::Relaxed);
+        Self { socket, sink, last_receive_time: Instant::now(), is_disconnected: false }
     }
 
-    /// Plays the messages that are due. Returns whether the connection continues.
+    /// Plays the messages that are due. Returns whether more can follow.
     fn read_messages(&mut self) -> bool {
-        self.socket.receive_messages().is_ok_and(|bytes| self.write_bytes(bytes))
+        let Ok(bytes) = self.socket.receive_messages() else {
+            self.is_disconnected = true;
+            return self.socket.has_buffered_messages();
+        };
+        self.write_bytes(bytes)
+    }
+
+    /// Returns whether the source is open, or a message from before its close may still become due.
+    fn is_input_pending(&self, feed: &Feed) -> bool {
+        // A lost packet hides the messages after it until libsrt drops it.
+        let is_active = self.last_receive_time.elapsed() < CLOSE_DELAY;
+        !feed.is_stopping()
+            || (is_within_latency(feed, &self.socket)
+                && (is_active || self.socket.has_buffered_messages()))
     }
 
     fn write_bytes(&mut self, bytes: Vec<u8>) -> bool {
@@ -47,14 +64,25 @@ impl Session {
     }
 }
 
+/// Returns whether the messages that `socket` releases now were received before the source closed.
+fn is_within_latency(feed: &Feed, socket: &SrtSocket) -> bool {
+    let latency = Duration::from_millis(socket.get_latency_ms().into());
+    !feed.is_aborted() && feed.close_time.get().is_none_or(|time| time.elapsed() < latency)
+}
+
 /// Plays one caller at a time. The messages of the others are discarded, and one of them takes over
 /// when the live caller disconnects or has been silent for [`IDLE_TIMEOUT`].
 pub(super) fn serve_callers(feed: &Arc<Feed>, listener: &SrtSocket) {
     let mut session: Option<Session> = None;
     let mut waiting: Vec<(SrtSocket, SocketAddr)> = Vec::new();
     let mut accept_time = Instant::now();
-    while !feed.is_stopping() {
-        if Instant::now() >= accept_time {
+    let is_starting =
+        |socket: &_| is_within_latency(feed, socket) && socket.has_buffered_messages();
+    while session.as_ref().map_or_else(
+        || !feed.is_stopping() || waiting.iter().any(|(socket, _)| is_starting(socket)),
+        |session| session.is_input_pending(feed),
+    ) {
+        if Instant::now() >= accept_time && !feed.is_stopping() {
             accept_time = Instant::now() + POLL_INTERVAL;
             if let Ok((socket, sender)) = listener.accept_caller() {
                 if session.is_some() {
@@ -107,6 +135,8 @@ impl Call {
 /// Calls the sender, and again whenever the call fails or ends.
 pub(super) fn call_sender(feed: &Arc<Feed>, call: &Call) {
     let (mut call_time, mut last_error) = (Instant::now(), None);
+    // It plays the rest of the previous connection during the next call.
+    let mut drain_thread: Option<ScopedThread> = None;
     while !feed.is_stopping() {
         if Instant::now() < call_time {
             thread::sleep(POLL_INTERVAL);
@@ -116,8 +146,13 @@ pub(super) fn call_sender(feed: &Arc<Feed>, call: &Call) {
         match call.connect_socket() {
             Ok((socket, sender)) => {
                 last_error = None;
+                drop(drain_thread.take());
                 let mut session = Session::new(feed, socket, sender);
-                while !feed.is_stopping() && session.read_messages() {
+                while session.is_input_pending(feed) && session.read_messages() {
+                    if session.is_disconnected {
+                        drain_thread = Some(spawn_drain_thread(Arc::clone(feed), session));
+                        break;
+                    }
                     thread::sleep(READ_INTERVAL);
                 }
             }
@@ -128,4 +163,12 @@ pub(super) fn call_sender(feed: &Arc<Feed>, call: &Call) {
             Err(_) => {}
         }
     }
+}
+
+fn spawn_drain_thread(feed: Arc<Feed>, mut session: Session) -> ScopedThread {
+    ScopedThread::spawn(move || {
+        while session.is_input_pending(&feed) && session.read_messages() {
+            thread::sleep(READ_INTERVAL);
+        }
+    })
 }

@@ -15,6 +15,7 @@ const SRTO_RCVSYN: c_int = 2;
 const SRTO_FC: c_int = 4;
 const SRTO_RCVBUF: c_int = 6;
 const SRTO_REUSEADDR: c_int = 15;
+const SRTO_RCVDATA: c_int = 20;
 const SRTO_PASSPHRASE: c_int = 26;
 const SRTO_CONNTIMEO: c_int = 36;
 const SRTO_RCVLATENCY: c_int = 43;
@@ -44,6 +45,12 @@ unsafe extern "C" {
     fn srt_getlasterror(system_error: *mut c_int) -> c_int;
     fn srt_setloghandler(context: *mut c_void, handler: LogHandler);
     fn srt_setsockflag(socket: c_int, option: c_int, value: *const u8, length: c_int) -> c_int;
+    fn srt_getsockflag(
+        socket: c_int,
+        option: c_int,
+        value: *mut c_void,
+        length: *mut c_int,
+    ) -> c_int;
     fn srt_bind(socket: c_int, address: *const c_void, length: c_int) -> c_int;
     fn srt_connect(socket: c_int, address: *const c_void, length: c_int) -> c_int;
     fn srt_getsockname(socket: c_int, address: *mut c_void, length: *mut c_int) -> c_int;
@@ -123,7 +130,8 @@ impl SrtSocket {
         Ok((Self(handle), address))
     }
 
-    /// Returns the bytes of the messages that are due, or an error once the connection has ended.
+    /// Returns the bytes of the messages that are due, or an error if none is and the connection has
+    /// ended. Further messages can become due after that error.
     pub(super) fn receive_messages(&self) -> io::Result<Vec<u8>> {
         let (mut bytes, mut message) = (Vec::new(), [0; SRT_LIVE_MAX_PLSIZE]);
         while bytes.len() < MAX_READ_BYTES {
@@ -139,6 +147,25 @@ impl SrtSocket {
             }
         }
         Ok(bytes)
+    }
+
+    /// Returns the latency that the two sides have negotiated, or 0 for a closed socket.
+    pub(super) fn get_latency_ms(&self) -> u32 {
+        self.get_number(SRTO_RCVLATENCY).map_or(0, c_int::unsigned_abs)
+    }
+
+    /// Returns whether the receive buffer has a next message, which need not be due.
+    pub(super) fn has_buffered_messages(&self) -> bool {
+        self.get_number(SRTO_RCVDATA).is_ok_and(|packet_count| packet_count > 0)
+    }
+
+    fn get_number(&self, option: c_int) -> io::Result<c_int> {
+        let (mut value, mut length): (c_int, _) = (0, size_of::<c_int>() as c_int);
+        // SAFETY: the pointer and length describe `value`.
+        check_result(unsafe {
+            srt_getsockflag(self.0, option, (&raw mut value).cast(), &mut length)
+        })?;
+        Ok(value)
     }
 
     fn set_number(&self, option: c_int, value: c_int) -> io::Result<()> {

@@ -1,0 +1,59 @@
+//! Detects a feed whose published chunks repeatedly lack picture or sound.
+//!
+//! Each dropout of a feed that arrives slower than real time is too short for any other fault.
+
+use std::collections::VecDeque;
+
+use crate::payload;
+
+const CHUNK_MS: i64 = payload::CHUNK_MS as i64;
+const WINDOW_CHUNK_COUNT: usize = (10_000 / CHUNK_MS) as usize;
+/// Dropouts recur once those in the window, except the longest, last the first of these times, and
+/// until they last less than the second. One outage is thus no fault after its end.
+const FAULT_START_MS: i64 = 500;
+const FAULT_END_MS: i64 = 200;
+
+/// What one chunk interval lacked.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Dropout {
+    pub(super) picture_ms: i64,
+    pub(super) sound_ms: i64,
+    /// The time by which the read position moved back to wait for the feed.
+    pub(super) delay_ms: i64,
+}
+
+impl Dropout {
+    pub(super) const WHOLE_CHUNK: Self =
+        Self { picture_ms: CHUNK_MS, sound_ms: CHUNK_MS, delay_ms: 0 };
+}
+
+#[derive(Default)]
+pub(super) struct DropoutWindow {
+    /// The missing time of each recent chunk interval.
+    durations_ms: VecDeque<i64>,
+    is_recurring: bool,
+}
+
+impl DropoutWindow {
+    pub(super) fn record_interval(&mut self, dropout: Dropout, has_audio_track: bool) {
+        // With an audio track, a delay shows as missing sound.
+        let other_ms = if has_audio_track { dropout.sound_ms } else { dropout.delay_ms };
+        self.durations_ms.push_back(dropout.picture_ms.max(other_ms));
+        if self.durations_ms.len() > WINDOW_CHUNK_COUNT {
+            self.durations_ms.pop_front();
+        }
+        let durations_ms = self.durations_ms.make_contiguous();
+        // A read spans 1 ms less than a chunk while it corrects drift.
+        let is_same_dropout = |first: &i64, second: &i64| {
+            *first.min(second) > 0 && *first.max(second) >= CHUNK_MS - 1
+        };
+        let dropouts_ms = durations_ms.chunk_by(is_same_dropout).map(|run| run.iter().sum::<i64>());
+        let excess_ms = dropouts_ms.clone().sum::<i64>() - dropouts_ms.max().unwrap_or(0);
+        self.is_recurring =
+            excess_ms >= if self.is_recurring { FAULT_END_MS } else { FAULT_START_MS };
+    }
+
+    pub(super) fn is_recurring(&self) -> bool {
+        self.is_recurring
+    }
+}

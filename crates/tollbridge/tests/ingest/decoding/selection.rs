@@ -1,0 +1,180 @@
+//! The program and the tracks that play while the tables of a transport stream change.
+
+use std::ops::Range;
+
+use super::*;
+
+const PACKET_BYTES: usize = 188;
+const DURATION_S: usize = 12;
+const H264: u8 = 0x1b;
+const MP2: u8 = 0x03;
+const MPEG_H: u8 = 0x2d;
+/// The low bytes of the PIDs of two video streams, of 360 and 540 rows, and of three audio streams,
+/// whose levels are one, two and three quarters of the full scale.
+const SMALL: (u8, u8) = (0, H264);
+const LARGE: (u8, u8) = (1, H264);
+const AUDIO: [(u8, u8); 3] = [(2, MP2), (3, MP2), (4, MP2)];
+
+/// The number of each program, with the PID and the type of each of its streams.
+type Tables<'a> = &'a [(u8, &'a [(u8, u8)])];
+
+fn encode_streams() -> Vec<u8> {
+    encode_file(&format!(
+        "-f lavfi -i color=s=320x180:r=10[out0];color=s=960x540:r=10[out1];aevalsrc=0.25[out2];\
+         aevalsrc=0.5[out3];aevalsrc=0.75[out4] -map 0 -t {DURATION_S} {FEED_OPTIONS} -g 5 -c:a mp2 \
+         -b:a 64k -f mpegts -muxrate 1M -muxdelay 0.1 -pes_payload_size 0"
+    ))
+}
+
+fn build_table_packet(pid: u8, table_id: u8, id: u8, body: &[u8]) -> Vec<u8> {
+    let section = [&[table_id, 0xb0, body.len() as u8 + 9, 0, id, 0xc1, 0, 0], body].concat();
+    let crc = section.iter().fold(u32::MAX, |crc, &byte| {
+        (0..8)
+            .fold(crc ^ (u32::from(byte) << 24), |crc, _| (crc << 1) ^ ((crc >> 31) * 0x04c1_1db7))
+    });
+    let mut packet = [&[0x47, 0x40, pid, 0x10, 0], &section[..], &crc.to_be_bytes()].concat();
+    packet.resize(PACKET_BYTES, 0xff);
+    packet
+}
+
+fn build_tables(tables: Tables) -> Vec<u8> {
+    let entries: Vec<_> =
+        tables.iter().flat_map(|&(number, _)| [0, number, 0xe0, 0x20 + number]).collect();
+    let maps = tables.iter().flat_map(|&(number, streams)| {
+        let entries =
+            streams.iter().flat_map(|&(pid, stream_type)| [stream_type, 0xe1, pid, 0xf0, 0]);
+        let body: Vec<_> = [0xff, 0xff, 0xf0, 0].into_iter().chain(entries).collect();
+        build_table_packet(0x20 + number, 2, number, &body)
+    });
+    build_table_packet(0, 0, 1, &entries).into_iter().chain(maps).collect()
+}
+
+/// Decodes `streams` under the `versions` of the tables, each from its second on. The streams in
+/// `pauses` have no packets in those seconds.
+fn decode_multiplex(
+    job: &Job,
+    streams: &[u8],
+    versions: &[(i64, Tables)],
+    pauses: &[((u8, u8), Range<i64>)],
+) -> Decoded {
+    let requests = streams.chunks(20 * PACKET_BYTES).enumerate().map(|(index, packets)| {
+        let arrival_ms = (index * 20 * PACKET_BYTES * DURATION_S * 1000 / streams.len()) as i64;
+        let second = arrival_ms / 1000;
+        let mut data =
+            build_tables(versions.iter().rfind(|version| version.0 <= second).unwrap().1);
+        let is_paused = |pid| {
+            pauses.iter().any(|(stream, seconds)| stream.0 == pid && seconds.contains(&second))
+        };
+        let packets = packets.chunks(PACKET_BYTES);
+        data.extend(
+            packets.filter(|packet| packet[1] & 0x1f == 1 && !is_paused(packet[2])).flatten(),
+        );
+        Request::Bytes { arrival_ms, data }
+    });
+    run_process(job, requests.collect())
+}
+
+/// Asserts the successive picture heights and sound levels, and that the last of each reaches the end.
+#[track_caller]
+fn assert_played(decoded: &Decoded, expected_heights: &[u32], expected_quarters: &[i16]) {
+    let pictures = decoded.list_pictures();
+    let mut heights: Vec<_> = pictures.iter().map(|picture| picture.1).collect();
+    let sounds = decoded.0.iter().filter_map(|report| match report {
+        Report::Sound { time_ms, samples } => {
+            Some((*time_ms, (samples.iter().max()?[0] + 1024) / 8192))
+        }
+        _ => None,
+    });
+    let (sound_times_ms, mut quarters): (Vec<_>, Vec<_>) =
+        sounds.filter(|&(_, quarters)| quarters > 0).unzip();
+    heights.dedup();
+    quarters.dedup();
+    assert_eq!((&heights[..], &quarters[..]), (expected_heights, expected_quarters));
+    let end_times_ms = [pictures.last().unwrap().0, *sound_times_ms.last().unwrap()];
+    assert!(end_times_ms.iter().all(|&end_ms| end_ms > 11_000), "{end_times_ms:?}");
+}
+
+#[test]
+fn named_program_is_refused_once_another_has_its_pids() {
+    let job = Job { program: Some(2), ..build_job(Input::TransportStream) };
+    let streams = &[SMALL, AUDIO[0]];
+    let decoded = decode_multiplex(
+        &job,
+        &encode_streams(),
+        &[(0, &[(2, streams)]), (4, &[(7, streams)])],
+        &[],
+    );
+    assert!((38..=42).contains(&decoded.list_pictures().len()));
+    assert_eq!(decoded.get_refusal(), "it has no program 2, only [7]");
+}
+
+#[test]
+fn program_that_leaves_the_tables_is_not_replaced_by_a_concurrent_one() {
+    let (job, streams) = (build_job(Input::TransportStream), encode_streams());
+    let both: Tables = &[(1, &[SMALL, AUDIO[0]]), (2, &[LARGE, AUDIO[1]])];
+    for reduced in [&[(1, &[][..]), both[1]][..], &both[1..]] {
+        let decoded = decode_multiplex(&job, &streams, &[(0, both), (3, reduced), (8, both)], &[]);
+        assert_played(&decoded, &[360], &[1]);
+    }
+}
+
+#[test]
+fn track_that_pauses_or_leaves_the_tables_is_not_replaced_by_a_concurrent_one() {
+    let (job, streams) = (build_job(Input::TransportStream), encode_streams());
+    let all: Tables = &[(1, &[SMALL, LARGE, AUDIO[0], AUDIO[1], AUDIO[2]])];
+    for stream in [SMALL, AUDIO[0]] {
+        assert_played(
+            &decode_multiplex(&job, &streams, &[(0, all)], &[(stream, 3..8)]),
+            &[360],
+            &[1],
+        );
+    }
+    let versions = [(0, all), (3, &[(1, &[SMALL, AUDIO[1], AUDIO[2]])]), (8, all)];
+    for (number, expected_quarters) in [(0, 1), (1, 1), (2, 2)] {
+        let job = Job { audio_track: NonZero::new(number), ..job.clone() };
+        assert_played(
+            &decode_multiplex(&job, &streams, &versions, &[]),
+            &[360],
+            &[expected_quarters],
+        );
+    }
+}
+
+#[test]
+fn new_pids_and_program_numbers_play_even_after_a_transition() {
+    let (job, streams) = (build_job(Input::TransportStream), encode_streams());
+    let [old, new] = [&[SMALL, AUDIO[0]][..], &[LARGE, AUDIO[1]]];
+    let joined = [old, new].concat();
+    let cases: [(Tables, Tables); 3] = [
+        (&[(1, &[])], &[(1, new)]),
+        (&[(1, &joined)], &[(1, new)]),
+        (&[(1, old), (7, new)], &[(7, new)]),
+    ];
+    for (transition, last) in cases {
+        let versions = [(0, &[(1, old)][..]), (6, transition), (7, last)];
+        assert_played(&decode_multiplex(&job, &streams, &versions, &[]), &[360, 540], &[1, 2]);
+    }
+}
+
+#[test]
+fn next_process_continues_the_reported_selection() {
+    let (mut job, streams) = (build_job(Input::TransportStream), encode_streams());
+    let both: Tables = &[(1, &[SMALL, AUDIO[0]]), (2, &[LARGE, AUDIO[1], AUDIO[2]])];
+    for report in decode_multiplex(&job, &streams, &[(0, both)], &[(SMALL, 0..5)]).0 {
+        if let Report::Selection(selection) = report {
+            job.selection = selection;
+        }
+    }
+    assert_played(
+        &decode_multiplex(&job, &streams, &[(0, both)], &[(AUDIO[1], 0..5)]),
+        &[540],
+        &[2],
+    );
+}
+
+#[test]
+fn audio_track_in_an_unknown_codec_has_its_number() {
+    let job = Job { audio_track: NonZero::new(2), ..build_job(Input::TransportStream) };
+    let tables: Tables = &[(1, &[SMALL, (9, MPEG_H), AUDIO[1], AUDIO[2]])];
+    assert_played(&decode_multiplex(&job, &encode_streams(), &[(0, tables)], &[]), &[360], &[2]);
+}
