@@ -17,6 +17,7 @@ pub const CHANNEL: TransportProperties = TransportProperties {
 /// The part of the set-up time that follows the exchange of tickets.
 const OPENING_DURATION: Duration = Duration::from_millis(1_600);
 const TICKET_BYTES: usize = 78;
+const INITIATION_TYPE: u8 = 1;
 
 #[derive(Default)]
 struct Connection {
@@ -34,7 +35,7 @@ pub struct Channels {
     pub max_rate: Option<Bitrate>,
     /// Bytes that every buffer reports beyond its datagrams.
     pub stuck_bytes: usize,
-    /// The most datagrams that have waited for a connection to a viewer to open.
+    /// The most initiations that have waited for a connection to a viewer to open.
     pub max_early_count: usize,
 }
 
@@ -51,7 +52,8 @@ impl Channels {
         let connection = self.connections.entry(destination).or_default();
         connection.buffer.push_back(datagram);
         if !is_origin && !connection.is_open {
-            self.max_early_count = self.max_early_count.max(connection.buffer.len());
+            let initiations = connection.buffer.iter().filter(|bytes| bytes[0] == INITIATION_TYPE);
+            self.max_early_count = self.max_early_count.max(initiations.count());
         }
         if is_new && is_origin {
             connection.send_at = Some(now + OPENING_DURATION);
