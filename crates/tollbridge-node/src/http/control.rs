@@ -45,7 +45,7 @@ pub(super) async fn get_status(State(node): State<NodeHandle>) -> Json<StatusBod
 
 pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, String) {
     let fault = node.get_ingest_status().and_then(|ingest| ingest.fault);
-    match check_health(&node.get_status().await, fault) {
+    match check_health(node.get_role(), &node.get_status().await, fault) {
         Ok(()) => (StatusCode::OK, "ok\n".into()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }
@@ -53,7 +53,11 @@ pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, S
 
 /// Returns why the node does not carry a moving picture, unless it does, stands by with one, or the
 /// broadcast has ended. Only a publisher knows the `fault` of a faulty input.
-pub(crate) fn check_health(status: &Status, fault: Option<FeedFault>) -> Result<(), String> {
+pub(crate) fn check_health(
+    role: Role,
+    status: &Status,
+    fault: Option<FeedFault>,
+) -> Result<(), String> {
     if let (Phase::Live | Phase::Standby, Some(feed)) = (status.phase, &status.feed) {
         check_feed(feed, fault)?;
     }
@@ -67,6 +71,11 @@ pub(crate) fn check_health(status: &Status, fault: Option<FeedFault>) -> Result<
         (Phase::Unauthorized, _) => Err("an origin refused the viewer token".into()),
         (Phase::NoCapacity, _) => Err("the origins and relays have no uplink to spare".into()),
         (Phase::Stalled, None) => Err("the broadcast is interrupted: no chunk is arriving".into()),
+        // A publisher's newest chunk is its own, so only the phase shows whether it has arrived.
+        (Phase::Stalled, Some(0..=MAX_BASE_AGE_MS)) if matches!(role, Role::Publisher { .. }) => {
+            status.feed.as_ref().map_or(Ok(()), |feed| check_feed(feed, fault))?;
+            Err("the feed has stalled: no chunk of this publisher reaches an origin".into())
+        }
         (_, None) => Err("no chunk has arrived yet".into()),
         (_, Some(0..=MAX_BASE_AGE_MS)) => Ok(()),
         (_, Some(age_ms)) => Err(format!("the feed has stalled: no chunk for {age_ms} ms")),
@@ -143,10 +152,22 @@ mod tests {
             {
                 let status =
                     Status { phase, base_age_ms: Some(0), feed: Some(feed), ..Status::default() };
-                let reason = check_health(&status, None).err();
+                let reason = check_health(Role::Origin, &status, None).err();
                 assert_eq!(reason.is_some(), expected.is_some(), "{phase:?}: {feed:?}");
                 assert!(reason.zip(expected).is_none_or(|(reason, text)| reason.contains(text)));
             }
+        }
+    }
+
+    #[test]
+    fn stalled_publisher_is_unhealthy_although_it_signs_chunks() {
+        let publisher = Role::Publisher { stream_time: tollbridge_proto::Duration::ZERO };
+        for (delivered_layer_count, expected) in [(0, "only 0 of 5 layers"), (5, "has stalled")] {
+            let feed = Some(FeedSummary { delivered_layer_count, ..FeedSummary::default() });
+            let status =
+                Status { phase: Phase::Stalled, base_age_ms: Some(0), feed, ..Status::default() };
+            assert!(check_health(publisher, &status, None).unwrap_err().contains(expected));
+            assert_eq!(check_health(Role::Origin, &status, None), Ok(()));
         }
     }
 
@@ -162,7 +183,11 @@ mod tests {
             (Phase::Ended, Some(60_000), Ok(())),
         ] {
             let status = Status { phase, base_age_ms, ..Status::default() };
-            assert_eq!(check_health(&status, None), expected.map_err(String::from), "{phase:?}");
+            assert_eq!(
+                check_health(Role::Origin, &status, None),
+                expected.map_err(String::from),
+                "{phase:?}"
+            );
         }
     }
 }

@@ -17,7 +17,7 @@ pub(super) async fn get_metrics(
     Extension(monitor): Extension<MonitorReceiver>,
 ) -> Response {
     let status = node.get_status().await;
-    let is_healthy = check_health(&status, None).is_ok();
+    let is_healthy = check_health(node.get_role(), &status, None).is_ok();
     let (ingest, overview) = (node.get_ingest_status(), monitor.borrow().get_overview().clone());
     match format_metrics(node.get_role(), &status, ingest.as_ref(), &overview, is_healthy) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),

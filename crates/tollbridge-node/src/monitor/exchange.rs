@@ -119,7 +119,12 @@ impl ReportBuilder {
         ServerReport {
             uptime_ms: (now - self.started_at).as_millis(),
             phase: status.phase,
-            health_error: check_health(status, ingest.as_ref().and_then(|i| i.fault)).err(),
+            health_error: check_health(
+                node.get_role(),
+                status,
+                ingest.as_ref().and_then(|i| i.fault),
+            )
+            .err(),
             priority: status.feed.map_or(0, |feed| feed.priority),
             budget_kbps: status.budget_kbps,
             granted_kbps: status.granted_kbps,
