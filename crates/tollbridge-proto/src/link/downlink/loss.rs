@@ -5,7 +5,6 @@ use smallvec::SmallVec;
 use super::super::path::Arrival;
 use crate::{Bitrate, Duration, Instant};
 
-const WINDOW: Duration = Duration::from_secs(1);
 /// The number of counters that paths share.
 const BUCKET_COUNT: usize = 16;
 /// The loss of a path counts from this number of packets on.
@@ -26,6 +25,8 @@ pub struct LossSample {
     pub received_rate: Bitrate,
     /// The loss that more than half of the paths had. One parent's own overflow does not raise it.
     pub lost_share: f64,
+    /// The received and the lost packets of those paths.
+    pub packet_count: u32,
 }
 
 impl LossDetector {
@@ -47,20 +48,20 @@ impl LossDetector {
         }
     }
 
-    /// At the end of a window, returns its sample if it had media.
-    pub fn take_sample(&mut self, now: Instant) -> Option<LossSample> {
-        if now < self.window_start + WINDOW {
+    /// At the end of a window of `duration`, returns its sample if it had media.
+    pub fn take_sample(&mut self, now: Instant, duration: Duration) -> Option<LossSample> {
+        if now < self.window_start + duration {
             return None;
         }
         let window = std::mem::replace(self, Self::new(now));
-        let mut shares: SmallVec<[f64; BUCKET_COUNT]> = (window.counts.iter())
-            .filter(|&&(total, _)| total >= MIN_PACKET_COUNT)
-            .map(|&(total, lost)| f64::from(lost) / f64::from(total))
-            .collect();
+        let counts = window.counts.iter().filter(|&&(total, _)| total >= MIN_PACKET_COUNT);
+        let mut shares: SmallVec<[f64; BUCKET_COUNT]> =
+            counts.clone().map(|&(total, lost)| f64::from(lost) / f64::from(total)).collect();
         shares.sort_unstable_by(f64::total_cmp);
         (!shares.is_empty()).then(|| LossSample {
             received_rate: Bitrate::from_transfer(window.bytes, now - window.window_start),
             lost_share: shares[(shares.len() - 1) / 2],
+            packet_count: counts.map(|&(total, _)| u32::from(total)).sum(),
         })
     }
 }

@@ -8,11 +8,11 @@ use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::{
     BaseLayer, CreditInput, LinkState, StreamState, StripePlan, count_resumable_layers,
 };
-use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
+use crate::parameters::{count_fitting_layers, get_layers_wire_rate, get_stripe_wire_rate};
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
 use crate::session::SessionId;
 use crate::wire::Reachability;
-use crate::{CHUNK_DURATION, Duration, Instant, Suite};
+use crate::{CHUNK_DURATION, Duration, Instant, LAYER_COUNT, Suite};
 
 impl RelayState for Relay {
     fn get_subtree_size(&self, stripe: usize) -> u16 {
@@ -77,12 +77,14 @@ impl Reception {
     ) -> Option<SchedulingContext<'a>> {
         self.schedule_at = Instant::NEVER;
         let link = endpoint.get_link();
+        let policed_count = (link.get_policed_rate())
+            .map_or(LAYER_COUNT, |rate| count_fitting_layers(&stream.get_layout(), rate));
         let mut context = SchedulingContext {
             now,
             deadlines: stream.get_deadlines(now)?,
             layout: stream.get_layout(),
             mechanisms: self.mechanisms,
-            max_layer_count: self.max_layer_count,
+            max_layer_count: self.max_layer_count.min(policed_count),
             downlink_capacity: link.get_downlink_capacity(),
             downlink_limit: link.get_downlink_limit(),
             spare: relay.get_spare(),
