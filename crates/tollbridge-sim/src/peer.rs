@@ -23,6 +23,16 @@ pub trait SimulatedPeer: Send + 'static {
     fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>);
     fn get_status(&self, now: Instant) -> Status;
 
+    /// Handles a datagram that took `wire_bytes` on the link, which includes its elided payload.
+    fn handle_packet(
+        &mut self,
+        now: Instant,
+        source: Locator,
+        datagram: &mut [u8],
+        _wire_bytes: usize,
+    ) {
+        self.handle_datagram(now, source, datagram);
+    }
     /// `None` lets the publisher sign every chunk, in the default epoch.
     fn get_signing_state(&self, _now: Instant) -> Option<SigningState> {
         None

@@ -103,6 +103,7 @@ impl<P: SimulatedPeer> Process<P> {
         if let Some(buffer) = self.socket_buffer.as_mut().filter(|_| !has_own_buffer) {
             return buffer.push_packet(packet);
         }
+        let wire_bytes = packet.header.wire_bytes;
         let (address, bytes) = (packet.header.source, packet.get_bytes());
         let arrival = self.webrtc.as_mut().map(|webrtc| webrtc.handle_packet(now, address, bytes));
         let (source, start) = match arrival {
@@ -113,7 +114,8 @@ impl<P: SimulatedPeer> Process<P> {
         let datagram = &mut bytes[start..];
         match &mut self.runtime {
             Runtime::Immediate => {
-                self.peer.handle_datagram(self.clock.convert_to_local(now), source, datagram);
+                let local_time = self.clock.convert_to_local(now);
+                self.peer.handle_packet(local_time, source, datagram, wire_bytes);
             }
             Runtime::LateReader(reader) => reader.push_datagram(now, source, datagram),
             Runtime::EventLoop(event_loop) => event_loop.push_datagram(now, source, datagram),

@@ -10,9 +10,10 @@ use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{self, EventKind, Operation};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
 use tollbridge_proto::stream::{get_chunk_at, get_chunk_time};
-use tollbridge_proto::{Instant, LAYER_COUNT, Status, ViewerLimits};
+use tollbridge_proto::{Duration, Instant, LAYER_COUNT, Status, ViewerLimits};
 use tollbridge_sim::{Options, Simulation};
 
+use crate::ingress::Ingress;
 use crate::logged_peer::{BlockedSources, LoggedPeer, PlayerLog, get_link};
 use crate::seeds::Checks;
 
@@ -81,6 +82,23 @@ impl<const MAX_LAYER_COUNT: usize> Run<MAX_LAYER_COUNT> {
         self.simulation.inspect_peer(link, |peer| peer.blocked_sources.set(sources)).unwrap();
     }
 
+    pub fn modify_ingress(&self, link: LinkId, modify: impl FnOnce(&mut Ingress)) {
+        let modify_peer = |peer: &LoggedPeer<MAX_LAYER_COUNT>| {
+            modify(peer.ingress.borrow_mut().get_or_insert_default());
+        };
+        self.simulation.inspect_peer(link, modify_peer).unwrap();
+    }
+
+    /// Adds `delay` to both directions of the routes between `link` and each of `others`.
+    pub fn lengthen_routes(&self, link: LinkId, others: &[LinkId], delay: Duration) {
+        for (source, destination) in others.iter().flat_map(|&other| [(link, other), (other, link)])
+        {
+            self.modify_ingress(destination, |ingress| {
+                *ingress.route_delays.entry(source).or_default() += delay
+            });
+        }
+    }
+
     pub fn set_relaying(&mut self, viewers: &[LinkId], relay: bool) {
         let limits = ViewerLimits { relay, max_layer_count: MAX_LAYER_COUNT, ..Default::default() };
         viewers.iter().for_each(|&link| self.simulation.set_limits(link, limits));
@@ -144,6 +162,23 @@ impl<const MAX_LAYER_COUNT: usize> Run<MAX_LAYER_COUNT> {
             (describe_skips(link, &log, &interval_s), log.count_unplayed_chunks(&interval_s))
         });
         checks.check_each(&format!("unplayed chunks in {interval_s:?}"), counts, ..=max_count);
+    }
+
+    /// Requires at least `min_layer_count` layers in 95 % of the chunks, as promise 4 does.
+    pub fn check_layers(
+        &self,
+        checks: &mut Checks,
+        viewers: &[LinkId],
+        interval_s: Range<f64>,
+        min_layer_count: usize,
+    ) {
+        let counts = viewers.iter().map(|&link| {
+            (
+                format!("link {}", link.0),
+                self.get_log(link).compute_sustained_layer_count(&interval_s),
+            )
+        });
+        checks.check_each(&format!("layers in {interval_s:?}"), counts, min_layer_count..);
     }
 
     /// Requires that no gap in the base layer of `viewers` in `interval_s` exceeds `max_gap_s`.
@@ -227,7 +262,16 @@ pub fn build_audience(seed: u64, viewer_count: u32, duration_s: f64) -> Scenario
     )
 }
 
-/// The same for the scenario in `text`.
+/// The same with every viewer on a constant fibre link.
+pub fn build_fiber_audience(seed: u64, viewer_count: u32, duration_s: f64) -> Scenario {
+    let mut scenario = build_audience(seed, viewer_count, duration_s);
+    scenario.classes.retain(|class| class.name == "fiber");
+    let fiber = &mut scenario.classes[0];
+    (fiber.share, fiber.change_factor, fiber.change_interval_s) = (1.0, None, None);
+    scenario
+}
+
+/// The same as [`build_audience`] for the scenario in `text`.
 pub fn load_audience(text: &str, seed: u64, viewer_count: u32, duration_s: f64) -> Scenario {
     let mut scenario = Scenario::parse_text(text).unwrap();
     scenario.rescale_viewers(viewer_count).unwrap();

@@ -1,6 +1,6 @@
 //! The real peer, with a log of its player output and filters that construct a test's overlay.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use tollbridge_proto::{
 };
 use tollbridge_sim::{SimulatedPeer, SimulatedSuite};
 
+use crate::ingress::Ingress;
+
 /// What a viewer has reported to its player. Times are on the stream clock.
 #[derive(Debug, Clone, Default)]
 pub struct PlayerLog {
@@ -30,6 +32,7 @@ pub struct Line {
     pub chunk: u32,
     /// When the base layer was complete, or why the chunk was skipped.
     pub outcome: Result<f64, SkipReason>,
+    pub layer_count: usize,
 }
 
 impl Line {
@@ -54,6 +57,13 @@ impl PlayerLog {
         chunk_count - self.iter_lines(interval_s).filter(|line| line.outcome.is_ok()).count()
     }
 
+    /// Returns the layer count that 95 % of the chunks published in `interval_s` reach.
+    pub fn compute_sustained_layer_count(&self, interval_s: &Range<f64>) -> usize {
+        let mut counts: Vec<_> = self.iter_lines(interval_s).map(|line| line.layer_count).collect();
+        counts.sort_unstable();
+        counts.get(counts.len() / 20).copied().unwrap_or(0)
+    }
+
     /// Returns the longest time between two completions of base chunks published in `interval_s`.
     pub fn find_longest_gap_s(&self, interval_s: &Range<f64>) -> Range<f64> {
         let mut times_s: Vec<f64> =
@@ -71,8 +81,11 @@ impl PlayerLog {
             Event::Played(ref played) => Line {
                 chunk: played.chunk,
                 outcome: Ok(played.base_received_stream_time.as_secs_f64()),
+                layer_count: played.layer_count,
             },
-            Event::Skipped { chunk, reason } => Line { chunk, outcome: Err(reason) },
+            Event::Skipped { chunk, reason } => {
+                Line { chunk, outcome: Err(reason), layer_count: 0 }
+            }
             Event::Ended => return self.has_ended = true,
         };
         assert_eq!(line.chunk, self.lines.last().map_or(line.chunk, |last| last.chunk + 1));
@@ -101,6 +114,7 @@ pub struct LoggedPeer<const MAX_LAYER_COUNT: usize> {
     now: Instant,
     pub log: PlayerLog,
     pub blocked_sources: Cell<BlockedSources>,
+    pub ingress: RefCell<Option<Ingress>>,
     /// While it is set, the peer's bids for new subscriptions are lost, so it keeps its parents.
     pub is_parent_pinned: Arc<AtomicBool>,
 }
@@ -117,10 +131,21 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
             }
         });
         let (log, blocked_sources) = (PlayerLog::default(), Cell::new(BlockedSources::None));
-        Self { peer, hook, started_at: now, now, log, blocked_sources, is_parent_pinned }
+        let ingress = RefCell::default();
+        Self { peer, hook, started_at: now, now, log, blocked_sources, ingress, is_parent_pinned }
     }
 
     fn handle_datagram(&mut self, now: Instant, source: Locator, datagram: &mut [u8]) {
+        self.handle_packet(now, source, datagram, datagram.len());
+    }
+
+    fn handle_packet(
+        &mut self,
+        now: Instant,
+        source: Locator,
+        datagram: &mut [u8],
+        wire_bytes: usize,
+    ) {
         self.now = now;
         let is_blocked = match self.blocked_sources.get() {
             BlockedSources::None => false,
@@ -128,13 +153,22 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
             BlockedSources::ViewersAfter(link) => get_link(source.get_address()) > link,
             BlockedSources::AllExcept(link) => get_link(source.get_address()) != link,
         };
-        if !is_blocked {
-            self.peer.handle_datagram(now, source, datagram);
+        match self.ingress.get_mut() {
+            _ if is_blocked => {}
+            Some(ingress) => {
+                ingress.push_datagram(now, now - self.started_at, source, datagram, wire_bytes)
+            }
+            None => self.peer.handle_datagram(now, source, datagram),
         }
     }
 
     fn handle_timeout(&mut self, now: Instant) {
         self.now = now;
+        while let Some(ingress) = self.ingress.get_mut()
+            && let Some((source, mut datagram)) = ingress.poll_datagram(now)
+        {
+            self.peer.handle_datagram(now, source, &mut datagram);
+        }
         self.peer.handle_timeout(now);
     }
 
@@ -149,7 +183,9 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
     }
 
     fn poll_timeout(&self) -> Instant {
-        self.peer.poll_timeout()
+        let release_at =
+            self.ingress.borrow().as_ref().map_or(Instant::NEVER, Ingress::poll_timeout);
+        self.peer.poll_timeout().min(release_at)
     }
 
     fn publish_chunk(&mut self, now: Instant, segments: Vec<Arc<Segment>>) {

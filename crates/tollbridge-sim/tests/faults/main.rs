@@ -8,10 +8,14 @@ mod false_capacity;
 mod feed_loss;
 mod handover;
 mod harness;
+mod ingress;
 mod large_subtree;
 mod logged_peer;
+mod lossy_downlink;
 mod partition;
+mod recovery;
 mod reported_capacity;
+mod route_change;
 #[path = "../support/seeds.rs"]
 mod seeds;
 mod shortage;

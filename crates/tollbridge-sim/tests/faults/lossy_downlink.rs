@@ -1,0 +1,96 @@
+//! Viewers whose downlink loses packets: at a policer, at random, or in a short or shared queue.
+
+use std::ops::Range;
+
+use tollbridge_netem::LinkId;
+use tollbridge_netem::records::PeerRole;
+use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT};
+
+use crate::harness::{AllLayersRun, build_fiber_audience, build_join, build_options};
+use crate::ingress::Shaper;
+use crate::seeds::{SEEDS, check_seeds};
+
+/// Half of the viewers relay from the start. The others join together at `JOIN_S`.
+const VIEWER_COUNT: u32 = 12;
+const JOIN_S: f64 = 5.0;
+const STEADY_S: Range<f64> = JOIN_S + 30.0..JOIN_S + 65.0;
+
+/// Runs until `JOIN_S`, and returns the viewers that have just joined.
+fn join_viewers(seed: u64, loss: f64) -> (AllLayersRun, Vec<LinkId>) {
+    let mut scenario = build_fiber_audience(seed, VIEWER_COUNT, STEADY_S.end + 45.0);
+    (scenario.classes[0].delay_ms, scenario.classes[0].loss) = ([5.0, 20.0].into(), loss);
+    scenario.events = vec![build_join(0.0, 0.5, 1.0), build_join(JOIN_S, 0.5, 0.0)];
+    let mut run = AllLayersRun::new(&scenario, build_options());
+    run.run_until(JOIN_S + 0.01);
+    let viewers = run.list_links(PeerRole::Viewer).split_off(VIEWER_COUNT as usize / 2);
+    run.set_relaying(&viewers, false);
+    (run, viewers)
+}
+
+/// Puts all of `viewers` behind one shaper.
+fn add_shaper(run: &AllLayersRun, viewers: &[LinkId], kbps: u64, burst_bytes: u64, queue_ms: u64) {
+    let shaper =
+        Shaper::new(Bitrate::from_kbps(kbps), burst_bytes, Duration::from_millis(queue_ms));
+    for &viewer in viewers {
+        run.modify_ingress(viewer, |ingress| ingress.shaper = Some(shaper.clone()));
+    }
+}
+
+/// Checks viewers behind a policer that carries `layer_count` layers, and after its removal.
+fn check_policer(kbps: u64, burst_bytes: u64, layer_count: usize) {
+    check_seeds(&SEEDS, |seed, checks| {
+        let (mut run, viewers) = join_viewers(seed, 0.002);
+        viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, kbps, burst_bytes, 0));
+        run.run_until(STEADY_S.end);
+        let estimates = viewers.iter().map(|&viewer| {
+            (format!("link {}", viewer.0), run.get_status(viewer).downlink_estimate_kbps)
+        });
+        checks.check_each("downlink estimate in kbit/s", estimates, kbps / 2..kbps * 4);
+        viewers.iter().for_each(|&link| run.modify_ingress(link, |ingress| ingress.shaper = None));
+        let recovered_s = STEADY_S.end + 30.0..STEADY_S.end + 35.0;
+        run.play_until(recovered_s.end);
+        run.check_no_skip(checks, &viewers, JOIN_S + 2.0..recovered_s.end);
+        run.check_layers(checks, &viewers, STEADY_S, (layer_count - 1).max(1));
+        run.check_layers(checks, &viewers, recovered_s, LAYER_COUNT);
+    });
+}
+
+#[test]
+fn viewer_behind_a_policer_of_500_kbps_skips_nothing() {
+    check_policer(500, 60_000, 1);
+}
+
+#[test]
+fn viewer_behind_a_policer_of_1_mbps_skips_nothing() {
+    check_policer(1_000, 250_000, 2);
+}
+
+#[test]
+fn viewer_behind_a_policer_of_2_mbps_stays_within_one_layer() {
+    check_policer(2_000, 30_000, 3);
+}
+
+#[test]
+fn viewer_behind_a_policer_of_3500_kbps_stays_within_one_layer() {
+    check_policer(3_500, 500_000, 4);
+}
+
+#[test]
+fn random_loss_is_no_policer() {
+    check_seeds(&SEEDS, |seed, checks| {
+        // A packet between two viewers passes two lossy links.
+        let (mut run, viewers) = join_viewers(seed, [0.05, 0.1][seed as usize % 2]);
+        run.play_until(STEADY_S.end);
+        run.check_layers(checks, &viewers, STEADY_S, LAYER_COUNT - 1);
+    });
+}
+
+#[test]
+fn upgrade_trial_behind_a_queue_of_200_ms_costs_no_chunk() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let (mut run, viewers) = join_viewers(seed, 0.0);
+        viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, 1_450, 3_000, 200));
+        run.play_until(STEADY_S.end);
+        run.check_no_skip(checks, &viewers, JOIN_S + 2.0..STEADY_S.end);
+    });
+}
