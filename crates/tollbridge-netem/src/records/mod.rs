@@ -8,12 +8,14 @@
 mod allowance;
 mod delivery;
 mod histogram;
+mod hosts;
 mod recorder;
 mod rows;
 mod run;
 mod status;
 mod table;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -31,7 +33,7 @@ pub use run::{EventMarker, MAX_CHUNK_COUNT, RunInfo, Runner};
 pub use status::{ClassSample, LayerState, ProcessUsage, StatusSampler, StatusSeries, UplinkSums};
 pub use table::{RecordError, Table, TableWriter};
 
-use table::{read_optional_table, read_table, write_table};
+use table::{has_final_newline, read_optional_table, read_table, write_table};
 
 /// All records of a run, or of one thread's or host's share of it.
 #[derive(Debug, Clone)]
@@ -120,10 +122,14 @@ impl RunRecords {
     /// one cannot be written, the records of an earlier run in `directory` stay as they are.
     pub fn write(&mut self, directory: &Path) -> Result<(), RecordError> {
         self.sort_rows();
-        std::fs::create_dir_all(directory).map_err(RecordError::for_io(directory))?;
-        let staging = tempfile::tempdir_in(directory).map_err(RecordError::for_io(directory))?;
+        let staging = create_staging_directory(directory)?;
         self.write_files(staging.path())?;
         move_files(staging.path(), directory).map_err(RecordError::for_io(directory))
+    }
+
+    /// Creates `directory` if it is absent, and fails unless records can be written there.
+    pub fn prepare_directory(directory: &Path) -> Result<(), RecordError> {
+        create_staging_directory(directory).map(drop)
     }
 
     fn write_files(&self, directory: &Path) -> Result<(), RecordError> {
@@ -141,47 +147,74 @@ impl RunRecords {
         write_table(directory, &self.origin_loads)?;
         write_table(directory, &self.layouts)?;
         self.status.write(directory)?;
-        self.run.write(directory)
+        RunInfo { row_counts: self.count_rows(), ..self.run.clone() }.write(directory)
+    }
+
+    fn count_rows(&self) -> BTreeMap<String, usize> {
+        fn count_table<T: Table>(rows: &[T]) -> (String, usize) {
+            (T::FILE_NAME.into(), rows.len())
+        }
+        BTreeMap::from([
+            count_table(&self.timeline),
+            count_table(&self.playback),
+            count_table(&self.base_gaps),
+            count_table(&self.traffic),
+            count_table(&self.published),
+            count_table(&self.deliveries),
+            count_table(&self.host_stalls),
+            count_table(&self.layouts),
+        ])
+    }
+
+    /// Compares the tables with the row counts of `run.json`, and then discards those.
+    fn verify_row_counts(mut self, directory: &Path) -> Result<Self, RecordError> {
+        let expected_counts = std::mem::take(&mut self.run.row_counts);
+        for (name, count) in self.count_rows() {
+            let path = directory.join(&name);
+            let cause = match expected_counts.get(&name) {
+                Some(&expected) if expected != count => {
+                    format!("found {count} rows, but row_counts in run.json has {expected}")
+                }
+                Some(1..) if !has_final_newline(&path).map_err(RecordError::for_io(&path))? => {
+                    "the last row is truncated: it has no newline".into()
+                }
+                _ => continue,
+            };
+            return Err(RecordError::Invalid { path, cause });
+        }
+        Ok(self)
     }
 
     /// Reads the records in `directory`, with the rows sorted.
     ///
     /// A directory without `run.json` is a multi-host run: the records in its subdirectories, one
-    /// per host, are merged.
+    /// per host, are merged. Incomplete records, and those of different runs, are an error.
     pub fn read(directory: &Path) -> Result<Self, RecordError> {
-        let host_directories = find_host_directories(directory)?;
-        let invalid = |path: &Path, cause| RecordError::Invalid { path: path.to_owned(), cause };
-        let Some((first, others)) = host_directories.split_first() else {
-            return Err(invalid(directory, "no run.json here or in a subdirectory".into()));
-        };
-        let mut records = Self::read_host(first)?;
-        for host_directory in others {
-            let host = Self::read_host(host_directory)?;
-            if !host.run.is_same_run(&records.run) {
-                let cause = format!("run.json describes another run than {}", first.display());
-                return Err(invalid(host_directory, cause));
-            }
-            records.merge(host);
-        }
-        if host_directories.len() != records.run.host_count {
-            let (expected, found) = (records.run.host_count, host_directories.len());
-            let cause = format!("host_count is {expected}, but {found} hosts have records here");
-            return Err(invalid(directory, cause));
-        }
-        records.run.host_count = 1;
+        let read_host = |path: PathBuf| Ok((Self::read_host(&path)?, path));
+        let shares = hosts::find_host_directories(directory)?.into_iter().map(read_host);
+        let mut records = hosts::merge_hosts(directory, shares.collect::<Result<_, _>>()?)?;
         records.sort_rows();
         Ok(records)
     }
 
     fn read_host(directory: &Path) -> Result<Self, RecordError> {
         let run = RunInfo::read(directory)?;
-        Ok(Self {
+        // Only another tool's records may lack the evidence for promises 1 and 2.
+        let has_runner = run.runner.is_some();
+        let deliveries: Vec<DeliveryRow> =
+            if has_runner { read_table(directory)? } else { read_optional_table(directory)? };
+        let needs_digests = has_runner || !deliveries.is_empty();
+        let records = Self {
             timeline: read_table(directory)?,
             playback: read_table(directory)?,
             base_gaps: read_table(directory)?,
             traffic: read_table(directory)?,
-            published: read_optional_table(directory)?,
-            deliveries: read_optional_table(directory)?,
+            published: if needs_digests {
+                read_table(directory)?
+            } else {
+                read_optional_table(directory)?
+            },
+            deliveries,
             status: StatusSeries::read(directory, &run)?,
             counters: read_optional_table(directory)?,
             hosts: read_optional_table(directory)?,
@@ -189,7 +222,8 @@ impl RunRecords {
             origin_loads: read_optional_table(directory)?,
             layouts: read_optional_table(directory)?,
             run,
-        })
+        };
+        records.verify_row_counts(directory)
     }
 
     fn sort_rows(&mut self) {
@@ -210,6 +244,11 @@ impl RunRecords {
     }
 }
 
+fn create_staging_directory(parent: &Path) -> Result<tempfile::TempDir, RecordError> {
+    let result = std::fs::create_dir_all(parent).and_then(|()| tempfile::tempdir_in(parent));
+    result.map_err(RecordError::for_io(parent))
+}
+
 /// Replaces the run in `target` by the one in `source`. `run.json` is removed first and moved
 /// last, so that a mix of two runs is never readable.
 fn move_files(source: &Path, target: &Path) -> io::Result<()> {
@@ -223,17 +262,4 @@ fn move_files(source: &Path, target: &Path) -> io::Result<()> {
     let mut names = entries.collect::<io::Result<Vec<_>>>()?;
     names.sort_by_key(|name| name == RunInfo::FILE_NAME);
     names.iter().try_for_each(|name| std::fs::rename(source.join(name), target.join(name)))
-}
-
-fn find_host_directories(directory: &Path) -> Result<Vec<PathBuf>, RecordError> {
-    let has_records = |path: &Path| path.join(RunInfo::FILE_NAME).is_file();
-    if has_records(directory) {
-        return Ok(vec![directory.to_owned()]);
-    }
-    let mut paths = std::fs::read_dir(directory)
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>, _>>())
-        .map_err(RecordError::for_io(directory))?;
-    paths.retain(|path| has_records(path));
-    paths.sort();
-    Ok(paths)
 }

@@ -1,5 +1,6 @@
 //! `run.json`: the parameters of a run.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,12 @@ pub struct RunInfo {
     /// The scenario's events.
     #[serde(default)]
     pub events: Vec<EventMarker>,
+    /// When a swarm published chunk 0. It distinguishes the runs of one scenario and seed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start_unix_ms: Option<u64>,
+    /// In the file, the number of rows of each table on which a verdict depends, by file name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub row_counts: BTreeMap<String, usize>,
 }
 
 /// What ran the peers.
@@ -82,6 +89,8 @@ impl Default for RunInfo {
             runner: None,
             host_count: get_default_host_count(),
             events: Vec::new(),
+            start_unix_ms: None,
+            row_counts: BTreeMap::new(),
         }
     }
 }

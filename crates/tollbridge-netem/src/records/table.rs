@@ -1,7 +1,7 @@
 //! Reading and writing CSV tables.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 
@@ -91,6 +91,9 @@ pub(super) fn read_table<T: Table>(directory: &Path) -> Result<Vec<T>, RecordErr
     let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::Headers).from_reader(file);
     let invalid = |cause| RecordError::Invalid { path: path.clone(), cause };
     let header = reader.byte_headers().map_err(|error| invalid(error.to_string()))?.clone();
+    if header.is_empty() {
+        return Err(invalid("the file is empty, without a header row".into()));
+    }
     let mut record = csv::ByteRecord::new();
     let mut rows = Vec::new();
     while reader.read_byte_record(&mut record).map_err(|error| invalid(error.to_string()))? {
@@ -106,7 +109,25 @@ pub(super) fn read_table<T: Table>(directory: &Path) -> Result<Vec<T>, RecordErr
 
 /// Reads a table that a run need not have.
 pub(super) fn read_optional_table<T: Table>(directory: &Path) -> Result<Vec<T>, RecordError> {
-    if directory.join(T::FILE_NAME).exists() { read_table(directory) } else { Ok(Vec::new()) }
+    if has_file(directory, T::FILE_NAME)? { read_table(directory) } else { Ok(Vec::new()) }
+}
+
+/// Returns whether `directory` has an entry `name`. A lack of permission is an error.
+pub(super) fn has_file(directory: &Path, name: &str) -> Result<bool, RecordError> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let path = directory.join(name);
+    match path.symlink_metadata() {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+        result => result.map(|_| true).map_err(RecordError::for_io(&path)),
+    }
+}
+
+/// Returns whether the file at `path`, which must not be empty, ends with a complete line.
+pub(super) fn has_final_newline(path: &Path) -> io::Result<bool> {
+    let (mut file, mut last_byte) = (File::open(path)?, [0]);
+    file.seek(SeekFrom::End(-1))?;
+    file.read_exact(&mut last_byte)?;
+    Ok(last_byte == *b"\n")
 }
 
 fn describe_row_error(error: &csv::Error, header: &csv::ByteRecord) -> String {

@@ -21,6 +21,7 @@ impl Scenario {
             runner: Some(runner),
             host_count,
             events: self.events.iter().map(build_marker).collect(),
+            ..RunInfo::default()
         }
     }
 }

@@ -13,7 +13,8 @@ use super::roster::Roster;
 
 /// Chunks that were published this long before a fault may still be in transit.
 const TRANSIT_S: usize = 1;
-/// A viewer's baseline is its lowest layer count in this time before those chunks.
+/// A viewer's baseline is its lowest layer count in this time before those chunks, or since its
+/// picture returned if that is later.
 const BASELINE_S: usize = 5;
 /// A drop counts until this long after the fault's end, or until a later fault starts.
 const AFTERMATH_S: f64 = 10.0;
@@ -40,9 +41,9 @@ pub struct FaultImpact {
     pub event_index: usize,
     /// Peers that stopped, paused, misbehaved or were partitioned during the fault, by class index.
     pub failed_counts: Vec<usize>,
-    /// Viewers that had a picture throughout the 5 s before the fault, and ran after it.
+    /// Viewers that had a picture just before the fault, and ran after it.
     pub viewer_count: usize,
-    /// Of those, the viewers that fell below their lowest layer of those 5 s, by class index.
+    /// Of those, the viewers that fell below their baseline, by class index.
     /// A drop that a viewer's own downlink explains counts only if the fault changes links.
     pub hit_counts: Vec<usize>,
     /// Of those, the viewers that lost the picture.
@@ -92,15 +93,16 @@ impl FaultWindow<'_> {
         let (mut viewers, mut hit_viewers, mut outages) = (Vec::new(), Vec::new(), Vec::new());
         for (index, link_limit) in self.list_link_limits(roster).into_iter().enumerate() {
             let get_layer_count = |chunk| self.replay.get_decodable_count(chunk, index);
-            let baseline = self.get_chunks(self.get_baseline_seconds()).map(get_layer_count).min();
-            let counts = self.get_chunks(self.seconds.clone()).filter_map(get_layer_count);
-            if let (Some(baseline @ 1..), Some(lowest)) = (baseline.flatten(), counts.clone().min())
+            let baseline = (self.get_chunks(self.get_baseline_seconds()).rev())
+                .map_while(|chunk| get_layer_count(chunk).filter(|&count| count > 0))
+                .min();
+            let chunks = self.get_chunks(self.seconds.clone());
+            if let Some((baseline, lowest)) = baseline.zip(chunks.filter_map(get_layer_count).min())
             {
                 viewers.push(index);
                 hit_viewers.extend((lowest < baseline.min(link_limit)).then_some(index));
                 outages.extend(
-                    (lowest == 0 && link_limit > 0)
-                        .then(|| counts.filter(|&count| count == 0).count()),
+                    (lowest == 0 && link_limit > 0).then(|| self.count_outage_chunks(index)),
                 );
             }
         }
@@ -120,6 +122,17 @@ impl FaultWindow<'_> {
             audience_dip: self.measure_dip(&viewers),
             hit_dip: self.measure_dip(&hit_viewers),
         }
+    }
+
+    /// Counts the chunks without a picture at the peer `index`. An outage that lasts beyond the
+    /// window counts until it ends.
+    fn count_outage_chunks(&self, index: usize) -> usize {
+        let lacks_picture =
+            |&chunk: &usize| self.replay.get_decodable_count(chunk, index) == Some(0);
+        let chunks = self.get_chunks(self.seconds.clone());
+        let last_chunk = chunks.end - 1;
+        (chunks.start..last_chunk).filter(lacks_picture).count()
+            + (last_chunk..).take_while(lacks_picture).count()
     }
 
     /// Returns for each peer the layers that its downlink holds from the baseline to the end of

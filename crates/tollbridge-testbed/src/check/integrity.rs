@@ -7,6 +7,7 @@ use tollbridge_netem::records::{
 };
 use tollbridge_proto::LAYER_COUNT;
 
+use super::replay::Replay;
 use super::roster::Roster;
 use super::verdict::Finding;
 use super::{CheckError, Violation};
@@ -19,6 +20,7 @@ const MAX_SILENCE_S: f64 = 2.0;
 pub(super) fn find_violations(
     records: &RunRecords,
     roster: &Roster,
+    replay: &Replay,
 ) -> Result<Option<Vec<Finding>>, CheckError> {
     if records.deliveries.is_empty() && records.run.runner.is_none() {
         return Ok(None);
@@ -29,9 +31,10 @@ pub(super) fn find_violations(
     let mut playback: BTreeMap<_, _> = records.playback.iter().map(|row| (row.peer, row)).collect();
     let mut findings = Vec::new();
     for row in &records.deliveries {
-        let until_s = observed_until_s[roster.get_index::<DeliveryRow>(row.peer)?];
+        let index = roster.get_index::<DeliveryRow>(row.peer)?;
+        let until_s = observed_until_s[index];
         let mut violations = find_sequence_violations(row);
-        violations.extend(find_silence(run, row, until_s));
+        violations.extend(find_silence(run, row, until_s, replay.viewers[index].counted_count));
         violations.extend(published.compare_content(row));
         if row.to_playback(run.get_chunk_count()).as_ref() != playback.remove(&row.peer) {
             violations.push(Violation::UnverifiedPlayback);
@@ -98,8 +101,20 @@ fn find_sequence_violations(row: &DeliveryRow) -> Vec<Violation> {
     violations
 }
 
-/// Finds a viewer that stopped reporting chunks while it still ran.
-fn find_silence(run: &RunInfo, row: &DeliveryRow, until_s: f64) -> Option<Violation> {
+/// Finds a viewer that stopped reporting chunks while it still ran, or never began to.
+/// `counted_count` is the number of chunks for which its skips count.
+fn find_silence(
+    run: &RunInfo,
+    row: &DeliveryRow,
+    until_s: f64,
+    counted_count: u32,
+) -> Option<Violation> {
+    if row.runs.is_empty() {
+        // A viewer without a live path knows no chunk number, and the first chunk that one with a
+        // path receives is due up to a playout delay later.
+        let silence_s = f64::from(counted_count) * run.get_chunk_s() - run.get_due_s(0);
+        return (silence_s > MAX_SILENCE_S).then_some(Violation::SilentViewer);
+    }
     let chunk = row.runs.iter().map(|run| run.last_chunk).max()?.checked_add(1)?;
     (until_s - run.get_due_s(chunk) > MAX_SILENCE_S).then_some(Violation::SilentEnd { chunk })
 }

@@ -132,7 +132,7 @@ fn check_and_inspect_run<T>(
     let gaps = gaps::find_longest_gaps(records, &roster, &mut replay)?;
     let base_violations = gaps::find_violations(&records.run, &roster, &replay, &gaps);
     let metrics = Metrics::compute(records, &roster, &replay, &gaps, base_violations.len())?;
-    let integrity_violations = integrity::find_violations(records, &roster)?;
+    let integrity_violations = integrity::find_violations(records, &roster, &replay)?;
     let verdicts = BTreeMap::from([
         (1, verdict::judge_integrity(records, integrity_violations.as_deref(), 1)),
         (2, verdict::judge_integrity(records, integrity_violations.as_deref(), 2)),

@@ -83,6 +83,8 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
     let played = load_playback(records, roster)?;
     let stalls = Stalls::new(records, roster)?;
     let mut network = Network::new(roster);
+    // The publisher is not in the timeline, but its crash ends a steady period too.
+    let crashes = run.events.iter().filter(|event| event.action == "crash_publisher");
     let mut fair_history = VecDeque::new();
     let viewers = vec![ViewerTotals::default(); roster.peers.len()];
     let mut replay = Replay { delay_steps, viewers, ..Replay::default() };
@@ -116,7 +118,10 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
             };
             replay.count_skips(roster, &due, step, &mut sums);
             let windows = &mut replay.steady_windows;
-            steady::add_chunk(windows, network.last_change_s, now_s, &sum_all(&sums), &exceptions);
+            let last_change_s = (crashes.clone().map(|event| event.at_s))
+                .filter(|&at_s| at_s <= now_s)
+                .fold(network.last_change_s, f64::max);
+            steady::add_chunk(windows, last_change_s, now_s, &sum_all(&sums), &exceptions);
         }
         replay.add_to_series(step * run.chunk_ms as usize / 1_000, &sums);
     }

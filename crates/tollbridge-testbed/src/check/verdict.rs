@@ -36,6 +36,8 @@ pub enum Violation {
     SilentGap { chunk: u32, count: u32 },
     #[error("no chunk from chunk {chunk} on was reported, although the viewer ran")]
     SilentEnd { chunk: u32 },
+    #[error("no chunk was ever reported, although the viewer ran and was eligible")]
+    SilentViewer,
     #[error("the line of chunk {chunk} holds neither a layer nor a skip")]
     EmptyLine { chunk: u32 },
     #[error("no base chunk arrived for {length_s} s")]
@@ -69,6 +71,7 @@ impl Violation {
             | Self::EmptyLine { chunk } => Some(chunk),
             Self::WrongBytesInSeveralChunks { .. }
             | Self::UnverifiedPlayback
+            | Self::SilentViewer
             | Self::BaseGap { .. }
             | Self::Skips { .. }
             | Self::BelowFairLayer { .. } => None,
@@ -84,7 +87,10 @@ impl Violation {
             | Self::RepeatedChunk { .. }
             | Self::MisorderedChunk { .. } => &[1],
             Self::UnverifiedPlayback | Self::SilentFill { .. } => &[1, 2],
-            Self::SilentGap { .. } | Self::SilentEnd { .. } | Self::EmptyLine { .. } => &[2],
+            Self::SilentGap { .. }
+            | Self::SilentEnd { .. }
+            | Self::SilentViewer
+            | Self::EmptyLine { .. } => &[2],
             Self::BaseGap { .. } | Self::Skips { .. } => &[3],
             Self::BelowFairLayer { .. } => &[4],
         }

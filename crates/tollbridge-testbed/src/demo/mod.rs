@@ -53,7 +53,9 @@ pub fn run_demo(
     let mut supervisor = Supervisor::start(config)?;
     let mut first_peers = BTreeMap::new();
     while supervisor.get_time() < end_time && !supervisor.is_interrupted() {
-        for observation in supervisor.run_step()? {
+        let mut observations = Vec::new();
+        supervisor.run_step(&mut observations)?;
+        for observation in observations {
             match observation {
                 Observation::Action(action) if action.kind == ActionKind::Start => {
                     let is_origin = action.row.role == PeerRole::Origin;

@@ -1,7 +1,9 @@
 //! The answers for a capacity plan: the origins' bandwidth, and the played rate of each class.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use maud::{Markup, html};
-use tollbridge_netem::records::{ClassSample, PeerRole, RunRecords};
+use tollbridge_netem::records::{ClassSample, PeerRole, RunRecords, TraceRow};
 use tollbridge_proto::LAYER_COUNT;
 
 use super::labels::{MISSING, format_rate, format_share, name_layer};
@@ -12,22 +14,28 @@ use crate::check::{CheckResult, QualitySums, Table, sum_all};
 pub(super) fn render_origin_bandwidth(timeline: &Timeline) -> Markup {
     let records = timeline.records;
     let origin_rows = || records.timeline.iter().filter(|row| row.role == PeerRole::Origin);
-    let origins: std::collections::BTreeSet<_> = origin_rows().map(|row| row.peer).collect();
+    let origins: BTreeSet<_> = origin_rows().map(|row| row.peer).collect();
     let Some(class) = origin_rows().next().map(|row| row.class.as_str()) else {
         return html! {};
     };
     let traffic = records.traffic.iter().filter(|row| origins.contains(&row.peer));
     let sent_bytes: f64 = traffic.map(|row| row.sent_bytes as f64).sum();
     let duration_s = records.run.duration_s;
-    let mean_kbps = (duration_s > 0.0).then(|| sent_bytes / 125.0 / duration_s);
-    let get_kbps = |second| get_sent_kbps(records, class, second);
+    let traces = records.status.traces.iter().filter(|row| origins.contains(&row.peer));
+    let carried_bytes = sent_bytes * compute_carried_share(traces.clone());
+    let mean_kbps = (duration_s > 0.0).then(|| carried_bytes / 125.0 / duration_s);
+    let mut traces_by_second = BTreeMap::<usize, Vec<_>>::new();
+    for row in traces.clone() {
+        traces_by_second.entry(row.time_s as usize).or_default().push(row);
+    }
+    let get_kbps = |second| {
+        let rows = traces_by_second.get(&second).into_iter().flatten().copied();
+        Some(get_sent_kbps(records, class, second)? * compute_carried_share(rows))
+    };
     let peak = (0..duration_s.ceil() as usize)
         .filter_map(|second| Some((second, get_kbps(second)?)))
         .max_by(|a, b| a.1.total_cmp(&b.1));
-    let traces = records.status.traces.iter().filter(|row| origins.contains(&row.peer));
-    // An origin also counts the bytes that its full uplink drops.
-    let single_peak_kbps =
-        traces.map(|row| row.sent_kbps.min(row.uplink_kbps) as f64).reduce(f64::max);
+    let single_peak_kbps = traces.map(get_carried_kbps).reduce(f64::max);
     let tiles = [
         ("Mean, all origins", mean_kbps.map(format_rate)),
         ("Peak, all origins", peak.map(|(_, kbps)| format_rate(kbps))),
@@ -49,6 +57,17 @@ pub(super) fn render_origin_bandwidth(timeline: &Timeline) -> Markup {
         (render_tiles(&tiles))
         .charts { (chart.add_line("sent", "color-0", points)) }
     }
+}
+
+/// An origin also counts the bytes that its full uplink drops.
+fn get_carried_kbps(row: &TraceRow) -> f64 {
+    row.sent_kbps.min(row.uplink_kbps) as f64
+}
+
+/// Returns the share of the bytes sent in `rows` that the uplinks carried.
+fn compute_carried_share<'a>(rows: impl Iterator<Item = &'a TraceRow> + Clone) -> f64 {
+    let sent_kbps: f64 = rows.clone().map(|row| row.sent_kbps as f64).sum();
+    if sent_kbps > 0.0 { rows.map(get_carried_kbps).sum::<f64>() / sent_kbps } else { 1.0 }
 }
 
 /// Returns the sum of the rates at which the peers of `class` sent. Each has one sample a second.

@@ -39,11 +39,12 @@ const DELIVERY_GRACE: Duration = Duration::from_millis(300);
 pub struct SwarmOutcome {
     /// The records, up to the end of the scenario or the interruption.
     pub records: RunRecords,
-    /// Whether SIGINT or SIGTERM ended the run early.
+    /// Whether a signal ended the run early.
     pub is_interrupted: bool,
     /// The longest time by which an action took effect after its time in the timeline.
     pub max_action_lateness: Duration,
-    /// One description for each peer that exited unasked or broke the player interface.
+    /// One description for each peer that exited unasked or broke the player interface, and for an
+    /// error that ended the run early.
     pub failures: Vec<String>,
     /// Why no watchdog ran, so that the records have no freezes.
     pub watchdog_error: Option<String>,
@@ -60,14 +61,27 @@ pub fn run_swarm(
     let end_time = config.scenario.get_end_time() + DELIVERY_GRACE;
     let mut supervisor = Supervisor::start(config.clone())?;
     let watchdog = Watchdog::start(&config);
-    while supervisor.get_time() < end_time && !supervisor.is_interrupted() {
-        for observation in supervisor.run_step()? {
-            recording.record_observation(observation);
+    let mut run_steps = || -> Result<(), SwarmError> {
+        while supervisor.get_time() < end_time && !supervisor.is_interrupted() {
+            let mut observations = Vec::new();
+            let result = supervisor.run_step(&mut observations);
+            for observation in observations {
+                recording.record_observation(observation);
+            }
+            result?;
+            if let Some(progress) = recording.sample_host(supervisor.get_time())? {
+                report_progress(&progress);
+            }
         }
-        if let Some(progress) = recording.sample_host(supervisor.get_time())? {
-            report_progress(&progress);
-        }
-    }
+        Ok(())
+    };
+    let mut failures = match run_steps() {
+        Ok(()) => Vec::new(),
+        Err(error @ SwarmError::EmptySelection(_)) => return Err(error),
+        Err(error) if !recording.has_samples() => return Err(error),
+        Err(error) => vec![format!("the run stopped early: {error}")],
+    };
+    failures.extend(supervisor.take_failures());
     let watchdog_error = watchdog.as_ref().err().cloned();
     for stall in watchdog.map(Watchdog::collect_stalls).unwrap_or_default() {
         recording
@@ -77,7 +91,7 @@ pub fn run_swarm(
         records: recording.finish(supervisor.get_time(), supervisor.list_traffic()),
         is_interrupted: supervisor.is_interrupted(),
         max_action_lateness: supervisor.get_max_action_lateness(),
-        failures: supervisor.take_failures(),
+        failures,
         watchdog_error,
     })
 }

@@ -81,14 +81,16 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Starts the threads, and installs handlers for SIGINT and SIGTERM.
+    /// Starts the threads, and installs handlers for SIGINT, SIGTERM and SIGHUP.
     pub fn start() -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREAD_COUNT)
             .enable_io()
             .build()?;
         let is_interrupted = Arc::new(AtomicBool::new(false));
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        // A handler would undo `nohup`.
+        let hangup = (!is_ignored(SignalKind::hangup())?).then(SignalKind::hangup);
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup) {
             let _context = runtime.enter();
             let (mut signals, is_interrupted) = (signal(kind)?, is_interrupted.clone());
             runtime.spawn(async move {
@@ -100,7 +102,7 @@ impl Reader {
         Ok(Self { runtime, sender, receiver, is_interrupted })
     }
 
-    /// Returns whether this process has received SIGINT or SIGTERM.
+    /// Returns whether this process has received one of those signals.
     pub fn is_interrupted(&self) -> bool {
         self.is_interrupted.load(Ordering::Relaxed)
     }
@@ -119,6 +121,11 @@ impl Reader {
     pub fn poll_output(&mut self) -> Option<TimedOutput> {
         self.receiver.try_recv().ok()
     }
+}
+
+fn is_ignored(kind: SignalKind) -> io::Result<bool> {
+    let status = procfs::process::Process::myself().and_then(|process| process.status());
+    Ok(status.map_err(io::Error::other)?.sigign & (1 << (kind.as_raw_value() - 1)) != 0)
 }
 
 #[derive(Clone)]

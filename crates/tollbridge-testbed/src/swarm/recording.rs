@@ -82,7 +82,8 @@ pub struct Recording {
 
 impl Recording {
     pub fn new(config: &SwarmConfig) -> Result<Self, SwarmError> {
-        let run = config.scenario.build_run_info(Runner::Swarm, config.hosts.addresses.len());
+        let mut run = config.scenario.build_run_info(Runner::Swarm, config.hosts.addresses.len());
+        run.start_unix_ms = Some(config.hosts.start_time.as_millis());
         let stream = StreamSettings::new(&config.scenario);
         let publisher_host_index =
             config.build_directory()?.placement.get_host_index(LinkId::PUBLISHER);
@@ -146,6 +147,11 @@ impl Recording {
         let layer_counts = std::mem::take(&mut self.layer_counts);
         let origin_cpu_share = self.origin_cpu_share.take();
         Ok(Some(Progress { host, viewer_count, layer_counts, origin_cpu_share }))
+    }
+
+    /// Returns whether any peer has run long enough to deliver a status sample.
+    pub fn has_samples(&self) -> bool {
+        !self.records.status.samples.is_empty()
     }
 
     /// Records a freeze of this host for each of its viewers.

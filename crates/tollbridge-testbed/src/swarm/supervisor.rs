@@ -121,13 +121,14 @@ impl Supervisor {
         self.convert_time(read_clock())
     }
 
-    /// Returns whether the runner has received SIGINT or SIGTERM.
+    /// Returns whether the runner has received SIGINT, SIGTERM or SIGHUP.
     pub fn is_interrupted(&self) -> bool {
         self.reader.is_interrupted()
     }
 
     /// Waits for at most 20 ms, applies the actions that are due, and collects the peers' output.
-    pub fn run_step(&mut self) -> Result<Vec<Observation>, SwarmError> {
+    /// After an error, `observations` has what preceded it.
+    pub fn run_step(&mut self, observations: &mut Vec<Observation>) -> Result<(), SwarmError> {
         let next_action = self.start + (self.driver.get_next_time() - Instant::ZERO);
         sleep_until(next_action.min(self.last_step + STEP_INTERVAL));
         let now = read_clock();
@@ -135,7 +136,6 @@ impl Supervisor {
         self.last_step = now;
 
         self.run_takeover_steps(self.convert_time(now))?;
-        let mut observations = Vec::new();
         for action in self.advance_driver(self.convert_time(now))? {
             self.apply_action(&action)?;
             self.record_lateness(action.time, read_clock());
@@ -154,7 +154,7 @@ impl Supervisor {
                 observations.push(Observation::PublisherExit { time });
             }
         }
-        Ok(observations)
+        Ok(())
     }
 
     /// Returns the bytes that each origin and viewer has sent so far.

@@ -1,7 +1,7 @@
 //! The report's answers for a planner.
 
 use tollbridge_netem::records::{
-    ClassSample, EventMarker, HostRow, OriginLoadRow, PeerState, TimelineRow,
+    ClassSample, EventMarker, HostRow, OriginLoadRow, PeerState, TimelineRow, TraceRow,
 };
 use tollbridge_testbed::check::{FaultImpact, RateDip, check_run_with_faults};
 
@@ -80,6 +80,38 @@ fn page_gives_the_origin_bandwidth_and_the_rate_of_each_class() {
     ] {
         assert!(page.contains(expected), "the page lacks {expected}");
     }
+}
+
+#[test]
+fn origin_bandwidth_omits_what_a_full_uplink_drops() {
+    let mut records = build_run(|_| {});
+    let sums = ClassSample {
+        sample_count: 1,
+        interval_ms: 1_000,
+        media_bytes: 1_000_000,
+        ..ClassSample::default()
+    };
+    records.status.samples.insert((10, "origin".into()), sums);
+    let trace =
+        TraceRow { time_s: 10.5, sent_kbps: 8_000, uplink_kbps: 3_000, ..TraceRow::default() };
+    records.status.traces.push(trace);
+    let page = render_page(&records);
+    for expected in
+        ["Mean, all origins</dt><dd>2.00 Mbit/s", "Peak, all origins</dt><dd>3.00 Mbit/s"]
+    {
+        assert!(page.contains(expected), "the page lacks {expected}");
+    }
+}
+
+#[test]
+fn outage_counts_in_full_despite_an_earlier_skip_and_a_later_fault() {
+    let mut records = build_run(|lines| {
+        (130..135).chain(150..225).for_each(|chunk| lines[chunk].digests = None);
+    });
+    records.run.events = vec![create_event("crash", 30.0), create_event("leave", 35.0)];
+    let (_, faults) = check_run_with_faults(&records).expect("the records are consistent");
+    let outages = faults.iter().map(|fault| (fault.no_picture_count, fault.max_no_picture_s));
+    assert_eq!(Vec::from_iter(outages), [(1, 15.0), (0, 0.0)]);
 }
 
 #[test]

@@ -8,7 +8,10 @@ use tollbridge_netem::scenario::{Event, EventKind};
 use tollbridge_sim::{Options, Simulation};
 use tollbridge_testbed::check::{Violation, check_run};
 
-use crate::fixtures::{EDITED_PEER, Line, build_run, create_viewer_row, get_digests};
+use crate::agreement::assert_agreement;
+use crate::fixtures::{
+    EDITED_PEER, Line, build_run, create_origin_row, create_viewer_row, get_digests,
+};
 
 #[track_caller]
 fn assert_broken(records: &RunRecords, promises: &[u8], expected: Violation) {
@@ -146,6 +149,42 @@ fn silence_breaks_promise_2_unless_the_viewer_stopped() {
     let state = PeerState::Stopped;
     records.timeline.push(TimelineRow { time_s: 23.0, state, ..create_viewer_row(EDITED_PEER) });
     assert_all_hold(&records);
+}
+
+#[test]
+fn viewer_without_any_line_breaks_promise_2_unless_it_has_no_live_path() {
+    let mut records = build_run(Vec::clear);
+    assert_eq!(check_run(&records).unwrap().promises[&2], Some(false));
+
+    records.timeline[EDITED_PEER as usize].side = 1;
+    assert_all_hold(&records);
+}
+
+#[test]
+fn viewer_is_eligible_only_while_an_origin_runs_on_its_side_of_a_partition() {
+    for (state, expected) in
+        [(PeerState::Running, false), (PeerState::Paused, true), (PeerState::Stopped, true)]
+    {
+        let mut records = build_run(|lines| skip_lines(&mut lines[100..150]));
+        let origin = TimelineRow { state, ..create_origin_row(9) };
+        for (time_s, side) in [(20.0, 1), (30.0, 0)] {
+            let rows = [create_viewer_row(1), create_viewer_row(EDITED_PEER), origin.clone()];
+            records.timeline.extend(rows.map(|row| TimelineRow { time_s, side, ..row }));
+        }
+        assert_eq!(check_run(&records).unwrap().promises[&3], Some(expected), "{state:?}");
+    }
+}
+
+#[test]
+fn publisher_crash_ends_a_steady_period_and_hides_no_earlier_violator() {
+    for (at_s, expected) in [(40.0, 0), (50.0, 1)] {
+        let mut records = build_run(|lines| skip_lines(&mut lines[200..210]));
+        let action = "crash_publisher".into();
+        records.run.events.push(EventMarker { at_s, duration_s: 0.0, action });
+        let directory = tempfile::tempdir().unwrap();
+        records.write(directory.path()).unwrap();
+        assert_eq!(assert_agreement(directory.path()).steady_violator_count, Some(expected));
+    }
 }
 
 #[test]

@@ -1,14 +1,13 @@
 //! `tollbridge swarm`.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::net::{IpAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::eprintln;
 use anyhow::Context;
 use tollbridge_netem::Scenario;
-use tollbridge_netem::records::CountersRow;
+use tollbridge_netem::records::{CountersRow, RunRecords};
 use tollbridge_proto::Duration;
 use tollbridge_testbed::check::{OriginLoad, assess_hosts};
 use tollbridge_testbed::swarm::{
@@ -28,6 +27,13 @@ Examples:
       --hosts alpha,beta,gamma --host-index 1 --start-time 1800000000";
 /// Failures beyond this number are only counted.
 const MAX_PRINTED_FAILURE_COUNT: usize = 10;
+
+/// Prints a line on standard error. A terminal that has hung up must not cost the run its records.
+macro_rules! print_message {
+    ($($argument:tt)*) => {{
+        let _ = writeln!(anstream::stderr(), $($argument)*);
+    }};
+}
 
 /// Run a scenario in real time, with one process per peer, and write its records
 #[derive(Debug, clap::Args)]
@@ -97,31 +103,30 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         ..build_config(scenario, Feed::Synthetic, arguments.hosts.build_host_set()?)?
     };
     // An unusable directory must fail before the run, not after it.
-    std::fs::create_dir_all(&arguments.output)
-        .with_context(|| format!("cannot create --output {}", arguments.output.display()))?;
+    RunRecords::prepare_directory(&arguments.output).context("cannot write to --output")?;
 
     let report_interval_s = if std::io::stderr().is_terminal() { 1 } else { 5 };
     let mut outcome = run_swarm(config, |progress| {
         if (progress.host.time_s as u64).is_multiple_of(report_interval_s) {
-            eprintln!("{progress}");
+            print_message!("{progress}");
         }
     })?;
     outcome.records.write(&arguments.output)?;
     print_costs(&outcome);
     if let Some(cause) = &outcome.watchdog_error {
-        eprintln!(
+        print_message!(
             "warning: freezes of this host are not recorded, because no watchdog ran: {cause}"
         );
     }
-    eprintln!("Wrote the records to {}", arguments.output.display());
+    print_message!("Wrote the records to {}", arguments.output.display());
     for failure in outcome.failures.iter().take(MAX_PRINTED_FAILURE_COUNT) {
-        eprintln!("error: {failure}");
+        print_message!("error: {failure}");
     }
     if outcome.failures.len() > MAX_PRINTED_FAILURE_COUNT {
-        eprintln!("error: {} failures in all", outcome.failures.len());
+        print_message!("error: {} failures in all", outcome.failures.len());
     }
     if outcome.is_interrupted {
-        eprintln!("error: interrupted after {:.1} s", outcome.records.run.duration_s);
+        print_message!("error: interrupted after {:.1} s", outcome.records.run.duration_s);
     }
     let is_complete = outcome.failures.is_empty() && !outcome.is_interrupted;
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -153,13 +158,13 @@ fn print_costs(SwarmOutcome { records, max_action_lateness, .. }: &SwarmOutcome)
     let sum_over_peers =
         |get: fn(&CountersRow) -> f64| records.counters.iter().map(get).sum::<f64>();
     let Some(health) = assess_hosts(&records.hosts) else { return };
-    eprintln!(
+    print_message!(
         "Per process: {:.2} % of a core, {:.1} MiB at its peak",
         sum_over_peers(|row| row.cpu_s.unwrap_or(0.0)) / sum_over_peers(|row| row.uptime_s) * 100.0,
         sum_over_peers(|row| row.peak_memory_kib.unwrap_or(0) as f64 / 1024.0)
             / records.counters.len() as f64,
     );
-    eprintln!(
+    print_message!(
         "Host: CPU {:.0} % at p95, emulator lateness {} ms at p99, {} packets dropped, \
          events up to {} ms late",
         health.cpu_share_p95.unwrap_or(0.0) * 100.0,
@@ -168,10 +173,10 @@ fn print_costs(SwarmOutcome { records, max_action_lateness, .. }: &SwarmOutcome)
         max_action_lateness.as_millis(),
     );
     if health.is_host_limited {
-        eprintln!("warning: this host, not the links, was the limit; run fewer viewers on it");
+        print_message!("warning: this host, not the links, was the limit; run fewer viewers on it");
     }
     let Some(load) = OriginLoad::compute(&records.origin_loads) else { return };
-    eprintln!(
+    print_message!(
         "Origins: event loop {:.0} % at p50 and {:.0} % at most, handshake workers {:.0} % at most, \
          input up to {} ms late, {} packets dropped",
         load.loop_cpu_share_p50 * 100.0,
@@ -181,6 +186,6 @@ fn print_costs(SwarmOutcome { records, max_action_lateness, .. }: &SwarmOutcome)
         load.dropped_datagram_count,
     );
     if let Some(warning) = load.format_warning() {
-        eprintln!("warning: {warning}");
+        print_message!("warning: {warning}");
     }
 }

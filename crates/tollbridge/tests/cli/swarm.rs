@@ -1,11 +1,13 @@
 //! `tollbridge swarm`, on one host and on several loopback addresses.
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use procfs::process::{Process, all_processes};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tollbridge_netem::LinkId;
 use tollbridge_netem::records::{Outcome, PeerRole, PeerState, RunRecords, TimelineRow};
 use tollbridge_testbed::check::check_run;
 
@@ -85,6 +87,16 @@ fn invalid_settings_are_refused_before_any_peer_starts() {
         let message = String::from_utf8(output.stderr).unwrap();
         assert!(output.status.code() == Some(2) && message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn unwritable_output_directory_is_refused_before_the_run() {
+    // It exists, and not even root can create a file in it.
+    let output =
+        build_command(SMOKE_PATH, Path::new("/proc/self"), "--viewers 3").output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(message.contains("error: cannot write to --output"), "{message}");
 }
 
 mod real_time {
@@ -208,6 +220,56 @@ mod real_time {
         wait_until("no peer is left", || {
             children.iter().all(|child| get_state(child).is_none_or(|state| state == 'Z'))
         });
+    }
+
+    /// Starts a small swarm with `signal_option` of env(1), and waits for its first line of progress.
+    fn start_small_swarm(directory: &Path, signal_option: &str) -> Runner {
+        let swarm = build_command(TAKEOVER_PATH, directory, "--viewers 3");
+        let mut command = Command::new("env");
+        command.arg(signal_option).arg(swarm.get_program()).args(swarm.get_args());
+        let mut runner = Runner(command.stderr(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(runner.0.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("skips")));
+        runner
+    }
+
+    #[track_caller]
+    fn assert_exit_with_records(mut runner: Runner, directory: &TempDir, expected_code: i32) {
+        assert_eq!(runner.0.wait().unwrap().code(), Some(expected_code));
+        let records = RunRecords::read(directory.path()).unwrap();
+        assert!(records.run.start_unix_ms.is_some());
+        assert_eq!(check_run(&records).unwrap().promises[&1], Some(true));
+    }
+
+    #[test]
+    fn failure_of_the_publisher_keeps_the_records() {
+        let directory = TempDir::new().unwrap();
+        let runner = start_small_swarm(directory.path(), "--default-signal=HUP");
+        let link = format!("\"link\":{},", LinkId::PUBLISHER.0);
+        let publisher = all_processes().unwrap().flatten().find(|process| {
+            process.stat().is_ok_and(|stat| stat.ppid == runner.0.id() as i32)
+                && process.cmdline().is_ok_and(|words| words.concat().contains(&link))
+        });
+        kill_process(Pid::from_raw(publisher.unwrap().pid).unwrap(), Signal::KILL).unwrap();
+        assert_exit_with_records(runner, &directory, 1);
+    }
+
+    #[test]
+    fn hangup_ends_the_run_with_its_records_unless_it_is_ignored() {
+        for (option, expected_code) in [("--default-signal=HUP", 1), ("--ignore-signal=HUP", 0)] {
+            let directory = TempDir::new().unwrap();
+            let runner = start_small_swarm(directory.path(), option);
+            kill_process(Pid::from_child(&runner.0), Signal::HUP).unwrap();
+            assert_exit_with_records(runner, &directory, expected_code);
+        }
+    }
+
+    #[test]
+    fn unwritable_standard_error_does_not_stop_the_run() {
+        let directory = TempDir::new().unwrap();
+        let mut command = build_command(TAKEOVER_PATH, directory.path(), "--viewers 3");
+        command.stderr(std::fs::File::options().write(true).open("/dev/full").unwrap());
+        assert_exit_with_records(Runner(command.spawn().unwrap()), &directory, 0);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use smol_str::SmolStr;
 pub use sampler::{ProcessUsage, StatusSampler};
 pub use sums::{ClassSample, LayerState, UplinkSums};
 
-use super::table::{read_optional_table, read_text, write_table};
+use super::table::{has_file, read_optional_table, read_text, write_table};
 use super::{RecordError, RunInfo, TraceRow};
 
 const FILE_NAME: &str = "status.jsonl";
@@ -70,7 +70,7 @@ impl StatusSeries {
     pub(super) fn read(directory: &Path, run: &RunInfo) -> Result<Self, RecordError> {
         let mut series = Self { traces: read_optional_table(directory)?, ..Self::new(run) };
         let path = directory.join(FILE_NAME);
-        let text = if path.exists() { read_text(&path)? } else { String::new() };
+        let text = if has_file(directory, FILE_NAME)? { read_text(&path)? } else { String::new() };
         for line in serde_json::Deserializer::from_str(&text).into_iter::<Line<ClassSample>>() {
             let line = line.map_err(|error| RecordError::Invalid {
                 path: path.clone(),
