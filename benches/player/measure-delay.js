@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // Measures the delay from a zero-latency RTMP encoder to the player's screen, and the stalls.
 // Usage: measure-delay.js [SECONDS [PLAYOUT_DELAY_MS [native|browser]]].
-// TOLLBRIDGE_PROGRAM names the executable.
+// TOLLBRIDGE_EXECUTABLE names the executable.
 
 import { spawn } from "node:child_process";
 import { test } from "node:test";

@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // Runs Chromium and Firefox as relays in hidden tabs, while native viewers join and are killed, and
 // prints their connections and memory every minute.
-// Usage: measure-endurance.js MINUTES. TOLLBRIDGE_PROGRAM names the executable.
+// Usage: measure-endurance.js MINUTES. TOLLBRIDGE_EXECUTABLE names the executable.
 
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";

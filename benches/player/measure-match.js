@@ -3,7 +3,7 @@
 // browser viewers. It adds a standby, and after a steady period kills the encoder, the live
 // publisher and an origin in turn. It prints one line for each phase.
 // Usage: measure-match.js CLIP [SECONDS [MAX_HEIGHT]]. CLIP has 10 s at 50 frames/s.
-// TOLLBRIDGE_PROGRAM names the executable. MAIN_CORES and STANDBY_CORES, such as 0-7, pin the
+// TOLLBRIDGE_EXECUTABLE names the executable. MAIN_CORES and STANDBY_CORES, such as 0-7, pin the
 // publishers, which plan for 8 cores each.
 
 import assert from "node:assert/strict";

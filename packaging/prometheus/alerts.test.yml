@@ -95,3 +95,24 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
             exp_annotations: { summary: The sound is below -60 dBFS. }
+  - name: one node's state neither raises nor suppresses an alert for the others
+    interval: 5s
+    input_series:
+      - series: tollbridge_alarm{instance="a",stream="partitioned",kind="no_feed"}
+        values: 1x24
+      - series: tollbridge_phase{instance="b",stream="partitioned",phase="live"}
+        values: 1x24
+      - series: tollbridge_build_info{instance="b",stream="partitioned",role="origin"}
+        values: 1x24
+      - series: tollbridge_phase{instance="c",stream="partitioned",phase="ended"}
+        values: 1x24
+      - series: up{job="tollbridge",instance="d",stream="partitioned"}
+        values: 0x24
+      - series: tollbridge_alarm{instance="e",stream="stalled",kind="no_feed"}
+        values: 1x24
+    promql_expr_test:
+      - expr: count by (alertname, stream) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TollbridgeAlarm",stream="stalled"}', value: 1 }
+          - { labels: '{alertname="TollbridgeNodeDown",stream="partitioned"}', value: 1 }

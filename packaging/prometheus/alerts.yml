@@ -4,9 +4,16 @@ groups:
   - name: tollbridge
     interval: 5s
     rules:
-      # Every server reports the dashboard's alarms, which it has debounced already.
+      # Every server reports the dashboard's alarms, which it has debounced already. An isolated
+      # server also reports no_feed, which is false for the stream while an origin receives chunks.
       - alert: TollbridgeAlarm
-        expr: max by (stream, kind, server, severity) (tollbridge_alarm)
+        expr: >-
+          max by (stream, kind, server, severity) (
+            tollbridge_alarm{kind!="no_feed"}
+            or tollbridge_alarm{kind="no_feed"} unless on (stream) (
+              tollbridge_phase{phase="live"} and on (instance) tollbridge_build_info{role="origin"}
+            )
+          )
         annotations:
           summary: "{{ $labels.kind }}{{ with $labels.server }} at {{ . }}{{ end }}"
 
@@ -19,9 +26,13 @@ groups:
         labels: { severity: critical }
         annotations: { summary: Several publishers sign. The network is split. }
 
-      # Publishers exit at the end of a broadcast.
+      # Publishers exit at the end of a broadcast. An origin that the next one misses stays ended.
       - alert: TollbridgeNodeDown
-        expr: up{job="tollbridge"} == 0 unless on (stream) tollbridge_phase{phase="ended"}
+        expr: >-
+          up{job="tollbridge"} == 0 unless on (stream) (
+            tollbridge_phase{phase="ended"}
+            unless on (stream) tollbridge_phase{phase=~"waiting|live|standby|stalled"}
+          )
         for: 15s
         labels: { severity: critical }
         annotations: { summary: Prometheus cannot scrape this node. }

@@ -179,6 +179,16 @@ fn rescaling_changes_viewer_counts_and_never_grows_origins() {
     }
 }
 
+/// Known issue: by default a small run has spare origin uplink, so it predicts too low a load.
+#[test]
+#[should_panic(expected = "origin uplink per viewer")]
+fn default_rescaling_keeps_the_load_of_the_origins() {
+    let mut scenario = Scenario::parse_text(AUDIENCE).unwrap();
+    let expected_kbps = scenario.origins.uplink_kbps / f64::from(scenario.viewers);
+    scenario.rescale_viewers(10).unwrap();
+    assert_eq!(scenario.origins.uplink_kbps / 10.0, expected_kbps, "origin uplink per viewer");
+}
+
 #[test]
 fn rescaling_without_the_floor_keeps_the_origin_uplink_per_viewer() {
     for (viewers, origin_kbps) in [(5000, 1e5), (500, 5e4), (10, 1e3)] {

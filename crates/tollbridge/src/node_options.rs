@@ -31,6 +31,7 @@ pub struct NodeOptions {
     http: Option<HostPort>,
     /// A host name that HTTP clients may use, besides localhost and IP addresses
     #[arg(long, env = "TOLLBRIDGE_HTTP_HOST", value_name = "NAME", value_delimiter = ',')]
+    #[arg(value_parser = parse_host_name)]
     http_host: Vec<String>,
 }
 
@@ -107,6 +108,19 @@ pub fn run_node(node: Node, service: Service, resolver: OriginResolver) -> anyho
     let result = node.run();
     service.wait_until_finished();
     result.context("the socket failed")
+}
+
+/// Accepts a scraper's target too. Its port is dropped, since only the name of `Host` is compared.
+fn parse_host_name(text: &str) -> Result<String, &'static str> {
+    let name = text.trim();
+    let is_literal = name.trim_matches(['[', ']']).parse::<Ipv6Addr>().is_ok();
+    match name.parse() {
+        Ok(HostPort::Named(name, _)) => Ok(name),
+        Err(_) if !is_literal && name.contains([' ', ':', '/', '*']) => {
+            Err("expected a host name, such as origin.example")
+        }
+        _ => Ok(name.into()),
+    }
 }
 
 fn find_local_address(flag: Option<&HostPort>, default: SocketAddr) -> anyhow::Result<SocketAddr> {

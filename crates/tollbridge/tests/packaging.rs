@@ -11,3 +11,9 @@ fn units_have_only_the_capability_to_bind_ports_below_1024() {
         assert_eq!(values, ["CAP_NET_BIND_SERVICE"], "{key}");
     }
 }
+
+#[test]
+fn units_restart_after_any_number_of_failures() {
+    let (unit_section, _) = UNIT_TEMPLATE.split_once("[Service]").unwrap();
+    assert!(unit_section.lines().any(|line| line == "StartLimitIntervalSec=0"));
+}

@@ -11,7 +11,7 @@ import { fileURLToPath } from "node:url";
 import { reservePort } from "./ports.js";
 
 export const PROGRAM =
-  process.env.TOLLBRIDGE_PROGRAM ??
+  process.env.TOLLBRIDGE_EXECUTABLE ??
   fileURLToPath(new URL("../../../target/debug/tollbridge", import.meta.url));
 
 const ANY_PORT_OPTIONS = ["--listen", "127.0.0.1:0"];
@@ -89,8 +89,7 @@ export class Broadcast {
     const common = ["--http", new URL(url).host, "--log-level", "error"];
     const child = spawn(PROGRAM, [command, join(directory, "stream.toml"), ...common, ...options], {
       stdio: ["ignore", "ignore", "inherit"],
-      // A publisher would read TOLLBRIDGE_PROGRAM as its --program.
-      env: { ...process.env, XDG_STATE_HOME: this.directory, TOLLBRIDGE_PROGRAM: undefined },
+      env: { ...process.env, XDG_STATE_HOME: this.directory },
     });
     this.#children.push(child);
     while (!(await fetch(`${url}status`).catch(() => null))) {

@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_skip_line};
-use tollbridge_media::{WebmMuxer, check_payload_version};
+use tollbridge_media::{MuxError, WebmMuxer, check_payload_version};
 use tollbridge_proto::stream::join_layer;
 
 use crate::{ChunkReader, ChunkReport, NodeHandle};
@@ -24,15 +24,14 @@ pub(super) async fn get_chunks(
     State(node): State<NodeHandle>,
     Query(query): Query<ChunksQuery>,
 ) -> Response {
-    let encode_report = move |report| format_line(&report, query.payload).into_bytes();
+    let encode_report = move |report| Some(format_line(&report, query.payload).into_bytes());
     stream_reports(node.read_chunks(), "application/x-ndjson", encode_report)
 }
 
 pub(super) async fn get_video(State(node): State<NodeHandle>) -> Response {
     let last_played = node.read_playout_log(|log| log.find_last_played().cloned());
     let base_payload = last_played.map(|played| join_layer(&played.segments, 0));
-    let base_payload = base_payload.filter(|payload| !payload.is_empty());
-    if let Some(Err(error)) = base_payload.map(|payload| check_payload_version(&payload)) {
+    if let Some(error) = base_payload.and_then(|payload| find_version_error(&payload)) {
         return (StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("{error}\n")).into_response();
     }
     let mut muxer = WebmMuxer::default();
@@ -40,21 +39,31 @@ pub(super) async fn get_video(State(node): State<NodeHandle>) -> Response {
         node.read_chunks_from_keyframe(),
         tollbridge_media::CONTENT_TYPE,
         move |report| {
+            let layers = report.join_layers();
+            // The status has been sent, so the response ends, and the next request gets 415.
+            if layers.first().and_then(|base| find_version_error(base)).is_some() {
+                return None;
+            }
             // The muxer treats a chunk that it refuses, or that has no layers, as a skip.
-            muxer.push_chunk(report.get_chunk(), &report.join_layers()).unwrap_or_default()
+            Some(muxer.push_chunk(report.get_chunk(), &layers).unwrap_or_default())
         },
     )
 }
 
-/// Returns a response that encodes a report only when the connection can take more bytes.
+fn find_version_error(base_payload: &[u8]) -> Option<MuxError> {
+    check_payload_version(base_payload).err().filter(|_| !base_payload.is_empty())
+}
+
+/// Returns a response that encodes a report only when the connection can take more bytes. It ends
+/// when `encode_report` returns `None`.
 fn stream_reports(
     reader: ChunkReader,
     content_type: &'static str,
-    encode_report: impl FnMut(ChunkReport) -> Vec<u8> + Send + 'static,
+    encode_report: impl FnMut(ChunkReport) -> Option<Vec<u8>> + Send + 'static,
 ) -> Response {
     let frames =
         futures_util::stream::unfold((reader, encode_report), |(mut reader, mut encode)| async {
-            let bytes = encode(reader.read_chunk().await?);
+            let bytes = encode(reader.read_chunk().await?)?;
             Some((Ok::<_, Infallible>(bytes), (reader, encode)))
         });
     ([(header::CONTENT_TYPE, content_type)], Body::from_stream(frames)).into_response()

@@ -54,7 +54,12 @@ impl Alarm {
 pub(super) fn find_alarms(overview: &Overview) -> Vec<Alarm> {
     let mut alarms = Vec::new();
     if matches!(overview.phase, Phase::Stalled | Phase::Unreachable) {
+        let is_view_partial =
+            overview.origins.iter().any(|origin| origin.state == ServerState::Unknown);
         let cause = match overview.phase {
+            Phase::Stalled if is_view_partial => {
+                "no origin receives chunks, except perhaps those in an unknown state"
+            }
             Phase::Stalled => "no origin receives chunks",
             _ => "no origin answers",
         };

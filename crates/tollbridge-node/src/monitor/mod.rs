@@ -20,7 +20,7 @@ use history::{History, MAX_SAMPLE_COUNT, Point};
 use incidents::{Incident, IncidentLog};
 pub(crate) use overview::Overview;
 pub(crate) use server_table::ServerState;
-use server_table::ServerTable;
+use server_table::{Server, ServerTable};
 
 /// The newest overview, and the history and the incidents that led to it.
 #[derive(Debug, Default)]
@@ -29,7 +29,7 @@ pub(crate) struct Monitor {
     updated_at: Instant,
     history: History,
     incidents: IncidentLog,
-    live_publisher: Option<String>,
+    live_publisher: Option<Server>,
     /// When this node first saw the latest broadcast live, and when that ended.
     broadcast: Option<(Instant, Option<Instant>)>,
 }
@@ -88,12 +88,7 @@ impl Monitor {
             }
             _ => {}
         }
-        if let Some(name) = overview.find_live_publisher()
-            && let Some(previous) = self.live_publisher.replace(name.into())
-            && previous != name
-        {
-            let message = format!("Publisher {name} took over from {previous}");
-            let alarm = Alarm::new(Severity::Warning, AlarmKind::Takeover, name, message);
+        if let Some(alarm) = self.detect_takeover(&overview, table) {
             self.incidents.add_incident(alarm, unix_ms, Duration::ZERO);
         }
         self.incidents.record_alarms(now, unix_ms, find_alarms(&overview));
@@ -102,6 +97,20 @@ impl Monitor {
             self.history.record_sample(convert_to_seconds(now), figures);
         }
         (self.overview, self.updated_at) = (overview, now);
+    }
+
+    /// Records the live publisher, and returns an alarm if it has changed within one broadcast.
+    fn detect_takeover(&mut self, overview: &Overview, table: &ServerTable) -> Option<Alarm> {
+        self.live_publisher.take_if(|previous| table.has_publisher_ended(&previous.id));
+        let live =
+            overview.find_live_publisher().filter(|live| !table.has_publisher_ended(&live.id))?;
+        let previous = self.live_publisher.replace(live.clone())?;
+        let is_restart = previous.name == live.name
+            && overview.publishers.iter().all(|publisher| publisher.id != previous.id);
+        (previous.id != live.id && !is_restart).then(|| {
+            let message = format!("Publisher {} took over from {}", live.name, previous.name);
+            Alarm::new(Severity::Warning, AlarmKind::Takeover, &live.name, message)
+        })
     }
 }
 

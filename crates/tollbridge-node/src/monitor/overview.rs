@@ -63,10 +63,15 @@ impl Overview {
         };
         let hls_kbps: u64 = reports.clone().map(|report| report.hls_kbps).sum();
         let phases = reports.map(|report| report.phase).chain([status.phase]);
-        let phase = [Phase::Live, Phase::Ended, Phase::Stalled, Phase::Unreachable]
+        // Origins that have restarted since their last chunk do not know that a broadcast has begun.
+        // A publisher knows, and so does an audience that skips most chunks.
+        let has_begun = compute_figures(&status.audience, 0, 0).skip_ratio > 0.5
+            || (publishers.iter().filter_map(Server::get_current_report))
+                .any(|report| report.phase == Phase::Stalled);
+        let phase = [Phase::Live, Phase::Stalled, Phase::Ended, Phase::Unreachable]
             .into_iter()
             .find(|&phase| phases.clone().any(|other| other == phase))
-            .unwrap_or(Phase::Waiting);
+            .unwrap_or(if has_begun { Phase::Stalled } else { Phase::Waiting });
         let Status { audience, layer_kbps, .. } = *status;
         let figures =
             (audience.origin_count > 0).then(|| compute_figures(&audience, viewers.hls, hls_kbps));
@@ -74,12 +79,12 @@ impl Overview {
         Self { unix_ms, phase, alarms, origins, publishers, viewers, figures, audience, layer_kbps }
     }
 
-    /// Returns the name of the live publisher, if there is exactly one.
-    pub fn find_live_publisher(&self) -> Option<&str> {
+    /// Returns the live publisher, if there is exactly one.
+    pub fn find_live_publisher(&self) -> Option<&Server> {
         let mut live = self.publishers.iter().filter(|publisher| {
             publisher.get_current_report().is_some_and(|report| report.phase == Phase::Live)
         });
-        live.next().filter(|_| live.next().is_none()).map(|publisher| &*publisher.name)
+        live.next().filter(|_| live.next().is_none())
     }
 }
 

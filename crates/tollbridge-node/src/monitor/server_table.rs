@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use tollbridge_proto::session::PublicKey;
-use tollbridge_proto::{Duration, Instant, MAX_SERVER_REPORTS_BYTES};
+use tollbridge_proto::{Duration, Instant, MAX_SERVER_REPORTS_BYTES, Phase};
 
 use super::report::{ServerId, ServerReport};
 
@@ -20,7 +20,7 @@ const MAX_PUBLISHER_COUNT: usize = 16;
 #[serde(rename_all = "snake_case")]
 pub(crate) enum ServerState {
     Up,
-    /// It does not report, although a report could arrive.
+    /// It has not reported since a time at which a report could have arrived.
     Down,
     /// No server could forward its report, or this node has just started.
     Unknown,
@@ -29,6 +29,8 @@ pub(crate) enum ServerState {
 /// One server as this node sees it.
 #[derive(Debug, Clone, Serialize)]
 pub(crate) struct Server {
+    #[serde(skip)]
+    pub id: ServerId,
     pub name: String,
     pub state: ServerState,
     pub is_this_node: bool,
@@ -50,12 +52,18 @@ struct Entry {
     /// When the report was made or, without one, when the table was.
     reported_at: Instant,
     report: Option<ServerReport>,
+    /// Whether it has been found down since that report. The loss of the forwarders is no recovery.
+    is_down: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct ServerTable {
     own_id: ServerId,
     entries: Vec<Entry>,
+    created_at: Instant,
+    has_ended: bool,
+    /// When this node last saw a broadcast end.
+    ended_at: Option<Instant>,
 }
 
 impl ServerTable {
@@ -65,14 +73,16 @@ impl ServerTable {
         for (key, name) in origins {
             let id = ServerId::Origin(key);
             if entries.iter().all(|entry| entry.id != id) {
-                entries.push(Entry { id, name, reported_at: now, report: None });
+                entries.push(Entry { id, name, reported_at: now, report: None, is_down: false });
             }
         }
-        Self { own_id, entries }
+        Self { own_id, entries, created_at: now, has_ended: false, ended_at: None }
     }
 
+    /// Starts a reporting interval. Call it after the payloads that have arrived.
     pub fn set_own_report(&mut self, now: Instant, report: ServerReport) {
         self.set_report(now, self.own_id.clone(), report);
+        self.detect_down_servers(now);
     }
 
     /// Records the reports of `payload`, up to the first malformed one.
@@ -105,28 +115,34 @@ impl ServerTable {
         payloads
     }
 
-    /// Removes the publishers that are no longer expected. All of them exit once a broadcast `has_ended`.
+    /// Removes the publishers that are no longer expected. `has_ended` is whether this node's
+    /// broadcast has ended.
     pub fn remove_stale_publishers(&mut self, now: Instant, has_ended: bool) {
-        let lifetime = if has_ended { REPORT_LIFETIME } else { PUBLISHER_LIFETIME };
-        self.entries.retain(|entry| entry.id.is_origin() || now - entry.reported_at <= lifetime);
+        if !std::mem::replace(&mut self.has_ended, has_ended) && has_ended {
+            self.ended_at = Some(now);
+        }
+        self.entries.retain(|entry| {
+            let lifetime =
+                if entry.has_ended(self.ended_at) { REPORT_LIFETIME } else { PUBLISHER_LIFETIME };
+            entry.id.is_origin() || now - entry.reported_at <= lifetime
+        });
+    }
+
+    /// Returns whether `id` is a listed publisher whose broadcast has ended.
+    pub fn has_publisher_ended(&self, id: &ServerId) -> bool {
+        self.entries.iter().any(|entry| entry.id == *id && entry.has_ended(self.ended_at))
     }
 
     /// Lists the origins if `is_origin`, and otherwise the publishers.
     pub fn list_servers(&self, now: Instant, is_origin: bool) -> Vec<Server> {
-        // A neighbour that has just started has not heard from the others yet.
-        let has_forwarder = self.entries.iter().any(|entry| {
-            self.is_neighbour(entry)
-                && now - entry.reported_at <= REPORT_LIFETIME / 2
-                && entry.report.as_ref().is_some_and(|r| r.uptime_ms > REPORT_LIFETIME.as_millis())
-        });
         let describe = |entry: &Entry| {
             let age = now - entry.reported_at;
-            let is_reachable = has_forwarder || self.is_neighbour(entry);
             Server {
+                id: entry.id.clone(),
                 name: entry.name.clone(),
                 state: match entry.is_current(now) {
                     true => ServerState::Up,
-                    false if age > REPORT_LIFETIME && is_reachable => ServerState::Down,
+                    false if entry.is_down => ServerState::Down,
                     false => ServerState::Unknown,
                 },
                 is_this_node: entry.id == self.own_id,
@@ -141,6 +157,22 @@ impl ServerTable {
             .collect()
     }
 
+    fn detect_down_servers(&mut self, now: Instant) {
+        // A neighbour that has just started has not heard from the others yet.
+        let has_forwarder = self.entries.iter().any(|entry| {
+            self.is_neighbour(entry)
+                && now - entry.reported_at <= REPORT_LIFETIME / 2
+                && entry.report.as_ref().is_some_and(|r| r.uptime_ms > REPORT_LIFETIME.as_millis())
+        });
+        for index in 0..self.entries.len() {
+            let entry = &self.entries[index];
+            let is_reachable = has_forwarder || self.is_neighbour(entry);
+            // After the end, no publisher remains to forward the report of a recovery.
+            self.entries[index].is_down = (entry.is_down && !self.has_ended)
+                || (is_reachable && now - entry.reported_at > REPORT_LIFETIME);
+        }
+    }
+
     fn is_neighbour(&self, entry: &Entry) -> bool {
         entry.id.is_origin() != self.own_id.is_origin()
     }
@@ -148,14 +180,18 @@ impl ServerTable {
     fn set_report(&mut self, reported_at: Instant, id: ServerId, report: ServerReport) {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.id == id) {
             if entry.report.is_none() || entry.reported_at <= reported_at {
-                (entry.reported_at, entry.report) = (reported_at, Some(report));
+                (entry.reported_at, entry.report, entry.is_down) =
+                    (reported_at, Some(report), false);
             }
         } else if let ServerId::Publisher { name, .. } = id.clone() {
-            // A publisher replaces one of the same name whose last report precedes its start.
+            // A publisher replaces the oldest of the same name whose last report precedes its start.
             let started_at = reported_at - Duration::from_millis(report.uptime_ms);
-            self.entries.retain(|entry| {
-                entry.id.is_origin() || entry.name != name || entry.reported_at > started_at
+            let predecessors = self.entries.iter().enumerate().filter(|(_, entry)| {
+                !entry.id.is_origin() && entry.name == name && entry.reported_at <= started_at
             });
+            if let Some((index, _)) = predecessors.min_by_key(|(_, entry)| entry.reported_at) {
+                self.entries.remove(index);
+            }
             let publishers = self.entries.iter().enumerate().filter(|(_, e)| !e.id.is_origin());
             if publishers.clone().count() >= MAX_PUBLISHER_COUNT
                 && let Some((index, _)) = publishers.min_by_key(|(_, entry)| entry.reported_at)
@@ -165,8 +201,15 @@ impl ServerTable {
             let is_replaced = self.entries.iter().any(|entry| {
                 entry.name == name && entry.get_start_time().is_some_and(|at| at >= reported_at)
             });
-            if !is_replaced {
-                self.entries.push(Entry { id, name, reported_at, report: Some(report) });
+            // A report from before this node's start may be the last of an earlier broadcast.
+            if !is_replaced && reported_at >= self.created_at {
+                self.entries.push(Entry {
+                    id,
+                    name,
+                    reported_at,
+                    report: Some(report),
+                    is_down: false,
+                });
             }
         }
     }
@@ -175,6 +218,20 @@ impl ServerTable {
 impl Entry {
     fn is_current(&self, now: Instant) -> bool {
         self.report.is_some() && now - self.reported_at <= REPORT_LIFETIME
+    }
+
+    /// Returns whether this is a publisher whose broadcast has ended, so that it exits. One that
+    /// started after `ended_at`, or has kept running, belongs to the next broadcast.
+    fn has_ended(&self, ended_at: Option<Instant>) -> bool {
+        let Some(report) = self.report.as_ref().filter(|_| !self.id.is_origin()) else {
+            return false;
+        };
+        report.phase == Phase::Ended
+            || ended_at.is_some_and(|ended_at| {
+                self.get_start_time() <= Some(ended_at)
+                    && (report.phase == Phase::Draining
+                        || self.reported_at <= ended_at + REPORT_LIFETIME)
+            })
     }
 
     fn get_start_time(&self) -> Option<Instant> {

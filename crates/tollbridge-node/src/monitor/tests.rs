@@ -73,6 +73,21 @@ impl Deployment {
         }
     }
 
+    fn set_phases(&mut self, phase: Phase) {
+        self.servers.iter_mut().for_each(|server| server.report.phase = phase);
+    }
+
+    /// Ends the broadcast, without a last report from the publishers.
+    fn end_broadcast(&mut self) {
+        self.servers.retain(|server| server.is_origin);
+        self.set_phases(Phase::Ended);
+    }
+
+    fn count_takeovers(&self) -> usize {
+        let incidents = self.servers[0].monitor.get_history(None).incidents;
+        incidents.iter().filter(|incident| incident.alarm.kind == AlarmKind::Takeover).count()
+    }
+
     /// Runs for `seconds`, and compares every server's alarms with `expected`.
     #[track_caller]
     fn assert_alarms_after(&mut self, seconds: u64, expected: &[&str]) {
@@ -111,8 +126,7 @@ fn restarted_publisher_replaces_its_entry_and_a_running_one_of_that_name_does_no
 #[test]
 fn origin_is_unknown_without_a_publisher_and_the_end_is_no_fault() {
     let mut deployment = Deployment::start();
-    deployment.servers.truncate(2);
-    deployment.servers.iter_mut().for_each(|origin| origin.report.phase = Phase::Ended);
+    deployment.end_broadcast();
     deployment.assert_alarms_after(10, &[]);
     assert_eq!(deployment.servers[0].monitor.get_overview().origins[1].state, ServerState::Unknown);
     deployment.start_server("main", Phase::Waiting);
@@ -121,6 +135,84 @@ fn origin_is_unknown_without_a_publisher_and_the_end_is_no_fault() {
     assert!(history.incidents.is_empty());
     // The last report of the other origin said "live", and counted for 2 s more.
     assert_eq!(history.end_unix_s - history.start_unix_s, 12);
+}
+
+#[test]
+fn publisher_that_crashes_before_a_second_broadcast_is_down() {
+    let mut deployment = Deployment::start();
+    deployment.end_broadcast();
+    deployment.assert_alarms_after(4, &[]);
+    ["main", "standby"].into_iter().for_each(|name| deployment.start_server(name, Phase::Waiting));
+    deployment.assert_alarms_after(4, &[]);
+    deployment.kill_server("standby");
+    deployment.assert_alarms_after(8, &["Publisher standby is down or unreachable"]);
+}
+
+#[test]
+fn next_broadcast_is_no_takeover_and_does_not_miss_the_previous_publishers() {
+    for interval_s in [1, 7] {
+        let mut deployment = Deployment::start();
+        deployment.end_broadcast();
+        deployment.assert_alarms_after(interval_s, &[]);
+        deployment.start_server("next", Phase::Live);
+        deployment.set_phases(Phase::Live);
+        deployment.assert_alarms_after(10, &[]);
+        assert_eq!(deployment.count_takeovers(), 0);
+    }
+}
+
+#[test]
+fn publishers_with_one_name_hide_neither_a_takeover_nor_a_crash() {
+    let mut deployment = Deployment::start();
+    deployment.start_server("main", Phase::Standby);
+    deployment.assert_alarms_after(4, &[]);
+    deployment.kill_server("main");
+    deployment.servers[3].report.phase = Phase::Live;
+    deployment.assert_alarms_after(6, &["Publisher main is down or unreachable"]);
+    assert_eq!(deployment.count_takeovers(), 1);
+    deployment.kill_server("main");
+    deployment.start_server("main", Phase::Live);
+    (0..20).for_each(|_| deployment.run_tick());
+    let alarms = &deployment.servers[0].monitor.get_overview().alarms;
+    assert!(alarms.iter().map(|incident| incident.alarm.kind).eq([AlarmKind::PublisherDown]));
+}
+
+#[test]
+fn origin_stays_down_without_a_publisher_until_the_end() {
+    let mut deployment = Deployment::start();
+    deployment.kill_server("b");
+    let expected = ["Origin b", "Publisher main", "Publisher standby"]
+        .map(|server| format!("{server} is down or unreachable"));
+    deployment.assert_alarms_after(4, &[&expected[0]]);
+    deployment.servers.truncate(1);
+    deployment.assert_alarms_after(30, &expected.each_ref().map(String::as_str));
+    deployment.end_broadcast();
+    deployment.assert_alarms_after(4, &[]);
+}
+
+#[test]
+fn origin_that_is_still_ended_does_not_suppress_no_feed() {
+    let mut deployment = Deployment::start();
+    deployment.set_phases(Phase::Stalled);
+    deployment.servers[1].report.phase = Phase::Ended;
+    deployment.assert_alarms_after(4, &["No feed: no origin receives chunks"]);
+}
+
+#[test]
+fn restarted_origins_learn_of_a_lost_feed_from_publishers_or_viewers() {
+    let mut deployment = Deployment::start();
+    deployment.set_phases(Phase::Stalled);
+    for name in ["a", "b"] {
+        deployment.kill_server(name);
+        deployment.start_server(name, Phase::Joining);
+    }
+    deployment.assert_alarms_after(4, &["No feed: no origin receives chunks"]);
+
+    for (recent_skip_count, expected) in [(0, Phase::Waiting), (50, Phase::Stalled)] {
+        let mut status = Status { phase: Phase::Joining, ..Status::default() };
+        status.audience.recent_skip_count = recent_skip_count;
+        assert_eq!(Overview::new(0, &status, Vec::new(), Vec::new()).phase, expected);
+    }
 }
 
 #[test]

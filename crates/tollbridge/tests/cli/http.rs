@@ -44,6 +44,33 @@ fn other_sites_can_neither_read_nor_control_a_node() {
 }
 
 #[test]
+fn http_host_admits_a_padded_name_or_one_with_a_port_and_refuses_a_url() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let mut command = stream.build_command("view stream.toml --http-host");
+    command.arg("a.example:7480, b.example");
+    let viewer = NodeProcess::start(command);
+    for (host, expected) in [("a.example:7480", 200), ("b.example", 200), ("c.example", 403)] {
+        assert_eq!(
+            viewer.send_request("GET", "/metrics", &[("host", host)], "").status(),
+            expected,
+            "{host}"
+        );
+    }
+    let output = stream.run_command("view stream.toml --http-host http://a.example/");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("expected a host name"));
+}
+
+#[test]
+fn video_response_that_precedes_a_synthetic_stream_ends_at_its_first_chunk() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let (_origin, viewer) = (stream.start_origin(0, ""), stream.start_viewer(""));
+    let mut response = viewer.send_request("GET", "/live.webm", &[], "");
+    let _publisher = stream.start_publisher("");
+    assert!(response.body_mut().read_to_vec().unwrap().is_empty());
+    assert_eq!(viewer.get_text("/live.webm").0, 415);
+}
+
+#[test]
 fn forwarded_request_can_read_but_not_control_a_node() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let (viewer, publisher) = (stream.start_viewer(""), stream.start_publisher(""));

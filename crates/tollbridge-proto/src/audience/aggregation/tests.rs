@@ -274,3 +274,18 @@ proptest! {
         prop_assert_eq!((share.origin_budget_kbps, share.origin_sent_kbps, share.origin_count), (0, 0, 1));
     }
 }
+
+/// Known issue: the share of a dead origin outlasts the move of its viewers to the others.
+#[test]
+#[should_panic(expected = "the total counts viewers twice")]
+fn viewers_of_a_dead_origin_count_once() {
+    let mut overlay = Overlay::new(2, &[1; 20]);
+    overlay.run_for(Duration::from_secs(5));
+    overlay.reachable_origin_count = 1;
+    overlay.viewers.iter_mut().for_each(|viewer| viewer.primary_origin = Some(0));
+    for _ in 0..30 {
+        overlay.run_tick();
+        let viewer_count = overlay.publisher.get_summary().get_viewer_count();
+        assert!(viewer_count <= 20, "the total counts viewers twice: {viewer_count} of 20");
+    }
+}
