@@ -1,0 +1,8 @@
+# Restarting the origins cleared `no_feed`
+
+- **Found by** a tester, which is a model, on real processes.
+- **Symptom:** after a publisher's crash and a restart of all origins, `/overview` was `waiting` without an alarm.
+- **Cause:** only an origin that had held a chunk could be `stalled`.
+- **Fix:** the stream is also stalled if a publisher is, or if the audience skips most chunks.
+- **Cost:** none. Without a publisher or a viewer, restarted origins still wait.
+- **Test:** `restarted_origins_learn_of_a_lost_feed_from_publishers_or_viewers`.
