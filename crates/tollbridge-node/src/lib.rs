@@ -17,6 +17,7 @@
 
 mod batcher;
 mod clock;
+mod end_writer;
 pub mod files;
 mod handle;
 #[cfg(feature = "public")]

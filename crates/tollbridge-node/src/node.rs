@@ -19,6 +19,7 @@ use tollbridge_proto::{
 
 use crate::batcher::Batcher;
 use crate::clock::{read_clock, read_unix_time};
+use crate::end_writer::EndWriter;
 use crate::files::{EndStore, FileError};
 use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
@@ -57,7 +58,6 @@ pub struct Node<S = UdpSocket> {
     inbox: Inbox,
     /// Only an origin has them. Any other node has few handshakes, and runs them itself.
     workers: Option<Workers>,
-    end_store: Option<EndStore>,
     batcher: Batcher,
     handle: NodeHandle,
     commands: mpsc::Receiver<Command>,
@@ -74,6 +74,8 @@ pub struct Node<S = UdpSocket> {
     busy_time: Duration,
     has_unsent_datagrams: bool,
     is_draining: bool,
+    /// Dropped last, so that handles see the node as stopped while it waits for the disk.
+    end_writer: Option<EndWriter>,
 }
 
 impl<S: DatagramSocket> Node<S> {
@@ -99,7 +101,6 @@ impl<S: DatagramSocket> Node<S> {
             transports,
             inbox: Inbox::new(INBOX_CAPACITY),
             workers,
-            end_store: None,
             batcher: Batcher::default(),
             handle,
             commands,
@@ -112,6 +113,7 @@ impl<S: DatagramSocket> Node<S> {
             busy_time: Duration::ZERO,
             has_unsent_datagrams: true,
             is_draining: false,
+            end_writer: None,
         })
     }
 
@@ -120,13 +122,13 @@ impl<S: DatagramSocket> Node<S> {
         self.handle.clone()
     }
 
-    /// At an origin, restores the end in `store`, and saves each later end before confirming it.
+    /// At an origin, restores the ends in `store`, and saves each later end before confirming it.
     /// Call it before the node runs.
-    pub fn set_end_store(&mut self, mut store: EndStore) {
-        if let Some(end) = store.load_end() {
-            self.peer.restore_end(self.now, end);
+    pub fn set_end_store(&mut self, store: EndStore) {
+        if let Some(ledger) = self.peer.get_end_ledger_mut() {
+            ledger.restore_ends(self.now, &store.load_ends());
+            self.end_writer = Some(EndWriter::start(store));
         }
-        self.end_store = Some(store);
     }
 
     /// At an origin or a publisher of a stream with tokens, restores the revoked tokens from the
@@ -289,12 +291,10 @@ impl<S: DatagramSocket> Node<S> {
         }
     }
 
-    /// Blocks once per broadcast, so that no datagram confirms an end that is not on disk.
     fn save_end(&mut self) {
-        if let Some(store) = &mut self.end_store
-            && let Some(end) = self.peer.get_latest_end(read_clock())
+        if let Some((writer, ledger)) = self.end_writer.as_ref().zip(self.peer.get_end_ledger_mut())
         {
-            store.save_end(end);
+            writer.update_ledger(self.now, ledger);
         }
     }
 

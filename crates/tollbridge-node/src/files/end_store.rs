@@ -1,39 +1,52 @@
-//! The file in which an origin keeps the latest end of a broadcast across restarts.
+//! The file in which an origin keeps the ends of broadcasts across restarts.
 //!
-//! An end applies by its age, so the file records that age with a reading of two clocks: the
-//! monotonic clock, which is valid during the same boot, and the wall clock for any other boot.
+//! An end applies by its timeline and stream time, which need no clock. Its age, for processes on
+//! other timelines, is valid during the same boot.
 
-use std::fs::{self, DirBuilder};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tollbridge_proto::{Duration, EndReport};
+use tollbridge_proto::stream::Timeline;
+use tollbridge_proto::{Duration, EndReport, Instant};
 
-use super::{FileError, SECRET_FILE_MODE, parse_toml, read_text_file, replace_file};
+use super::{
+    FileError, SECRET_FILE_MODE, create_parent_directory, is_absent, parse_toml, read_text_file,
+    replace_file,
+};
 use crate::clock::{read_clock, read_unix_time};
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
-/// The tolerated backward error of the wall clock after a reboot. It is added to the age, because
-/// an age that is too low would end a later broadcast.
+/// The tolerated backward error of the wall clock after a reboot, for an end without a timeline. It
+/// is added to the age, because an age that is too low would end a later broadcast.
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 
-/// Stores an origin's latest end. It logs every failure, and the origin then keeps the end in
-/// memory only.
+/// Reads and writes an origin's ends.
 #[derive(Debug)]
 pub struct EndStore {
     path: PathBuf,
-    /// The end that was last loaded, or for which a write was last attempted.
-    end_id: Option<u32>,
 }
 
 /// The contents of the file.
 #[derive(Debug, Serialize, Deserialize)]
-struct EndRecord {
-    id: u32,
-    age_us: u64,
+struct EndFile {
+    /// The first format has this age of its only end, in place of `ends`.
+    age_us: Option<u64>,
     saved_at: HostTime,
+    ends: Option<Vec<EndRecord>>,
+}
+
+/// The stored form of an [`EndReport`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct EndRecord {
+    number: u64,
+    previous_number: u64,
+    timeline: Option<u32>,
+    stream_time_us: u64,
+    last_chunk: u32,
+    uptime_us: u64,
+    delivery_delay_us: u64,
+    age_us: Option<u64>,
 }
 
 /// A reading of the host's clocks.
@@ -46,54 +59,93 @@ struct HostTime {
 }
 
 impl EndStore {
-    /// Creates the directory of the file `path`, and logs an error now if it is not writable.
+    /// Creates a store for the file `path`, without accessing the disk.
     pub fn open(path: PathBuf) -> Self {
-        if let Err(cause) = create_parent_directory(&path).and_then(tempfile::tempfile_in) {
-            log_write_error(&FileError::new(&path, cause));
-        }
-        Self { path, end_id: None }
+        Self { path }
     }
 
-    /// Returns the stored end with its current age.
-    pub(crate) fn load_end(&mut self) -> Option<EndReport> {
-        let stored = self.read_end(&HostTime::read_clocks()).unwrap_or_else(|error| {
-            tracing::error!(%error, "ignoring the stored end; the next end replaces the file");
-            None
+    /// Returns the stored ends with their current ages. It logs a file that cannot be read.
+    pub(crate) fn load_ends(&self) -> Vec<EndReport> {
+        self.read_ends(&HostTime::read_clocks()).unwrap_or_else(|error| {
+            tracing::error!(%error, "ignoring the stored end; another origin's copy or the next end replaces the file");
+            Vec::new()
+        })
+    }
+
+    /// Creates the file's directory, and returns an error if it is not writable.
+    pub(crate) fn check_directory(&self) -> Result<(), FileError> {
+        let file = create_parent_directory(&self.path).and_then(tempfile::tempfile_in);
+        file.map(drop).map_err(|cause| FileError::new(&self.path, cause))
+    }
+
+    /// Writes `ends`, which had their ages at `made_at`, and blocks until they are on disk.
+    pub(crate) fn save_ends(&self, made_at: Instant, ends: &[EndReport]) -> Result<(), FileError> {
+        let saved_at = HostTime::read_clocks();
+        let elapsed = Instant::from_micros(saved_at.boot_time_us) - made_at;
+        self.write_ends(ends.iter().map(|end| end.add_elapsed_time(elapsed)), saved_at)
+    }
+
+    /// Returns the ends with their ages at `now`.
+    fn read_ends(&self, now: &HostTime) -> Result<Vec<EndReport>, FileError> {
+        if is_absent(&self.path) {
+            return Ok(Vec::new());
+        }
+        let EndFile { age_us, saved_at, ends } =
+            parse_toml(&self.path, &read_text_file(&self.path)?)?;
+        let first_format = age_us.map(|own_age_us| {
+            let number = saved_at.unix_time_us.saturating_sub(own_age_us).max(1);
+            vec![EndRecord { number, age_us, ..EndRecord::default() }]
         });
-        self.end_id = stored.map(|(end, _)| end.id);
-        stored.map(|(end, elapsed)| end.add_elapsed_time(elapsed))
-    }
-
-    /// Writes `end`, whose age is current, and blocks until it is on disk. It makes one attempt for
-    /// each `end.id`.
-    pub(crate) fn save_end(&mut self, end: EndReport) {
-        if self.end_id.replace(end.id) != Some(end.id)
-            && let Err(error) = self.write_end(end, HostTime::read_clocks())
-        {
-            log_write_error(&error);
-        }
-    }
-
-    /// Returns the end with its age when it was saved, and the time from then to `now`.
-    fn read_end(&self, now: &HostTime) -> Result<Option<(EndReport, Duration)>, FileError> {
-        let record: EndRecord = match read_text_file(&self.path) {
-            Err(error) if error.cause.kind() == io::ErrorKind::NotFound => return Ok(None),
-            text => parse_toml(&self.path, &text?)?,
+        let records = (ends.or(first_format))
+            .ok_or_else(|| FileError::from_contents(&self.path, "missing field `ends`"))?;
+        let update_age = |end: EndReport| {
+            let wall_time = now.get_wall_time_since(&saved_at).filter(|_| end.timeline.is_none());
+            (now.get_boot_time_since(&saved_at).or(wall_time))
+                .map_or(EndReport { age: None, ..end }, |elapsed| end.add_elapsed_time(elapsed))
         };
-        let elapsed = now.get_time_since(&record.saved_at).ok_or_else(|| {
-            let (saved, current) = (record.saved_at.unix_time_us, now.unix_time_us);
-            let message = format!("unix_time_us = {saved} is later than the wall clock, {current}");
-            FileError::from_contents(&self.path, message)
-        })?;
-        Ok(Some((EndReport { id: record.id, age: Duration::from_micros(record.age_us) }, elapsed)))
+        Ok(records.into_iter().map(EndReport::from).map(update_age).collect())
     }
 
-    fn write_end(&self, end: EndReport, saved_at: HostTime) -> Result<(), FileError> {
-        let record = EndRecord { id: end.id, age_us: end.age.as_micros(), saved_at };
-        let text = toml::to_string(&record)
+    fn write_ends(
+        &self,
+        ends: impl IntoIterator<Item = EndReport>,
+        saved_at: HostTime,
+    ) -> Result<(), FileError> {
+        let ends = Some(ends.into_iter().map(EndRecord::from).collect());
+        let text = toml::to_string(&EndFile { age_us: None, saved_at, ends })
             .map_err(|error| FileError::from_contents(&self.path, error))?;
         create_parent_directory(&self.path).map_err(|cause| FileError::new(&self.path, cause))?;
         replace_file(&self.path, &text, SECRET_FILE_MODE)
+    }
+}
+
+impl From<EndReport> for EndRecord {
+    fn from(end: EndReport) -> Self {
+        Self {
+            number: end.number,
+            previous_number: end.previous_number,
+            timeline: end.timeline.map(|timeline| timeline.0),
+            stream_time_us: end.stream_time.as_micros(),
+            last_chunk: end.last_chunk,
+            uptime_us: end.uptime.as_micros(),
+            delivery_delay_us: end.delivery_delay.as_micros(),
+            age_us: end.age.map(Duration::as_micros),
+        }
+    }
+}
+
+impl From<EndRecord> for EndReport {
+    fn from(record: EndRecord) -> Self {
+        Self {
+            number: record.number,
+            previous_number: record.previous_number,
+            timeline: record.timeline.map(Timeline),
+            stream_time: Duration::from_micros(record.stream_time_us),
+            last_chunk: record.last_chunk,
+            uptime: Duration::from_micros(record.uptime_us),
+            delivery_delay: Duration::from_micros(record.delivery_delay_us),
+            age: record.age_us.map(Duration::from_micros),
+        }
     }
 }
 
@@ -106,36 +158,36 @@ impl HostTime {
         }
     }
 
-    /// Returns `None` if only the wall clock is comparable, and it has been set before `earlier`.
-    fn get_time_since(&self, earlier: &Self) -> Option<Duration> {
+    /// Returns `None` after a reboot. The boot clock omits the pauses of a virtual machine, so the
+    /// wall clock counts if it has advanced further.
+    fn get_boot_time_since(&self, earlier: &Self) -> Option<Duration> {
         let is_same_boot = self.boot_id.is_some() && self.boot_id == earlier.boot_id;
-        match self.boot_time_us.checked_sub(earlier.boot_time_us).filter(|_| is_same_boot) {
-            Some(elapsed_us) => Some(Duration::from_micros(elapsed_us)),
-            None => (self.unix_time_us.checked_sub(earlier.unix_time_us))
-                .map(|elapsed_us| Duration::from_micros(elapsed_us) + WALL_CLOCK_TOLERANCE),
-        }
+        let elapsed_us = self.boot_time_us.checked_sub(earlier.boot_time_us);
+        let wall_time_us = self.unix_time_us.saturating_sub(earlier.unix_time_us);
+        elapsed_us.filter(|_| is_same_boot).map(|us| Duration::from_micros(us.max(wall_time_us)))
     }
-}
 
-/// The XDG Base Directory Specification prescribes mode 0700.
-fn create_parent_directory(path: &Path) -> io::Result<&Path> {
-    let directory = path.parent().unwrap_or(path);
-    DirBuilder::new().recursive(true).mode(0o700).create(directory).map(|()| directory)
-}
-
-fn log_write_error(error: &FileError) {
-    tracing::error!(
-        %error,
-        "cannot store the end of a broadcast, so a restart loses it; \
-         set XDG_STATE_HOME to a writable directory"
-    );
+    /// Returns an upper bound, or `None` if the wall clock has been set before `earlier`.
+    fn get_wall_time_since(&self, earlier: &Self) -> Option<Duration> {
+        let elapsed_us = self.unix_time_us.checked_sub(earlier.unix_time_us)?;
+        Some(Duration::from_micros(elapsed_us) + WALL_CLOCK_TOLERANCE)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const END: EndReport = EndReport { id: 7, age: Duration::from_millis(30) };
+    const END: EndReport = EndReport {
+        number: 7,
+        previous_number: 6,
+        timeline: Some(Timeline(5)),
+        stream_time: Duration::from_secs(4),
+        last_chunk: 23,
+        uptime: Duration::from_secs(2),
+        delivery_delay: Duration::from_millis(1),
+        age: Some(Duration::from_millis(30)),
+    };
 
     fn create_time(boot_id: Option<&str>, boot_time_s: u64, unix_time_s: u64) -> HostTime {
         HostTime {
@@ -146,36 +198,54 @@ mod tests {
     }
 
     #[test]
-    fn elapsed_time_uses_the_wall_clock_only_after_a_reboot() {
+    fn reboot_loses_only_the_age_whatever_the_wall_clock_says() {
         let directory = tempfile::tempdir().unwrap();
         let store = EndStore::open(directory.path().join("state/end.toml"));
         for (saved_boot_id, now, expected_s) in [
             (Some("a"), create_time(Some("a"), 105, 0), Some(5)),
-            (Some("a"), create_time(Some("a"), 105, 9_000), Some(5)),
-            (Some("a"), create_time(Some("b"), 20, 1_060), Some(70)),
-            (Some("a"), create_time(Some("b"), 105, 4_600), Some(3_610)),
-            (None, create_time(None, 105, 1_060), Some(70)),
+            (Some("a"), create_time(Some("a"), 105, 9_000), Some(8_000)),
+            (Some("a"), create_time(Some("b"), 20, 1_060), None),
+            (Some("a"), create_time(Some("b"), 105, 4_600), None),
+            (None, create_time(None, 105, 1_060), None),
             (Some("a"), create_time(Some("b"), 105, 999), None),
         ] {
-            store.write_end(END, create_time(saved_boot_id, 100, 1_000)).unwrap();
-            let expected = expected_s.map(|seconds| Some((END, Duration::from_secs(seconds))));
-            assert_eq!(store.read_end(&now).ok(), expected, "{now:?}");
+            store.write_ends([END], create_time(saved_boot_id, 100, 1_000)).unwrap();
+            let age = expected_s
+                .and_then(|seconds| END.add_elapsed_time(Duration::from_secs(seconds)).age);
+            assert_eq!(store.read_ends(&now).unwrap(), [EndReport { age, ..END }], "{now:?}");
         }
     }
 
     #[test]
-    fn corrupt_file_is_ignored_and_each_end_is_written_once() {
+    fn file_of_the_first_format_gives_an_end_with_an_age() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = "id = 7\nage_us = 30000\n\n[saved_at]\nboot_id = \"a\"\n\
+                    boot_time_us = 100000000\nunix_time_us = 1000000000\n";
+        fs::write(file.path(), text).unwrap();
+        for (now, expected_s) in [
+            (create_time(Some("a"), 105, 0), Some(5)),
+            (create_time(Some("b"), 20, 1_060), Some(70)),
+            (create_time(Some("b"), 105, 999), None),
+        ] {
+            let ends = EndStore::open(file.path().into()).read_ends(&now).unwrap();
+            let ages_s: Vec<_> =
+                ends.iter().map(|end| end.age.map(|age| age.as_millis() / 1_000)).collect();
+            assert_eq!(ages_s, [expected_s], "{now:?}");
+        }
+    }
+
+    #[test]
+    fn corrupt_file_is_ignored_until_a_save_replaces_it() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("end.toml");
-        let mut store = EndStore::open(path.clone());
-        assert_eq!(store.read_end(&HostTime::read_clocks()).unwrap(), None);
-        fs::write(&path, "id = ").unwrap();
-        assert_eq!(store.read_end(&HostTime::read_clocks()).unwrap_err().path, path);
-        assert_eq!(store.load_end(), None);
-        store.save_end(END);
-        store.save_end(EndReport { age: Duration::from_secs(1), ..END });
-        assert_eq!(store.read_end(&HostTime::read_clocks()).unwrap().unwrap().0, END);
-        store.save_end(EndReport { id: 8, ..END });
-        assert_eq!(EndStore::open(path).load_end().unwrap().id, 8);
+        let store = EndStore::open(path.clone());
+        assert_eq!(store.read_ends(&HostTime::read_clocks()).unwrap(), []);
+        for text in ["id = ", "[saved_at]\nboot_time_us = 1\nunix_time_us = 1\n"] {
+            fs::write(&path, text).unwrap();
+            assert_eq!(store.read_ends(&HostTime::read_clocks()).unwrap_err().path, path);
+            assert_eq!(store.load_ends(), []);
+        }
+        store.save_ends(read_clock(), &[END]).unwrap();
+        assert_eq!(store.load_ends()[0].number, END.number);
     }
 }

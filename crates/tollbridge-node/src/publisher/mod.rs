@@ -83,6 +83,11 @@ pub enum PublishError {
     /// The source ended, and no origin has confirmed the end.
     #[error("no origin answers, so the end of the broadcast was not published")]
     Unreachable,
+    /// Origins have the end, and none has synced it to its disk.
+    #[error(
+        "no origin has stored the end of the broadcast, so their restart would undo it; their logs have the cause"
+    )]
+    EndNotStored,
 }
 
 /// The signing side of a broadcast.

@@ -68,7 +68,7 @@ impl<'a> Signer<'a> {
             };
             let (permission, is_last) =
                 (state.permission, header.is_some_and(|header| header.is_last));
-            if is_last && state.is_rival_live {
+            if is_last && (state.is_rival_live || state.is_standby) {
                 return self.finish_broadcast();
             }
             let epoch = header.and_then(|header| self.select_epoch(header, permission, &schedule));
@@ -105,6 +105,12 @@ impl<'a> Signer<'a> {
             }
             (self.publisher.schedule, self.next_chunk) = (schedule, schedule.first_chunk);
             self.source.set_schedule(schedule);
+            if self.publisher.adapts_layer_rates
+                && let Some(layout) =
+                    self.rate_controller.follow_layout(read_clock(), state.live_layout)
+            {
+                self.source.set_layout(layout)?;
+            }
         }
     }
 
@@ -241,16 +247,20 @@ impl<'a> Signer<'a> {
         Ok(is_published)
     }
 
-    /// Waits until an origin has the end, if the broadcast ends with this publisher.
+    /// Waits until an origin has stored the end, if the broadcast ends with this publisher.
     fn finish_broadcast(&self) -> Result<(), PublishError> {
         let (deadline, mut is_pending) = (read_clock() + END_TIMEOUT, false);
         loop {
-            match block_on(self.node.get_signing_state()).map(|(now, state)| (now, state.end)) {
+            let state = block_on(self.node.get_signing_state());
+            let is_standby = state.is_ok_and(|(_, state)| state.is_standby);
+            match state.map(|(now, state)| (now, state.end)) {
                 Ok((_, EndState::Confirmed)) => break,
-                Ok((now, EndState::Pending)) if now < deadline => {
+                Ok((_, EndState::Received)) if is_standby => break,
+                Ok((now, EndState::Pending | EndState::Received)) if now < deadline => {
                     is_pending = true;
                     sleep_until(now + PENDING_POLL_INTERVAL);
                 }
+                Ok((_, EndState::Received)) => return Err(PublishError::EndNotStored),
                 Ok((_, EndState::None))
                     if block_on(self.node.get_status()).phase != Phase::Unreachable =>
                 {

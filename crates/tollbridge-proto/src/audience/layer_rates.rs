@@ -35,6 +35,18 @@ impl LayerRateController {
         Self { layout, changed_at: now, gain_since: None }
     }
 
+    /// Restarts the interval at a publisher that does not sign. Returns `live_layout`, that of the
+    /// broadcast, if it has other middle rates for the same base and top rates, and adopts it.
+    pub fn follow_layout(&mut self, now: Instant, live_layout: Option<Layout>) -> Option<Layout> {
+        let get_limits =
+            |layout: &Layout| [1, LAYER_COUNT].map(|count| layout.get_cumulative_rate(count));
+        let adopted = live_layout.filter(|layout| {
+            *layout != self.layout && get_limits(layout) == get_limits(&self.layout)
+        });
+        *self = Self::new(adopted.unwrap_or(self.layout), now);
+        adopted
+    }
+
     /// Returns a layout to apply at the next keyframe, at most once a minute.
     ///
     /// Call it every few seconds or at each keyframe, with the sum of the origins' summaries.

@@ -5,6 +5,8 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::EPOCH_TIMEOUT;
+use super::candidate_table::READINESS_TIMEOUT;
+use super::selection::{HybridClock, Selection};
 use crate::stream::Epoch;
 use crate::{Duration, FeedSummary, Instant, LAYER_COUNT};
 
@@ -19,6 +21,8 @@ const MIN_FAILBACK_DELAY: Duration = Duration::from_secs(10);
 const MAX_LOSS_COUNT: u32 = 5;
 /// An epoch that has lasted this long resets the doubling.
 const STABLE_DURATION: Duration = Duration::from_secs(600);
+/// An epoch that is lost within this time may never have reached an origin.
+const FAILED_START_DURATION: Duration = Duration::from_secs(4);
 /// A standby cannot measure its uplink, so it assumes its last shortage for this many failback
 /// delays.
 const SHORTAGE_DELAY_COUNT: u64 = 6;
@@ -59,8 +63,8 @@ pub struct Rank {
     pub is_input_faulty: bool,
     /// The layers that its uplink delivers.
     pub layer_count: u8,
-    /// Highest at the publisher that the operator selected last.
-    pub selection: u32,
+    /// The number of the operator's latest selection if that chose this publisher, and otherwise 0.
+    pub selection: u64,
     /// The configured priority.
     pub priority: u8,
     /// The origins that answer it.
@@ -80,9 +84,27 @@ impl Rank {
         }
     }
 
+    /// Returns the rank without a selection that the one numbered `max_selection` has superseded.
+    pub(super) fn expire_selection(self, max_selection: u64) -> Self {
+        Self { selection: if self.selection < max_selection { 0 } else { self.selection }, ..self }
+    }
+
+    /// Returns whether this publisher is the better one to start an epoch while neither signs.
+    pub(super) fn is_above(&self, other: &Self) -> bool {
+        self.find_superiority(other).is_some()
+    }
+
     /// Returns why this publisher should sign in place of `rival`, if it should. No two ranks have
     /// an advantage over each other.
     fn get_advantage(&self, rival: &Self) -> Option<Preemption> {
+        // A failback is not worth the loss of an origin.
+        self.find_superiority(rival).filter(|&reason| {
+            reason != Preemption::Failback || self.origin_count >= rival.origin_count
+        })
+    }
+
+    /// Returns the first criterion in which the ranks differ, if this one is the better in it.
+    fn find_superiority(&self, rival: &Self) -> Option<Preemption> {
         let get_picture = |rank: &Self| (rank.layer_count > 0, !rank.is_picture_frozen);
         let get_quality = |rank: &Self| (!rank.is_input_faulty, rank.layer_count);
         let is_content =
@@ -93,14 +115,12 @@ impl Rank {
         let quality_reason = if is_short { Preemption::Failback } else { Preemption::Health };
         let criteria = [
             (get_picture(self).cmp(&get_picture(rival)), Preemption::Health),
-            (is_content(self, rival).cmp(&is_content(rival, self)), Preemption::Failback),
+            (is_content(self, rival).cmp(&is_content(rival, self)), Preemption::Slate),
             (get_quality(self).cmp(&get_quality(rival)), quality_reason),
             (get_preference(self).cmp(&get_preference(rival)), Preemption::Failback),
         ];
         let (order, reason) = criteria.into_iter().find(|(order, _)| order.is_ne())?;
-        // A failback is not worth the loss of an origin.
-        let has_origins = reason == Preemption::Health || self.origin_count >= rival.origin_count;
-        (order == Ordering::Greater && has_origins).then_some(reason)
+        (order == Ordering::Greater).then_some(reason)
     }
 }
 
@@ -109,6 +129,8 @@ impl Rank {
 pub enum Preemption {
     /// It is as healthy, and was selected or has a higher priority.
     Failback,
+    /// The live publisher is a slate that the operator has not selected.
+    Slate,
     /// It is healthier.
     Health,
     /// The operator has asked for it.
@@ -120,13 +142,13 @@ pub enum Preemption {
 #[non_exhaustive]
 pub enum RequestError {
     /// The publisher has only just started.
-    #[error("no origin has answered this publisher yet")]
+    #[error("this publisher is still starting")]
     Joining,
     /// It reaches no origin.
     #[error("no origin answers this publisher")]
     Unreachable,
-    /// Another publisher is live.
-    #[error("this publisher stands by: send the request to the live one")]
+    /// Another publisher is live, or was live last and still runs.
+    #[error("this publisher stands by: send the request to the one that is live, or was live last")]
     Standby,
     /// Its source yields no chunks.
     #[error("this publisher has no feed")]
@@ -134,6 +156,9 @@ pub enum RequestError {
     /// The live publisher would take the stream back.
     #[error("this publisher is less healthy than the live one: /health has the cause")]
     Unhealthy,
+    /// The operator has selected another publisher since.
+    #[error("a later request has selected another publisher")]
+    Superseded,
     /// The broadcast is over.
     #[error("the broadcast has ended")]
     Ended,
@@ -150,11 +175,12 @@ pub struct Candidacy {
     chunk_at: Option<Instant>,
     /// The layers that the uplink last delivered, and when that was measured.
     delivery: Option<(u8, Instant)>,
-    selection: u32,
-    max_selection: u32,
+    pub selection: Selection,
     requested_at: Option<Instant>,
     /// The epochs that it has lost since its last stable one.
     loss_count: u32,
+    /// The consecutive epochs that it has lost within [`FAILED_START_DURATION`].
+    failed_start_count: u32,
     /// Since when it has outranked the live publisher without interruption, and why it does now.
     lead: Option<(Instant, Preemption)>,
 }
@@ -167,10 +193,10 @@ impl Candidacy {
             started_at: now,
             chunk_at: None,
             delivery: None,
-            selection: 0,
-            max_selection: 0,
+            selection: Selection::default(),
             requested_at: None,
             loss_count: 0,
+            failed_start_count: 0,
             lead: None,
         }
     }
@@ -192,12 +218,26 @@ impl Candidacy {
     /// Records that another publisher has followed an epoch of this one that lasted for `duration`.
     pub fn record_loss(&mut self, duration: Duration) {
         let loss_count = if duration < STABLE_DURATION { self.loss_count + 1 } else { 1 };
-        (self.loss_count, self.requested_at) = (loss_count.min(MAX_LOSS_COUNT + 1), None);
+        self.loss_count = loss_count.min(MAX_LOSS_COUNT + 1);
+        self.failed_start_count = match duration < FAILED_START_DURATION {
+            true => (self.failed_start_count + 1).min(MAX_LOSS_COUNT),
+            false => 0,
+        };
     }
 
-    /// Returns whether the source delivers, or has had no time to start.
+    /// Returns whether the source delivers.
     pub fn has_feed(&self, now: Instant) -> bool {
-        now - self.chunk_at.unwrap_or(self.started_at) < SOURCE_TIMEOUT
+        self.has_chunk_within(now, SOURCE_TIMEOUT)
+    }
+
+    /// Returns whether the source has yielded no chunk, and has had no time to.
+    pub fn is_starting(&self, now: Instant) -> bool {
+        self.chunk_at.is_none() && now - self.started_at < SOURCE_TIMEOUT
+    }
+
+    /// Returns whether publishers of a lower rank should wait for this one to start an epoch.
+    pub fn is_ready(&self, now: Instant) -> bool {
+        self.has_chunk_within(now, READINESS_TIMEOUT)
     }
 
     /// Returns the rank of this publisher, which `origin_count` origins answer.
@@ -208,7 +248,7 @@ impl Candidacy {
             is_picture_frozen: self.source.is_picture_frozen,
             is_input_faulty: self.source.is_input_faulty,
             layer_count: delivery.map_or(LAYER_COUNT as u8, |(layer_count, _)| layer_count),
-            selection: self.selection,
+            selection: self.selection.get_own_number(),
             priority: self.source.priority,
             origin_count: origin_count.try_into().unwrap_or(u8::MAX),
         }
@@ -216,11 +256,10 @@ impl Candidacy {
 
     /// Compares this publisher with the live `rivals`. Call it for each answer of an origin.
     pub fn compare_rivals(&mut self, now: Instant, origin_count: usize, rivals: &[Rank]) {
-        let selections = rivals.iter().map(|rival| rival.selection);
-        self.max_selection = selections.fold(self.max_selection, u32::max);
-        let is_requested = self.requested_at.is_some_and(|at| now - at < REQUEST_LIFETIME);
+        let is_requested = self.selection.get_own_number() > 0
+            && self.requested_at.is_some_and(|at| now - at < REQUEST_LIFETIME);
         let own = self.get_rank(now, if is_requested { usize::MAX } else { origin_count });
-        let is_steady = self.chunk_at.is_some_and(|chunk_at| now - chunk_at < EPOCH_TIMEOUT);
+        let is_steady = self.has_chunk_within(now, EPOCH_TIMEOUT);
         let advantages = rivals.iter().map(|rival| own.get_advantage(rival));
         let preemption = (advantages.min().flatten().filter(|_| is_steady))
             .map(|reason| if is_requested { Preemption::Request } else { reason });
@@ -235,6 +274,10 @@ impl Candidacy {
         let delay = match reason {
             Preemption::Request => Duration::ZERO,
             Preemption::Health => HEALTH_DELAY,
+            // A publisher whose chunks do not arrive must not interrupt the slate every second.
+            Preemption::Slate => {
+                (HEALTH_DELAY * (1 << self.failed_start_count)).min(MIN_FAILBACK_DELAY)
+            }
             Preemption::Failback => self.get_failback_delay(),
         };
         (now - since >= delay).then_some(reason)
@@ -242,19 +285,34 @@ impl Candidacy {
 
     /// Makes this publisher the operator's choice, unless one of the live `rivals` would take the
     /// stream back. The operator may have repaired the uplink, so its last shortage is forgotten.
-    pub fn select(&mut self, now: Instant, rivals: &[Rank]) -> Result<(), RequestError> {
+    pub fn select(
+        &mut self,
+        now: Instant,
+        rivals: &[Rank],
+        clock: &mut HybridClock,
+    ) -> Result<(), RequestError> {
+        if self.is_starting(now) {
+            return Err(RequestError::Joining);
+        }
         if !self.has_feed(now) {
             return Err(RequestError::NoFeed);
         }
-        let selection = self.max_selection.saturating_add(1);
-        let own =
-            Rank { layer_count: LAYER_COUNT as u8, selection, ..self.get_rank(now, usize::MAX) };
+        let own = Rank {
+            layer_count: LAYER_COUNT as u8,
+            selection: u64::MAX,
+            ..self.get_rank(now, usize::MAX)
+        };
         if rivals.iter().any(|rival| own.get_advantage(rival).is_none()) {
             return Err(RequestError::Unhealthy);
         }
         self.delivery.take_if(|_| !rivals.is_empty());
-        (self.selection, self.max_selection, self.requested_at) = (selection, selection, Some(now));
+        self.selection.record_request(now, clock);
+        self.requested_at = Some(now);
         Ok(())
+    }
+
+    fn has_chunk_within(&self, now: Instant, max_age: Duration) -> bool {
+        self.chunk_at.is_some_and(|chunk_at| now - chunk_at < max_age)
     }
 
     fn get_failback_delay(&self) -> Duration {
@@ -305,8 +363,9 @@ mod tests {
             (
                 SourceState { is_input_faulty: true, ..SOURCE },
                 Rank { priority: 0, ..EQUAL },
-                Some(10),
+                Some(1),
             ),
+            (SOURCE, Rank { priority: 0, origin_count: 3, ..EQUAL }, Some(1)),
             (SOURCE, Rank { priority: 0, selection: 1, ..EQUAL }, None),
             (SOURCE, Rank { is_input_faulty: true, ..EQUAL }, Some(1)),
             (SOURCE, EQUAL, None),
@@ -347,15 +406,18 @@ mod tests {
     fn selection_applies_at_once_unless_the_rival_is_healthier() {
         let (mut candidacy, rival) =
             (Candidacy::new(Instant::ZERO), Rank { selection: 7, ..EQUAL });
+        let clock = &mut HybridClock::new(0);
+        candidacy.selection.record_answer(Instant::ZERO, rival.selection, clock);
+        assert_eq!(candidacy.select(Instant::ZERO, &[], clock), Err(RequestError::Joining));
         assert_eq!(
-            candidacy.select(Instant::ZERO + SOURCE_TIMEOUT, &[]),
+            candidacy.select(Instant::ZERO + SOURCE_TIMEOUT, &[], clock),
             Err(RequestError::NoFeed)
         );
         candidacy.record_source(Instant::ZERO, SourceState { is_picture_frozen: true, ..SOURCE });
-        assert_eq!(candidacy.select(Instant::ZERO, &[rival]), Err(RequestError::Unhealthy));
+        assert_eq!(candidacy.select(Instant::ZERO, &[rival], clock), Err(RequestError::Unhealthy));
         candidacy.record_source(Instant::ZERO, SOURCE);
         candidacy.compare_rivals(Instant::ZERO, 2, &[rival]);
-        assert_eq!(candidacy.select(Instant::ZERO, &[rival]), Ok(()));
+        assert_eq!(candidacy.select(Instant::ZERO, &[rival], clock), Ok(()));
         assert_eq!(measure_delay_s(&mut candidacy, SOURCE, rival), Some(0));
     }
 }

@@ -1,27 +1,33 @@
 //! A publisher's decision to sign or to stand by.
 
 use super::candidacy::{Candidacy, Preemption};
-use super::end::LatestEnd;
 use super::origin_table::OriginTable;
+use super::publisher_end::PublisherEnd;
+use super::selection::HybridClock;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
-    EPOCH_TIMEOUT, EndReport, EpochState, FeedAnswer, FeedStatus, Participation, Rank,
-    RequestError, SourceState,
+    EPOCH_TIMEOUT, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError, SourceState,
 };
 use crate::session::{Contact, SessionId};
-use crate::stream::{ChunkHeader, Epoch, Timeline};
+use crate::stream::{ChunkHeader, Epoch, Layout, Timeline};
 use crate::{Duration, FeedSummary, Instant, Phase, StreamClock};
 
 /// After the first answer, the time for the other origins to answer, and for a running publisher
 /// to reconnect to origins that have restarted. It exceeds the longest gap between handshakes.
 const DISCOVERY_DURATION: Duration = Duration::from_secs(1);
+/// After this long without any answer, the live publisher may have been cut off too, and discovery
+/// starts again.
+const MAX_ANSWER_GAP: Duration = Duration::from_millis(700);
+/// The longest wait for a standby of a higher rank to start. It covers that standby's discovery and
+/// its encoder's keyframe.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Whether a publisher may sign its next chunk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SigningPermission {
     /// The origins' answers are not all in yet. The permission follows within a second or two.
     Pending,
-    /// Another publisher is live, or no origin answers.
+    /// Another publisher is live or about to be, or no origin answers.
     Denied,
     /// It may start this epoch, with a keyframe chunk or a last chunk.
     Start(Epoch),
@@ -41,19 +47,13 @@ pub struct SigningState {
     /// Whether another publisher is live. Its chunk may then reach the origins before the first of
     /// a new epoch, so the second should be a keyframe chunk too.
     pub is_rival_live: bool,
+    /// Whether the broadcast is another publisher's, so that the end of this one's source does not
+    /// end it.
+    pub is_standby: bool,
+    /// The layout of the newest epoch of the broadcast, at the origins.
+    pub live_layout: Option<Layout>,
     /// Whether the broadcast ends.
     pub end: EndState,
-}
-
-/// How far the end of a publisher's broadcast has got.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum EndState {
-    /// The broadcast continues.
-    None,
-    /// This publisher has ended it, and no origin has confirmed that yet.
-    Pending,
-    /// An origin has the end. No takeover undoes it.
-    Confirmed,
 }
 
 /// Decides from the origins' answers whether this publisher signs.
@@ -69,15 +69,19 @@ pub struct SigningElection {
     /// The last epoch of another publisher that an origin reported as live.
     rival: Option<Epoch>,
     takeover_count: u64,
-    end: LatestEnd,
-    participation: Participation,
-    is_end_confirmed: bool,
+    end: PublisherEnd,
+    /// Whether an origin has reported an epoch of this publisher's broadcast.
+    has_seen_epoch: bool,
+    /// Since when only a standby of a higher rank has kept this publisher from starting.
+    deferred_since: Option<Instant>,
+    hybrid_clock: HybridClock,
     /// The greatest epoch number that this publisher has seen.
     max_number: u64,
     /// The step from `max_number` to this publisher's next epoch.
     number_step: u64,
     /// Since when at least one origin has answered without interruption.
     answered_since: Instant,
+    answered_at: Instant,
     started_at: Instant,
     random: fastrand::Rng,
 }
@@ -103,12 +107,14 @@ impl SigningElection {
             signed: None,
             rival: None,
             takeover_count: 0,
-            end: LatestEnd::default(),
-            participation: Participation::Active,
-            is_end_confirmed: false,
+            end: PublisherEnd::new(now),
+            has_seen_epoch: false,
+            deferred_since: None,
+            hybrid_clock: HybridClock::new(!seed),
             max_number: 0,
             number_step: random.u32(1..).into(),
             answered_since: now,
+            answered_at: now,
             started_at: now,
             random,
         }
@@ -117,6 +123,11 @@ impl SigningElection {
     /// Replaces the origins of the descriptor.
     pub fn set_origins(&mut self, origins: &[Contact]) {
         self.origin_count = count_origins(origins);
+    }
+
+    /// Sets the wall clock, which orders selections and ends that no origin has seen together.
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        self.hybrid_clock.set_unix_time(unix_time);
     }
 
     /// Records the source's output for one chunk interval.
@@ -141,11 +152,15 @@ impl SigningElection {
             sent_at: now - Instant::ZERO,
             echo,
             uptime: now - self.started_at,
+            start: self.end.get_start().clone(),
             clock: clock.get_report(now),
             epoch: self.get_own_epoch(now),
             rank: self.get_rank(now),
-            end: self.end.get_report(now),
-            participation: self.participation,
+            max_selection: self.candidacy.selection.get_max_number(),
+            is_ready: self.candidacy.is_ready(now) && now - self.answered_at < MAX_ANSWER_GAP,
+            has_begun: self.has_begun(),
+            ends: self.end.list_reports(now),
+            participation: self.end.get_participation(now),
             checked_chunk: None,
         })
     }
@@ -158,21 +173,33 @@ impl SigningElection {
         answer: &FeedAnswer,
         clock: &mut StreamClock,
     ) {
-        if self.origins.iter_answers(now).next().is_none() {
+        if self.origins.iter_answers(now).next().is_none()
+            || now - self.answered_at >= MAX_ANSWER_GAP
+        {
             self.answered_since = now;
         }
         if !self.origins.record_answer(now, id, answer) {
             return;
         }
         let asked_at = get_earliest_send_time(now, answer.echo);
-        self.record_end(now, asked_at, answer);
+        self.answered_at = now;
+        self.record_ends(now, asked_at, answer);
+        let selection = self.candidacy.selection.get_own_number();
+        self.candidacy.selection.record_answer(
+            asked_at,
+            answer.max_selection,
+            &mut self.hybrid_clock,
+        );
+        if selection != self.candidacy.selection.get_own_number() {
+            self.origins.request_statuses(now);
+        }
         // The origin has compared the same two readings.
         let is_senior = (clock.get_report(asked_at).zip(answer.clock))
             .is_some_and(|(own, other)| own.is_senior_to(&other));
         if let Some((epoch, state)) = answer.epoch {
             self.max_number = self.max_number.max(epoch.number);
             if state == EpochState::Live && self.get_signed_epoch() != Some(epoch) && !is_senior {
-                self.record_rival(now, epoch);
+                self.record_rival(now, epoch, answer.rank);
             }
         }
         self.update_clock(now, asked_at, answer, clock);
@@ -182,6 +209,11 @@ impl SigningElection {
             self.origins.count_answering(now, Instant::ZERO),
             &rivals,
         );
+        let is_deferred = self.get_live_epoch(now).is_none()
+            && (rivals.is_empty() || self.get_preemption(now).is_some())
+            && self.has_better_standby(now);
+        self.deferred_since =
+            is_deferred.then(|| self.deferred_since.unwrap_or(now).max(self.answered_since));
     }
 
     /// Forgets the session `id`, which has ended.
@@ -196,6 +228,7 @@ impl SigningElection {
             _ if self.has_ended() => SigningPermission::Ended,
             (Some(epoch), _) => SigningPermission::Continue(epoch),
             _ if is_rival_live && self.get_preemption(now).is_none() => SigningPermission::Denied,
+            _ if self.is_deferring(now) => SigningPermission::Denied,
             (None, Some(timeline)) if self.is_discovery_complete(now) => {
                 let number = self.max_number.saturating_add(self.number_step);
                 SigningPermission::Start(Epoch { number, timeline })
@@ -203,13 +236,12 @@ impl SigningElection {
             _ if self.get_phase(now) != Phase::Unreachable => SigningPermission::Pending,
             _ => SigningPermission::Denied,
         };
-        let end = match self.participation {
-            Participation::Active => EndState::None,
-            _ if self.is_end_confirmed => EndState::Confirmed,
-            _ => EndState::Pending,
-        };
+        let (is_standby, end) = (self.is_standby(now), self.end.get_state());
         let stream_time = clock.get_time(now).unwrap_or_default();
-        SigningState { permission, stream_time, is_rival_live, end }
+        let answers = self.origins.iter_answers(now).filter(|answer| !answer.is_epoch_ending);
+        let newest_answer = answers.max_by_key(|answer| answer.epoch.map(|(epoch, _)| epoch));
+        let live_layout = newest_answer.and_then(|answer| Layout::new(answer.layer_kbps?).ok());
+        SigningState { permission, stream_time, is_rival_live, is_standby, live_layout, end }
     }
 
     /// Returns whether the chunk with `header` may be sent to the origins, and records it if so.
@@ -226,7 +258,9 @@ impl SigningElection {
                 signed.started_at
             }
             // A standby whose source has ended only stops.
-            (SigningPermission::Start(_), _) if header.is_last && state.is_rival_live => {
+            (SigningPermission::Start(_), _)
+                if header.is_last && (state.is_rival_live || state.is_standby) =>
+            {
                 return false;
             }
             (SigningPermission::Start(epoch), _)
@@ -244,32 +278,46 @@ impl SigningElection {
             is_lost: false,
         });
         if header.is_last {
-            self.start_end(now);
+            self.start_end(now, clock);
         }
+        self.end.record_chunk(header);
         true
     }
 
     /// Ends the broadcast for every publisher that runs now. This one may sign its buffered input.
-    pub fn request_end(&mut self, now: Instant) -> Result<(), RequestError> {
-        if self.participation == Participation::Active {
+    pub fn request_end(&mut self, now: Instant, clock: &StreamClock) -> Result<(), RequestError> {
+        if self.end.is_active() {
             self.check_origins(now)?;
-            if !self.list_rivals(now).is_empty() {
+            // Once the publisher that signed last has gone, the operator can ask any other.
+            let has_owner = self.has_begun() && self.is_standby(now) && self.has_other_owner(now);
+            if has_owner || !self.list_rivals(now).is_empty() {
                 return Err(RequestError::Standby);
             }
-            self.start_end(now);
+            self.start_end(now, clock);
         }
         Ok(())
     }
 
-    /// Makes this publisher take over, and keep the stream while no other is healthier.
+    /// Makes this publisher take over, and keep the stream while no other is healthier. Send the
+    /// statuses at `now`, since their arrival orders the selections of different publishers.
     pub fn request_takeover(&mut self, now: Instant) -> Result<(), RequestError> {
-        if self.participation != Participation::Active {
+        if !self.end.is_active() {
             return Err(RequestError::Ended);
         }
         self.check_origins(now)?;
-        self.candidacy.select(now, &self.list_rivals(now))?;
+        self.candidacy.select(now, &self.list_rivals(now), &mut self.hybrid_clock)?;
         self.origins.request_statuses(now);
         Ok(())
+    }
+
+    /// Returns whether an origin has the requested selection and follows this publisher, or why
+    /// that will not happen.
+    pub fn check_takeover(&self, now: Instant) -> Result<bool, RequestError> {
+        match self.candidacy.selection.get_own_number() {
+            _ if !self.end.is_active() => Err(RequestError::Ended),
+            0 => Err(RequestError::Superseded),
+            _ => Ok(self.candidacy.selection.is_confirmed() && self.get_phase(now) == Phase::Live),
+        }
     }
 
     /// Returns the publisher's phase. It is live only if an origin confirms that chunks arrive.
@@ -278,9 +326,6 @@ impl SigningElection {
         let states = || self.origins.iter_answers(now).filter_map(|answer| answer.epoch);
         let is_reported =
             |state| states().any(|(epoch, other)| (Some(epoch), other) == (own, state));
-        let has_begun = self.signed.is_some()
-            || self.rival.is_some()
-            || states().any(|(_, state)| state == EpochState::Silent);
         match self.check_origins(now) {
             _ if self.has_ended() => Phase::Ended,
             Err(RequestError::Joining) => Phase::Joining,
@@ -288,9 +333,11 @@ impl SigningElection {
             Ok(()) if is_reported(EpochState::Live) => Phase::Live,
             Ok(()) if !self.list_rivals(now).is_empty() => match self.candidacy.has_feed(now) {
                 true => Phase::Standby,
+                false if self.candidacy.is_starting(now) => Phase::Joining,
                 false => Phase::Stalled,
             },
-            Ok(()) if is_reported(EpochState::Silent) || (own.is_none() && has_begun) => {
+            Ok(()) if self.is_deferring(now) && self.candidacy.has_feed(now) => Phase::Standby,
+            Ok(()) if is_reported(EpochState::Silent) || (own.is_none() && self.has_begun()) => {
                 Phase::Stalled
             }
             Ok(()) if own.is_some() && self.rival.is_some() => Phase::Standby,
@@ -319,6 +366,7 @@ impl SigningElection {
             let reason = match self.get_preemption(now) {
                 None => "the live publisher has stopped",
                 Some(Preemption::Health) => "the live publisher is less healthy",
+                Some(Preemption::Slate) => "the live publisher is a slate",
                 Some(Preemption::Request) => "the operator has requested it",
                 Some(Preemption::Failback) => "this publisher is preferred",
             };
@@ -330,35 +378,40 @@ impl SigningElection {
         self.origins.request_statuses(now);
     }
 
-    fn start_end(&mut self, now: Instant) {
-        if self.participation == Participation::Active {
-            let id = self.random.u32(..);
-            self.end = LatestEnd::default();
-            self.end.record_report(now, now, EndReport { id, age: Duration::ZERO });
-            self.participation = Participation::Ending(id);
+    fn start_end(&mut self, now: Instant, clock: &StreamClock) {
+        if let Some(report) = clock.get_report(now).filter(|_| self.end.is_active()) {
+            self.end.start_end(now, &report, &mut self.hybrid_clock);
             self.origins.request_statuses(now);
         }
     }
 
-    fn record_end(&mut self, now: Instant, asked_at: Instant, answer: &FeedAnswer) {
-        if answer.end.is_some_and(|end| self.end.record_report(now, asked_at, end)) {
+    fn record_ends(&mut self, now: Instant, asked_at: Instant, answer: &FeedAnswer) {
+        if self.end.record_answer(now, asked_at, answer) {
+            self.has_seen_epoch = false;
             self.origins.request_statuses(now);
         }
-        self.is_end_confirmed |= answer.has_ended;
-        if answer.has_ended && self.participation == Participation::Active {
-            self.participation = Participation::Ended;
-        }
+        self.end.update_state(now, self.origins.iter_answers(now));
+        // An origin that lacks an end may report an epoch of the previous broadcast.
+        self.has_seen_epoch |=
+            answer.epoch.is_some() && !answer.is_epoch_ending && self.end.is_known_to(answer);
     }
 
-    /// Records that an origin follows the live `epoch` of another publisher.
-    fn record_rival(&mut self, now: Instant, epoch: Epoch) {
+    /// Records that an origin follows the live `epoch` of another publisher, which has `rank`.
+    fn record_rival(&mut self, now: Instant, epoch: Epoch, rank: Rank) {
+        let (own, rank) = (self.get_rank(now), self.expire_selection(rank));
+        // The operator's switch is no failure of this publisher.
+        let is_failure = rank.selection == 0
+            || self.get_live_epoch(now).is_none()
+            || Rank { selection: 0, priority: own.priority, ..rank }.is_above(&own);
         self.rival = Some(epoch);
         let is_displaced = self.get_live_epoch(now) < Some(epoch);
         if let Some(signed) = self.signed.as_mut().filter(|signed| is_displaced && !signed.is_lost)
         {
             tracing::warn!(epoch = epoch.number, "another publisher has taken over");
             signed.is_lost = true;
-            self.candidacy.record_loss(signed.signed_at - signed.started_at);
+            if is_failure {
+                self.candidacy.record_loss(signed.signed_at - signed.started_at);
+            }
         }
     }
 
@@ -397,8 +450,48 @@ impl SigningElection {
     }
 
     fn has_ended(&self) -> bool {
-        self.participation == Participation::Ended
+        self.end.is_ended_by_other()
             || self.signed.is_some_and(|signed| signed.newest_header.is_last)
+    }
+
+    fn has_begun(&self) -> bool {
+        self.signed.is_some() || self.has_seen_epoch
+    }
+
+    /// Returns whether another publisher has signed or ended the broadcast after this one's last
+    /// chunk. Before the first chunk, it returns whether another one could sign that.
+    fn is_standby(&self, now: Instant) -> bool {
+        match self.signed {
+            _ if !self.end.is_active() => self.end.is_ended_by_other(),
+            _ if self.get_live_epoch(now).is_some() => false,
+            Some(signed) => {
+                let own = signed.newest_header.epoch;
+                let epochs = || self.origins.iter_answers(now).filter_map(|answer| answer.epoch);
+                signed.is_lost
+                    || (epochs().any(|(epoch, _)| epoch > own)
+                        && epochs().all(|(epoch, _)| epoch != own))
+            }
+            None => self.has_seen_epoch || self.has_other_owner(now),
+        }
+    }
+
+    fn has_other_owner(&self, now: Instant) -> bool {
+        self.origins.iter_answers(now).any(|answer| answer.has_other_owner)
+    }
+
+    fn has_better_standby(&self, now: Instant) -> bool {
+        let own = self.get_rank(now);
+        let mut ranks = self.origins.iter_answers(now).filter_map(|answer| answer.standby_rank);
+        ranks.any(|rank| self.expire_selection(rank).is_above(&own))
+    }
+
+    fn is_deferring(&self, now: Instant) -> bool {
+        self.end.is_active()
+            && self.deferred_since.is_some_and(|since| now - since < DEFERRAL_TIMEOUT)
+    }
+
+    fn expire_selection(&self, rank: Rank) -> Rank {
+        rank.expire_selection(self.candidacy.selection.get_max_number())
     }
 
     fn get_rank(&self, now: Instant) -> Rank {
@@ -406,7 +499,7 @@ impl SigningElection {
     }
 
     fn get_preemption(&self, now: Instant) -> Option<Preemption> {
-        self.candidacy.get_preemption(now).filter(|_| self.participation == Participation::Active)
+        self.candidacy.get_preemption(now).filter(|_| self.end.is_active())
     }
 
     fn get_signed_epoch(&self) -> Option<Epoch> {
@@ -436,7 +529,7 @@ impl SigningElection {
         let answers = self.origins.iter_answers(now);
         answers
             .filter(|answer| answer.epoch.is_some_and(is_rival))
-            .map(|answer| answer.rank)
+            .map(|answer| self.expire_selection(answer.rank))
             .collect()
     }
 

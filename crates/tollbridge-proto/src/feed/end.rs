@@ -1,54 +1,136 @@
-//! The end of a broadcast, as publishers and origins pass it on.
+//! The ends of broadcasts, as publishers, origins and viewers pass them on.
 //!
-//! An end applies to every publisher and viewer that started before it. Ages on monotonic clocks
-//! decide that, so it holds across timelines, epochs and wall clocks.
+//! A broadcast is an interval of one timeline, and an end names the timeline and the stream time at
+//! which that interval closes. No pause, reboot or step of a wall clock changes either value.
+
+use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
 use crate::clock::DRIFT_BOUND;
+use crate::stream::Timeline;
 use crate::{Duration, Instant};
 
-/// Ends that are closer in time count as one. The errors of their ages would otherwise let each
-/// replace the other for ever.
-const MIN_END_INTERVAL: Duration = Duration::from_millis(250);
+/// The tolerated difference between two servers' estimates of one stream clock.
+pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
+/// The number of timelines for which a node keeps the latest end, and its own start.
+pub(super) const MAX_TIMELINE_COUNT: usize = 4;
 
-/// An end in a message.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// An end in a message or in a file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndReport {
-    /// A random identifier. A node judges each end once, so a clock that stops cannot revive one.
-    pub id: u32,
-    /// The time since the end. It is never too low, so no later broadcast is ended.
-    pub age: Duration,
+    /// Identifies the end. It exceeds `previous_number`, and its publisher's Unix time in µs.
+    pub number: u64,
+    /// The greatest number of an end that its publisher knew.
+    pub previous_number: u64,
+    /// The timeline of the broadcast. `None` for an end from a file of the first format.
+    pub timeline: Option<Timeline>,
+    /// The time of the end on that timeline.
+    pub stream_time: Duration,
+    /// The last chunk of the broadcast. It rises while the publisher signs its buffered input.
+    pub last_chunk: u32,
+    /// The time from its publisher's start to the end.
+    pub uptime: Duration,
+    /// The time from the end until the first origin received it.
+    pub delivery_delay: Duration,
+    /// The time since the end, for processes on other timelines. It is never too low, and `None`
+    /// after a reboot.
+    pub age: Option<Duration>,
 }
 
 impl EndReport {
     /// Returns the report after `elapsed` has passed on a clock that may drift.
     #[must_use]
     pub fn add_elapsed_time(self, elapsed: Duration) -> Self {
-        Self { age: self.age + elapsed.scale_by(1.0 + DRIFT_BOUND), ..self }
+        Self { age: self.age.map(|age| age + elapsed.scale_by(1.0 + DRIFT_BOUND)), ..self }
+    }
+
+    /// Returns whether `other` had already ended this end's broadcast when this one reached an
+    /// origin. Its publisher was cut off, and must not end a broadcast that has started since.
+    fn is_duplicate_of(&self, other: &Self) -> bool {
+        let interval = match self.timeline == other.timeline {
+            true => Some(self.stream_time - other.stream_time),
+            false => other.age.zip(self.age).map(|(other_age, age)| other_age - age),
+        };
+        interval.is_some_and(|interval| {
+            other.number > self.previous_number
+                && interval > Duration::ZERO
+                && self.uptime > interval + CLOCK_TOLERANCE
+                && interval + self.delivery_delay > other.delivery_delay
+        })
+    }
+
+    /// Returns whether a node that holds this end discards `other`.
+    fn is_replacement_for(&self, other: &Self) -> bool {
+        let is_later = match other.timeline {
+            None => self.timeline.is_some() || self.number > other.number,
+            timeline => {
+                self.timeline == timeline
+                    && (self.stream_time, self.number) > (other.stream_time, other.number)
+            }
+        };
+        other.is_duplicate_of(self) || (is_later && !self.is_duplicate_of(other))
     }
 }
 
-/// The latest end that a node knows.
-#[derive(Debug, Default)]
-pub struct LatestEnd(Option<(Instant, EndReport)>);
+/// The latest end of each recent timeline.
+#[derive(Debug, Clone, Default)]
+pub struct EndTable {
+    /// By descending number, each with the instant at which it had its `age`.
+    entries: Vec<(Instant, EndReport)>,
+}
 
-impl LatestEnd {
-    /// Returns the end with its age at `now`.
-    pub fn get_report(&self, now: Instant) -> Option<EndReport> {
-        self.0.map(|(made_at, report)| report.add_elapsed_time(now - made_at))
+impl EndTable {
+    /// Creates a copy of another node's table from its `reports`, made no earlier than `made_at`.
+    pub fn from_reports(made_at: Instant, reports: &[EndReport]) -> Self {
+        Self { entries: reports.iter().map(|&report| (made_at, report)).collect() }
     }
 
-    /// Handles a `report` that was made no earlier than `made_at`. Returns whether it is of another
-    /// and later end, which replaces the known one.
-    pub fn record_report(&mut self, now: Instant, made_at: Instant, report: EndReport) -> bool {
-        let is_later = (self.get_report(now)).is_none_or(|known| {
-            known.id != report.id && report.age + (now - made_at) + MIN_END_INTERVAL < known.age
-        });
-        if is_later {
-            self.0 = Some((made_at, report));
+    /// Returns the ends by descending number, with their ages at `now`.
+    pub fn list_reports(&self, now: Instant) -> Vec<EndReport> {
+        self.entries.iter().map(|(made_at, end)| end.add_elapsed_time(now - *made_at)).collect()
+    }
+
+    /// Returns the greatest number of an end, or 0.
+    pub fn get_max_number(&self) -> u64 {
+        self.entries.first().map_or(0, |(_, end)| end.number)
+    }
+
+    /// Merges `reports` that were made no earlier than `made_at`. Returns those that a process has
+    /// yet to be compared with: new ends, and known ones whose age was missing.
+    pub fn merge_reports(
+        &mut self,
+        now: Instant,
+        made_at: Instant,
+        reports: &[EndReport],
+    ) -> Vec<EndReport> {
+        let mut new_reports = reports.to_vec();
+        new_reports.retain(|&report| self.merge_report(now, made_at, report));
+        new_reports
+            .retain(|report| self.entries.iter().any(|(_, end)| end.number == report.number));
+        new_reports
+    }
+
+    fn merge_report(&mut self, now: Instant, made_at: Instant, report: EndReport) -> bool {
+        let get_current = |(at, end): &(Instant, EndReport)| end.add_elapsed_time(now - *at);
+        let current = get_current(&(made_at, report));
+        if let Some(entry) = self.entries.iter_mut().find(|(_, end)| end.number == report.number) {
+            let known_age = get_current(entry).age;
+            if current.age.is_some_and(|age| known_age.is_none_or(|known_age| age < known_age)) {
+                (entry.0, entry.1.age) = (made_at, report.age);
+            }
+            entry.1.last_chunk = entry.1.last_chunk.max(report.last_chunk);
+            entry.1.delivery_delay = entry.1.delivery_delay.min(report.delivery_delay);
+            return known_age.is_none() && report.age.is_some();
         }
-        is_later
+        if self.entries.iter().any(|entry| get_current(entry).is_replacement_for(&current)) {
+            return false;
+        }
+        self.entries.retain(|entry| !current.is_replacement_for(&get_current(entry)));
+        self.entries.push((made_at, report));
+        self.entries.sort_by_key(|(_, end)| Reverse(end.number));
+        self.entries.truncate(MAX_TIMELINE_COUNT);
+        true
     }
 }
 
@@ -56,21 +138,51 @@ impl LatestEnd {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_another_and_later_end_replaces_the_known_one() {
-        let (mut end, now) = (LatestEnd::default(), Instant::ZERO + Duration::from_secs(10));
-        for (id, age_s, transit_s, expected) in [
-            (1, 86_400, 0, true),
-            (1, 5, 0, false),
-            (2, 86_399, 2, false),
-            (2, 5, 2, true),
-            (1, 86_400, 0, false),
-            (3, 7, 0, false),
-        ] {
-            let report = EndReport { id, age: Duration::from_secs(age_s) };
-            let made_at = now - Duration::from_secs(transit_s);
-            assert_eq!(end.record_report(now, made_at, report), expected, "{report:?}");
+    /// Returns an end at `time_s` on `timeline`, whose publisher started at `start_s`, as of 1,000 s.
+    fn create_end(number: u64, timeline: u32, start_s: u64, time_s: u64) -> EndReport {
+        EndReport {
+            number,
+            timeline: Some(Timeline(timeline)),
+            stream_time: Duration::from_secs(time_s),
+            uptime: Duration::from_secs(time_s - start_s),
+            age: Some(Duration::from_secs(1_000 - time_s)),
+            ..EndReport::default()
         }
-        assert_eq!(end.get_report(now).map(|end| (end.id, end.age.as_millis())), Some((2, 7_000)));
+    }
+
+    #[track_caller]
+    fn assert_merged_numbers(mut ends: Vec<EndReport>, expected: &[u64]) {
+        for _ in 0..2 {
+            let mut table = EndTable::default();
+            table.merge_reports(Instant::ZERO, Instant::ZERO, &ends);
+            let reports = table.list_reports(Instant::ZERO);
+            assert_eq!(reports.iter().map(|end| end.number).collect::<Vec<_>>(), expected);
+            assert_eq!(table.merge_reports(Instant::ZERO, Instant::ZERO, &ends), []);
+            ends.reverse();
+        }
+    }
+
+    #[test]
+    fn table_keeps_the_latest_end_of_each_recent_timeline() {
+        assert_merged_numbers(vec![create_end(9, 1, 0, 10), create_end(2, 1, 11, 20)], &[2]);
+        let ends = (1..=6).map(|index| create_end(index, index as u32, 10 * index, 10 * index + 5));
+        assert_merged_numbers(ends.collect(), &[6, 5, 4, 3]);
+    }
+
+    #[test]
+    fn of_two_ends_of_one_broadcast_the_first_to_reach_an_origin_counts() {
+        let first = create_end(1, 1, 0, 10);
+        for timeline in [1, 2] {
+            assert_merged_numbers(vec![first, create_end(2, timeline, 5, 20)], &[1]);
+        }
+        let delayed = EndReport { delivery_delay: Duration::from_secs(15), ..first };
+        assert_merged_numbers(vec![delayed, create_end(2, 1, 5, 20)], &[2]);
+    }
+
+    #[test]
+    fn understated_age_of_a_known_end_does_not_discard_the_next_one() {
+        let paused = EndReport { age: Some(Duration::from_secs(985)), ..create_end(1, 1, 0, 10) };
+        let next = EndReport { previous_number: 1, ..create_end(2, 2, 11, 20) };
+        assert_merged_numbers(vec![paused, next], &[2, 1]);
     }
 }

@@ -1,6 +1,6 @@
 //! A viewer's knowledge of why it receives no chunks.
 
-use super::{EndReport, Pong};
+use super::Pong;
 use crate::{CHUNK_DURATION, Duration, Instant, Phase};
 
 /// Without an answer for this long, no origin is reachable. It covers the interval
@@ -22,35 +22,18 @@ pub struct FeedMonitor {
     has_begun: bool,
     /// When the last chunk was played.
     played_at: Option<Instant>,
-    started_at: Instant,
-    /// The latest end that an origin has announced, and whether it came after the viewer's start.
-    end: Option<(u32, bool)>,
 }
 
 impl FeedMonitor {
     /// Creates the state of a viewer that starts at `now`.
     pub fn new(now: Instant) -> Self {
-        Self {
-            contacted_at: now,
-            is_feed_absent: false,
-            has_begun: false,
-            played_at: None,
-            started_at: now,
-            end: None,
-        }
+        Self { contacted_at: now, is_feed_absent: false, has_begun: false, played_at: None }
     }
 
     /// Records an origin's answer.
     pub fn record_answer(&mut self, now: Instant, pong: &Pong) {
         (self.contacted_at, self.is_feed_absent) = (now, pong.is_feed_stalled || pong.has_ended);
         self.has_begun = !pong.has_ended && (self.has_begun || pong.newest_chunk > 0);
-    }
-
-    /// Returns whether `end`, from the answer to a ping sent at `sent_at`, ends this viewer's
-    /// broadcast and not an earlier one.
-    pub fn judge_end(&mut self, sent_at: Instant, end: EndReport) -> bool {
-        self.end.take_if(|(id, _)| *id != end.id);
-        self.end.get_or_insert((end.id, sent_at - self.started_at > end.age)).1
     }
 
     /// Records that a chunk was played.
@@ -81,7 +64,7 @@ mod tests {
         unix_time: None,
         is_feed_stalled: true,
         has_ended: false,
-        end: None,
+        ends: Vec::new(),
         newest_chunk: 0,
         keyframe_mask: 0,
     };

@@ -33,7 +33,10 @@ impl OriginTable {
         let origin = self.find_or_insert(now, id);
         (now >= origin.send_at).then(|| {
             origin.send_at = now + CHUNK_DURATION;
-            origin.answer.map(|(answer, received_at)| answer.sent_at + (now - received_at))
+            origin
+                .answer
+                .as_ref()
+                .map(|(answer, received_at)| answer.sent_at + (now - *received_at))
         })
     }
 
@@ -51,7 +54,7 @@ impl OriginTable {
             // The origin needs an echo before it can follow this publisher.
             None => origin.send_at = now,
         }
-        origin.answer = Some((*answer, now));
+        origin.answer = Some((answer.clone(), now));
         origin.get_answer(now).is_some()
     }
 

@@ -7,7 +7,7 @@ use crate::Duration;
 use crate::clock::ClockReport;
 
 /// The answer of an origin to a ping.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pong {
     /// The `sent_at` of the ping.
     pub ping_sent_at: Duration,
@@ -19,8 +19,8 @@ pub struct Pong {
     pub is_feed_stalled: bool,
     /// Whether a broadcast has ended, and no other has started.
     pub has_ended: bool,
-    /// The latest end, and the last chunk of its broadcast.
-    pub end: Option<(EndReport, u32)>,
+    /// The ends that the sender knows, each with whether its last chunk is final.
+    pub ends: Vec<(EndReport, bool)>,
     /// The newest chunk that the sender holds.
     pub newest_chunk: u32,
     /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.

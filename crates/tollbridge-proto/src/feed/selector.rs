@@ -1,10 +1,14 @@
 //! An origin's choice of publisher, and its part in the end of a broadcast.
 
-use super::end::LatestEnd;
+use super::candidate_table::CandidateTable;
+use super::end::EndTable;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
-use super::{EPOCH_TIMEOUT, EndReport, EpochState, FeedAnswer, FeedStatus, Participation, Rank};
+use super::{
+    EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus,
+    Participation, Rank,
+};
 use crate::session::SessionId;
-use crate::stream::{ChunkHeader, Epoch, get_chunk_at, get_chunk_time};
+use crate::stream::{Epoch, get_chunk_at};
 use crate::{Duration, FeedSummary, Instant, StreamClock};
 
 /// Blocks that complete no base layer keep an epoch live for this long. A publisher whose uplink has
@@ -20,8 +24,9 @@ const SETTLING_CHUNK_COUNT: u32 = 14;
 pub struct PublisherSelector {
     followed: Option<FollowedEpoch>,
     takeover_count: u64,
-    end: LatestEnd,
-    closing: Closing,
+    candidates: CandidateTable,
+    ends: EndLedger,
+    reported_broadcast: ReportedBroadcast,
 }
 
 /// The epoch that was followed last. It outlives the session of its publisher.
@@ -32,6 +37,8 @@ struct FollowedEpoch {
     /// The publisher's latest status, and when it arrived.
     status: FeedStatus,
     status_at: Instant,
+    /// Whether an end applies to the publisher.
+    is_ending: bool,
     /// The chunk that was being published when the session was first followed.
     first_chunk: u32,
     newest_chunk: u32,
@@ -41,18 +48,15 @@ struct FollowedEpoch {
     block_at: Instant,
 }
 
-/// The last chunk of the broadcast that the latest end applies to.
-#[derive(Debug, Default)]
-struct Closing {
-    /// When the origin learned of the end, or last received a chunk of that broadcast.
-    active_at: Instant,
-    /// `None` until the origin has a clock.
-    last_chunk: Option<u32>,
-    /// Whether `last_chunk` is final.
-    is_closed: bool,
-    /// Whether the end predates a restart, and no publisher of its broadcast has reported since.
-    /// Another broadcast may then be running.
-    is_restored: bool,
+/// What the statuses since the latest end say about a broadcast that the origin does not follow.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum ReportedBroadcast {
+    #[default]
+    Unknown,
+    /// A publisher of an ended broadcast has reported.
+    Ended,
+    /// A later broadcast has begun.
+    Running,
 }
 
 impl PublisherSelector {
@@ -68,8 +72,10 @@ impl PublisherSelector {
 
     /// Returns whether the origin accepts blocks of `chunk` from the session `id`.
     pub fn is_accepted(&self, now: Instant, id: SessionId, chunk: u32) -> bool {
-        self.get_publisher() == Some(id)
-            && (!self.has_ended(now) || Some(chunk) <= self.closing.last_chunk)
+        self.followed.as_ref().is_some_and(|own| {
+            own.id == Some(id)
+                && (!self.is_excluded(now, &own.status, own.is_ending) || chunk <= own.newest_chunk)
+        })
     }
 
     /// Returns whether the origin has followed the session `id` since before `chunk`.
@@ -94,27 +100,58 @@ impl PublisherSelector {
         clock: &mut StreamClock,
     ) -> FeedAnswer {
         let sent_at = status.echo.map(|echo| get_earliest_send_time(now, echo));
-        let sent_at = sent_at.filter(|&sent_at| now - sent_at < MAX_ROUND_TRIP);
         if let Some(sent_at) = sent_at {
-            if let Some(end) = status.end {
-                self.record_end(now, sent_at, end);
+            self.merge_ends(now, sent_at, &status.ends);
+            if let Participation::Ending(end) = status.participation {
+                let delivery_delay = end.age.unwrap_or_default() + (now - sent_at);
+                self.merge_ends(now, sent_at, &[EndReport { delivery_delay, ..end }]);
             }
-            self.closing.is_restored &= status.participation == Participation::Active;
-            self.update_closing(now, clock);
-            self.select_epoch(now, sent_at, id, status, clock);
+            if now - sent_at < MAX_ROUND_TRIP {
+                let is_ending = self.is_end_applicable(now, status, now);
+                self.select_epoch(now, sent_at, id, (status, is_ending), clock);
+                self.record_publisher(now, id, status, is_ending);
+            }
         }
+        let followed = self.followed.as_ref();
+        let owner = followed.filter(|own| !own.is_ending).map(|own| own.id);
         FeedAnswer {
             sent_at: now - Instant::ZERO,
             echo: status.sent_at,
             clock: clock.get_report(now),
             audience_time: None,
             epoch: self.get_epoch_state(now, clock),
-            rank: self.followed.as_ref().map_or_else(Rank::default, |own| own.status.rank),
-            // A status that has waited understates the uptime, and may hold an end that is not taken.
-            end: sent_at.and(self.end.get_report(now)),
-            has_ended: sent_at.is_some() && self.is_end_applicable(now, status, Duration::ZERO),
+            rank: followed.map_or_else(Rank::default, |own| own.status.rank),
+            is_epoch_ending: followed.is_some_and(|own| own.is_ending),
+            layer_kbps: None,
+            standby_rank: self.candidates.find_best_rank(now, id),
+            has_other_owner: (self.candidates.iter_others(now, id))
+                .any(|other| owner.is_none_or(|owner| owner == Some(other))),
+            max_selection: self.candidates.get_max_selection(),
+            ends: self.ends.list_reports(now),
+            end_state: match status.participation {
+                Participation::Active => EndState::None,
+                _ if sent_at.is_none() => EndState::Pending,
+                _ if self.ends.is_stored() => EndState::Confirmed,
+                _ => EndState::Received,
+            },
             complete_layer_count: None,
         }
+    }
+
+    /// Merges the `ends` that a publisher or another origin reported no earlier than `sent_at`.
+    pub fn merge_ends(&mut self, now: Instant, sent_at: Instant, ends: &[EndReport]) {
+        if self.ends.merge_reports(now, sent_at, ends) {
+            self.reported_broadcast = ReportedBroadcast::Unknown;
+            self.followed = self.followed.take().map(|own| FollowedEpoch {
+                is_ending: self.is_end_applicable(now, &own.status, own.status_at),
+                ..own
+            });
+        }
+    }
+
+    /// Returns the origin's ends.
+    pub fn get_end_ledger_mut(&mut self) -> &mut EndLedger {
+        &mut self.ends
     }
 
     /// Records that the followed publisher has delivered a block of `chunk` in time.
@@ -134,64 +171,40 @@ impl PublisherSelector {
             {
                 clock.settle_timeline();
             }
-            if self.is_followed_ending(now) && !self.closing.is_closed {
-                self.closing.active_at = now;
-                self.closing.last_chunk = self.closing.last_chunk.max(Some(chunk));
-            }
+            self.record_buffered_chunk(now, false);
         }
     }
 
-    /// Records the signed last chunk of the followed publisher. It is an end even if no status
-    /// announces it.
-    pub fn record_last_chunk(&mut self, now: Instant, header: &ChunkHeader, clock: &StreamClock) {
-        if !self.is_followed_ending(now) {
-            let age = clock.get_time(now).unwrap_or_default() - get_chunk_time(header.chunk);
-            self.record_end(now, now, EndReport { id: header.epoch.number as u32, age });
+    /// Records that the followed publisher has delivered a segment of its signed last `chunk`.
+    pub fn record_last_chunk(&mut self, now: Instant, chunk: u32) {
+        if let Some(followed) = &mut self.followed {
+            followed.newest_chunk = followed.newest_chunk.max(chunk);
         }
-        if !self.closing.is_closed {
-            (self.closing.last_chunk, self.closing.is_closed) = (Some(header.chunk), true);
-        }
+        self.record_buffered_chunk(now, true);
     }
 
-    /// Fixes the last chunk of a broadcast whose publisher has not signed one. Call it periodically.
-    pub fn update_closing(&mut self, now: Instant, clock: &StreamClock) {
-        let Some(end) = self.end.get_report(now) else { return };
-        let is_ending = self.is_followed_ending(now);
-        if let (None, Some(stream_time)) = (self.closing.last_chunk, clock.get_time(now)) {
-            let followed = self.followed.as_ref().filter(|own| is_ending && own.is_on(clock));
-            let newest_chunk = followed.map_or(0, |own| own.newest_chunk);
-            self.closing.last_chunk = Some(newest_chunk.max(get_chunk_at(stream_time - end.age)));
-        }
-        self.closing.is_closed |= now - self.closing.active_at >= EPOCH_TIMEOUT
-            || (self.followed.is_some() && !is_ending);
-    }
-
-    /// Drops the chunk numbers, because the clock has jumped to another timeline.
-    pub fn forget_chunks(&mut self) {
-        self.closing.last_chunk = None;
-    }
-
-    /// Returns the latest end and the last chunk of its broadcast, once that is final.
-    pub fn get_end(&self, now: Instant) -> Option<(EndReport, u32)> {
-        self.end.get_report(now).zip(self.closing.last_chunk).filter(|_| self.closing.is_closed)
-    }
-
-    /// Returns the latest end, whether or not its last chunk is final.
-    pub fn get_latest_end(&self, now: Instant) -> Option<EndReport> {
-        self.end.get_report(now)
-    }
-
-    /// Records an `end` from before the origin's restart, with its age at `now`.
-    pub fn restore_end(&mut self, now: Instant, end: EndReport) {
-        self.record_end(now, now, end);
-        self.closing.is_restored = true;
+    /// Returns the ends for a viewer, each with whether its last chunk is final.
+    pub fn list_ends(&self, now: Instant) -> Vec<(EndReport, bool)> {
+        let complete_end = |end: EndReport| {
+            let followed = self.followed.as_ref();
+            let last_chunk = match followed.filter(|own| Some(own.epoch.timeline) == end.timeline) {
+                // A standby may have continued the broadcast until the end arrived.
+                Some(own) if own.is_ending => end.last_chunk.max(own.newest_chunk),
+                // The next broadcast may have replaced buffered input that never arrived.
+                Some(own) => end.last_chunk.min(own.first_chunk.saturating_sub(1)),
+                None => end.last_chunk,
+            };
+            (EndReport { last_chunk, ..end }, !self.ends.is_open(now, end.number))
+        };
+        self.ends.list_reports(now).into_iter().map(complete_end).collect()
     }
 
     /// Returns whether a broadcast has ended, and no other has started.
     pub fn has_ended(&self, now: Instant) -> bool {
-        match &self.followed {
-            None => self.closing.is_closed && !self.closing.is_restored,
-            Some(own) => self.is_excluded(now, &own.status, now - own.status_at),
+        match (&self.followed, self.reported_broadcast) {
+            (_, ReportedBroadcast::Running) | (None, ReportedBroadcast::Unknown) => false,
+            (None, ReportedBroadcast::Ended) => self.ends.get_open_number(now).is_none(),
+            (Some(own), _) => self.is_excluded(now, &own.status, own.is_ending),
         }
     }
 
@@ -204,15 +217,39 @@ impl PublisherSelector {
 
     /// Forgets the session `id`, which has ended.
     pub fn remove_session(&mut self, id: SessionId) {
+        self.candidates.remove_session(id);
         if let Some(followed) = &mut self.followed {
             followed.id.take_if(|publisher| *publisher == id);
         }
     }
 
-    fn record_end(&mut self, now: Instant, sent_at: Instant, end: EndReport) {
-        if self.end.record_report(now, sent_at, end) {
-            self.closing = Closing { active_at: now, ..Closing::default() };
+    fn record_buffered_chunk(&mut self, now: Instant, is_last: bool) {
+        let followed = self.followed.as_ref().filter(|own| own.is_ending);
+        if followed.is_some_and(|own| !self.is_excluded(now, &own.status, true)) {
+            self.ends.record_chunk(now, is_last);
         }
+    }
+
+    fn record_publisher(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        status: &FeedStatus,
+        is_ending: bool,
+    ) {
+        if is_ending {
+            self.reported_broadcast = self.reported_broadcast.max(ReportedBroadcast::Ended);
+            return self.candidates.remove_session(id);
+        }
+        // A standby that lacks an end may have seen an epoch of the previous broadcast.
+        if status.has_begun
+            && (status.epoch.is_some() || self.list_unknown_ends(now, status, now).is_empty())
+        {
+            self.reported_broadcast = ReportedBroadcast::Running;
+        }
+        // Nobody waits for a publisher that signs, and whose chunks do not arrive.
+        let is_signing = self.get_publisher() == Some(id) && self.is_signing(now);
+        self.candidates.record_status(now, id, status, status.is_ready && !is_signing);
     }
 
     fn select_epoch(
@@ -220,12 +257,12 @@ impl PublisherSelector {
         now: Instant,
         sent_at: Instant,
         id: SessionId,
-        status: &FeedStatus,
+        (status, is_ending): (&FeedStatus, bool),
         clock: &mut StreamClock,
     ) {
         let Some(report) = status.clock else { return };
-        let is_excluded = self.is_excluded(now, status, Duration::ZERO);
-        // The timeline of an ended broadcast only tells a restarted origin its last chunk.
+        let is_excluded = self.is_excluded(now, status, is_ending);
+        // The timeline of an ended broadcast replaces no other.
         if !is_excluded || clock.get_timeline().is_none() {
             clock.adopt_preferred_timeline(now, sent_at, now, &report);
         }
@@ -236,7 +273,11 @@ impl PublisherSelector {
         let first_chunk = get_chunk_at(report.stream_time);
         let previous = self.get_epoch_state(now, clock);
         if let Some(followed) = self.followed.as_mut().filter(|own| own.epoch == epoch) {
-            (followed.status, followed.status_at) = (*status, now);
+            if is_ending && !followed.is_ending {
+                self.reported_broadcast = ReportedBroadcast::Unknown;
+            }
+            (followed.status, followed.status_at, followed.is_ending) =
+                (status.clone(), now, is_ending);
             if followed.id.replace(id) != Some(id) {
                 followed.first_chunk = first_chunk;
             }
@@ -248,8 +289,9 @@ impl PublisherSelector {
             self.followed = Some(FollowedEpoch {
                 epoch,
                 id: Some(id),
-                status: *status,
+                status: status.clone(),
                 status_at: now,
+                is_ending,
                 first_chunk,
                 newest_chunk: 0,
                 // From here on, only chunks that arrive keep the epoch live.
@@ -264,32 +306,40 @@ impl PublisherSelector {
         }
     }
 
-    /// Returns whether the latest end applies to the publisher that sent `status`, `elapsed` ago. A
-    /// publisher that knows the end has had its verdict.
-    fn is_end_applicable(&self, now: Instant, status: &FeedStatus, elapsed: Duration) -> bool {
-        self.end.get_report(now).is_some_and(|end| {
-            let is_known = status.end.is_some_and(|known| known.id == end.id);
-            status.participation != Participation::Active
-                || (!is_known && status.uptime + elapsed > end.age)
-        })
+    /// Returns the ends that will be new to the publisher whose `status` arrived at `status_at`.
+    fn list_unknown_ends(
+        &self,
+        now: Instant,
+        status: &FeedStatus,
+        status_at: Instant,
+    ) -> Vec<EndReport> {
+        EndTable::from_reports(status_at, &status.ends).merge_reports(
+            now,
+            now,
+            &self.ends.list_reports(now),
+        )
     }
 
-    /// Returns whether that publisher may deliver no further chunk. Only the one that made the end
-    /// may, until the broadcast is closed.
-    fn is_excluded(&self, now: Instant, status: &FeedStatus, elapsed: Duration) -> bool {
-        let own_end = self.end.get_report(now).map(|end| Participation::Ending(end.id));
-        self.is_end_applicable(now, status, elapsed)
-            && (self.closing.is_closed || own_end != Some(status.participation))
+    /// Returns whether an end applies to that publisher, as it will find itself from an answer.
+    fn is_end_applicable(&self, now: Instant, status: &FeedStatus, status_at: Instant) -> bool {
+        let uptime = status.uptime + (now - status_at);
+        status.participation != Participation::Active
+            || (self.list_unknown_ends(now, status, status_at).iter())
+                .any(|end| status.start.is_before(uptime, end))
     }
 
-    fn is_followed_ending(&self, now: Instant) -> bool {
-        let followed = self.followed.as_ref();
-        followed.is_some_and(|own| self.is_end_applicable(now, &own.status, now - own.status_at))
+    /// Returns whether the publisher with `status` may deliver no further chunk. If an end applies
+    /// to it, only the one that made the end may, until the broadcast is closed.
+    fn is_excluded(&self, now: Instant, status: &FeedStatus, is_ending: bool) -> bool {
+        match status.participation {
+            Participation::Ending(end) => !self.ends.is_open(now, end.number),
+            Participation::Active | Participation::Ended => is_ending,
+        }
     }
 
     fn get_epoch_state(&self, now: Instant, clock: &StreamClock) -> Option<(Epoch, EpochState)> {
         let followed = self.followed.as_ref()?;
-        let state = match self.has_ended(now) {
+        let state = match self.is_excluded(now, &followed.status, followed.is_ending) {
             true => EpochState::Ended,
             false if followed.is_on(clock) && followed.is_fed(now) => EpochState::Live,
             false => EpochState::Silent,

@@ -2,16 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EndReport, Rank};
+use super::{EndReport, ProcessStart, Rank};
 use crate::clock::ClockReport;
 use crate::stream::Epoch;
-use crate::{Duration, Instant};
+use crate::{Duration, Instant, LAYER_COUNT};
 
 /// A status or an answer counts for this long after the message that it echoes was sent.
 pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_millis(1_500);
 
 /// What a publisher sends to every origin once per chunk.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedStatus {
     /// The publisher's monotonic clock.
     pub sent_at: Duration,
@@ -19,14 +19,22 @@ pub struct FeedStatus {
     pub echo: Option<Duration>,
     /// The time since the publisher started.
     pub uptime: Duration,
+    /// The stream time of that start.
+    pub start: ProcessStart,
     /// The publisher's stream clock.
     pub clock: Option<ClockReport>,
     /// The last epoch that it signed.
     pub epoch: Option<(Epoch, EpochState)>,
     /// What a standby must exceed to take over from it.
     pub rank: Rank,
-    /// The latest end that it knows.
-    pub end: Option<EndReport>,
+    /// The greatest number of an operator's selection that it knows.
+    pub max_selection: u64,
+    /// Whether its source yields chunks, and an origin answers it.
+    pub is_ready: bool,
+    /// Whether it or another publisher has signed a chunk of its broadcast.
+    pub has_begun: bool,
+    /// The ends that origins have reported to it.
+    pub ends: Vec<EndReport>,
     /// Whether an end applies to it.
     pub participation: Participation,
     /// A chunk that the origin should hold by now.
@@ -34,7 +42,7 @@ pub struct FeedStatus {
 }
 
 /// An origin's answer to a [`FeedStatus`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedAnswer {
     /// The origin's monotonic clock.
     pub sent_at: Duration,
@@ -48,10 +56,21 @@ pub struct FeedAnswer {
     pub epoch: Option<(Epoch, EpochState)>,
     /// The rank of that epoch's publisher.
     pub rank: Rank,
-    /// The latest end that the origin knows.
-    pub end: Option<EndReport>,
-    /// Whether that end applies to the publisher.
-    pub has_ended: bool,
+    /// Whether an end applies to that publisher, which may still sign its buffered input.
+    pub is_epoch_ending: bool,
+    /// The cumulative layer rates of the newest chunk, in kbit/s.
+    pub layer_kbps: Option<[u32; LAYER_COUNT]>,
+    /// The best rank of another publisher that could start an epoch.
+    pub standby_rank: Option<Rank>,
+    /// Whether that epoch belongs to another publisher that still reports to the origin. Before a
+    /// broadcast's first epoch, whether any other publisher does.
+    pub has_other_owner: bool,
+    /// The greatest number of an operator's selection that the origin knows.
+    pub max_selection: u64,
+    /// The ends that the origin knows, after it has merged those of the status.
+    pub ends: Vec<EndReport>,
+    /// How far the end that the status reports for its publisher has got at this origin.
+    pub end_state: EndState,
     /// The complete layers of the checked chunk, if the origin followed the publisher at the time.
     pub complete_layer_count: Option<u8>,
 }
@@ -72,10 +91,23 @@ pub enum EpochState {
 pub enum Participation {
     /// It started after every end that it knows.
     Active,
-    /// It has made the end with this identifier, and may sign its buffered input.
-    Ending(u32),
+    /// It has made this end, and may sign its buffered input.
+    Ending(EndReport),
     /// Another publisher has ended its broadcast.
     Ended,
+}
+
+/// How far the end of a publisher's broadcast has got.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum EndState {
+    /// The broadcast continues.
+    None,
+    /// This publisher has ended it, and no origin has the end yet.
+    Pending,
+    /// An origin has the end in memory only, so its restart would undo the end.
+    Received,
+    /// The end is synced to an origin's disk. No takeover or restart undoes it.
+    Confirmed,
 }
 
 /// Returns the earliest local time at which a message with `echo` can have been sent.

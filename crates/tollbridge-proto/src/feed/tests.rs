@@ -119,7 +119,7 @@ impl Model {
             if !is_cut && origin.selector.is_accepted(self.now, get_id(index), header.chunk) {
                 origin.selector.record_chunk(self.now, header.chunk, &mut origin.clock);
                 if header.is_last {
-                    origin.selector.record_last_chunk(self.now, &header, &origin.clock);
+                    origin.selector.record_last_chunk(self.now, header.chunk);
                 }
             }
         }
@@ -307,13 +307,12 @@ proptest! {
 fn restored_end_stops_only_the_publishers_that_started_before_it() {
     let mut model = Model::with_standby();
     model.publishers[0] = None;
-    let end = EndReport { id: 7, age: Duration::from_secs(1) };
+    let end = EndReport { number: 7, age: Some(Duration::from_secs(1)), ..EndReport::default() };
     for index in 0..NODE_COUNT {
         model.restart_origin(index);
-        let Origin { selector, clock } = &mut model.origins[index];
-        selector.restore_end(model.now, end);
-        selector.update_closing(model.now + EPOCH_TIMEOUT, clock);
-        assert!(!selector.has_ended(model.now), "another broadcast may be running");
+        let selector = &mut model.origins[index].selector;
+        selector.get_end_ledger_mut().restore_ends(model.now, &[end]);
+        assert!(!selector.has_ended(model.now + EPOCH_TIMEOUT), "another broadcast may be running");
     }
     model.start_publisher(2, 100);
     assert_eq!(model.run_steps(TAKEOVER_STEP_COUNT), [2]);

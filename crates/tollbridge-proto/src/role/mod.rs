@@ -5,6 +5,7 @@ mod load;
 mod monitoring;
 mod origin;
 mod origin_feed;
+mod origin_mesh;
 mod publisher;
 mod relay;
 mod tokens;
@@ -23,7 +24,7 @@ use self::viewer::Viewer;
 use crate::allocation::HANDOVER_DURATION;
 use crate::connection::{ConnectionEvent, Endpoint};
 use crate::delivery::StreamState;
-use crate::feed::{EndReport, SigningElection};
+use crate::feed::EndLedger;
 use crate::link::Link;
 use crate::session::Contact;
 use crate::stream::{HashDomain, Segment};
@@ -120,7 +121,9 @@ impl<S: Suite> Peer<S> {
                 RoleState::Publisher(publisher) => {
                     publisher.dialer.handle_probe_answer(&mut self.endpoint, now, answer.contact)
                 }
-                RoleState::Origin(_) => {}
+                RoleState::Origin(origin) => {
+                    origin.mesh.dialer.handle_probe_answer(&mut self.endpoint, now, answer.contact)
+                }
                 RoleState::Viewer(viewer) => {
                     viewer.handle_probe_answer(&mut self.endpoint, now, answer)
                 }
@@ -215,28 +218,36 @@ impl<S: Suite> Peer<S> {
     }
 
     /// At a publisher, ends the broadcast. It may still sign its buffered input. The
-    /// [signing state](Self::get_signing_state) tells when an origin has the end.
+    /// [signing state](Self::get_signing_state) tells when an origin has stored the end.
     pub fn request_end(&mut self, now: Instant) -> Result<(), RequestError> {
-        self.get_election_mut()?.request_end(now)
+        let RoleState::Publisher(publisher) = &mut self.role else {
+            return Err(RequestError::NotPublisher);
+        };
+        publisher.election.request_end(now, self.stream.get_clock())
     }
 
-    /// At an origin, returns the latest end of a broadcast, with its age at `now`. For an end to
-    /// survive a restart, store it before [`poll_transmit`](Self::poll_transmit) confirms it.
-    pub fn get_latest_end(&self, now: Instant) -> Option<EndReport> {
-        let RoleState::Origin(origin) = &self.role else { return None };
-        origin.get_latest_end(now)
-    }
-
-    /// At an origin, restores a stored `end`. Its age at `now` must not be too low.
-    pub fn restore_end(&mut self, now: Instant, end: EndReport) {
-        if let RoleState::Origin(origin) = &mut self.role {
-            origin.restore_end(now, end);
-        }
+    /// At an origin, returns the ends of broadcasts, which the caller restores and stores.
+    pub fn get_end_ledger_mut(&mut self) -> Option<&mut EndLedger> {
+        let RoleState::Origin(origin) = &mut self.role else { return None };
+        Some(origin.get_end_ledger_mut())
     }
 
     /// Makes this publisher take over, and keep the stream while no other is healthier.
     pub fn request_takeover(&mut self, now: Instant) -> Result<(), RequestError> {
-        self.get_election_mut()?.request_takeover(now)
+        let RoleState::Publisher(publisher) = &mut self.role else {
+            return Err(RequestError::NotPublisher);
+        };
+        publisher.election.request_takeover(now)?;
+        publisher.send_statuses(&mut self.endpoint, &self.stream, now);
+        Ok(())
+    }
+
+    /// Returns whether the requested takeover is complete, or why it will not be.
+    pub fn check_takeover(&self, now: Instant) -> Result<bool, RequestError> {
+        let RoleState::Publisher(publisher) = &self.role else {
+            return Err(RequestError::NotPublisher);
+        };
+        publisher.election.check_takeover(now)
     }
 
     /// Replaces the user's limits. A lower upload limit applies at once, or at a peer with children
@@ -265,8 +276,10 @@ impl<S: Suite> Peer<S> {
 
     /// At the publisher or an origin, sets the wall clock against which tokens expire.
     pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
-        if let RoleState::Origin(origin) = &mut self.role {
-            origin.set_unix_time(now, unix_time);
+        match &mut self.role {
+            RoleState::Publisher(publisher) => publisher.election.set_unix_time(unix_time),
+            RoleState::Origin(origin) => origin.set_unix_time(now, unix_time),
+            RoleState::Viewer(_) => {}
         }
         self.endpoint.set_unix_time(now, unix_time);
     }
@@ -310,13 +323,6 @@ impl<S: Suite> Peer<S> {
         }
         self.tokens.complete_status(&mut status);
         status
-    }
-
-    fn get_election_mut(&mut self) -> Result<&mut SigningElection, RequestError> {
-        match &mut self.role {
-            RoleState::Publisher(publisher) => Ok(&mut publisher.election),
-            RoleState::Origin(_) | RoleState::Viewer(_) => Err(RequestError::NotPublisher),
-        }
     }
 
     fn run_tick(&mut self, now: Instant, elapsed: Duration) {

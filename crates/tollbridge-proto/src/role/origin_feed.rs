@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::allocation::{Need, Supplier};
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::{Availability, DownloadScheduler, StreamState, StripePlan};
-use crate::feed::{AudienceClock, EndReport, FeedStatus, PublisherSelector};
+use crate::feed::{AudienceClock, EndLedger, FeedStatus, PublisherSelector};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::{InsertOutcome, Segment};
@@ -40,16 +40,12 @@ impl OriginFeed {
         self.unix_time = Some((now, unix_time));
     }
 
-    pub fn get_latest_end(&self, now: Instant) -> Option<EndReport> {
-        self.selector.get_latest_end(now)
+    pub fn get_end_ledger_mut(&mut self) -> &mut EndLedger {
+        self.selector.get_end_ledger_mut()
     }
 
     pub fn has_ended(&self, now: Instant) -> bool {
         self.selector.has_ended(now)
-    }
-
-    pub fn restore_end(&mut self, now: Instant, end: EndReport) {
-        self.selector.restore_end(now, end);
     }
 
     /// Returns the session of the followed publisher.
@@ -95,6 +91,32 @@ impl OriginFeed {
         None
     }
 
+    /// Handles a ping or a pong of the origin `id`.
+    pub fn exchange_ends<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        message: Message<'_>,
+    ) {
+        endpoint.renew_lease(now, id);
+        match message {
+            Message::Ping { sent_at } => {
+                // A viewer's pong has last chunks that depend on the epoch that this origin follows.
+                let ends = self.get_end_ledger_mut().list_reports(now);
+                let ends = ends.into_iter().map(|end| (end, false)).collect();
+                let pong = Pong { ends, ..self.build_pong(stream, now, sent_at) };
+                endpoint.send_message(now, id, &Message::Pong(pong));
+            }
+            Message::Pong(pong) => {
+                let ends: Vec<_> = pong.ends.into_iter().map(|(end, _)| end).collect();
+                self.selector.merge_ends(now, now.min(Instant::ZERO + pong.ping_sent_at), &ends);
+            }
+            _ => {}
+        }
+    }
+
     /// Returns the answer to a viewer's ping.
     pub fn build_pong<S: Suite>(
         &self,
@@ -118,7 +140,7 @@ impl OriginFeed {
                 .map(|(read_at, unix_time)| unix_time + (now - read_at)),
             is_feed_stalled: stream.get_base_age(now) > FEED_TIMEOUT,
             has_ended: self.selector.has_ended(now),
-            end: self.selector.get_end(now),
+            ends: self.selector.list_ends(now),
             newest_chunk,
             keyframe_mask: (0..u32::BITS)
                 .filter(is_keyframe)
@@ -143,7 +165,6 @@ impl OriginFeed {
 
     /// Drops all state that holds a chunk number.
     pub fn reset_chunk_state(&mut self, random: fastrand::Rng) {
-        self.selector.forget_chunks();
         self.downloads = DownloadScheduler::new(random);
     }
 
@@ -170,6 +191,8 @@ impl OriginFeed {
             (status.clock.filter(|report| !report.is_settled)).and_then(|report| {
                 self.audience_clock.get_correction(now, report.stream_time, viewers)
             });
+        answer.layer_kbps =
+            stream.get_store().get_newest_layout().map(|layout| layout.get_cumulative_kbps());
         let checked_chunk = status.checked_chunk.filter(|&chunk| {
             self.selector.is_expected(id, chunk) && stream.get_store().get_window().contains(&chunk)
         });
@@ -219,7 +242,7 @@ impl OriginFeed {
             }
             InsertOutcome::Complete(segment) => {
                 if segment.get_header().is_last {
-                    self.selector.record_last_chunk(now, segment.get_header(), stream.get_clock());
+                    self.selector.record_last_chunk(now, chunk);
                 }
                 self.downloads.record_segment(now, chunk, stripe);
                 let is_newest = availability.get_newest_chunk(stripe) < Some(chunk);
@@ -240,7 +263,6 @@ impl OriginFeed {
         now: Instant,
         availability: &Availability,
     ) {
-        self.selector.update_closing(now, stream.get_clock());
         let Some(deadlines) = stream.get_deadlines(now) else { return };
         let (layout, publisher) = (stream.get_layout(), self.selector.get_publisher());
         let mut advertisement = Advertisement::default();

@@ -114,9 +114,15 @@ impl Playout {
         self.announced_last_chunk.get_or_insert(chunk);
     }
 
+    /// Ends the playout without a further chunk. Returns [`Event::Ended`] unless that was reported.
+    pub fn end_playout(&mut self) -> Option<Event> {
+        (std::mem::replace(&mut self.state, State::Ended) != State::Ended).then_some(Event::Ended)
+    }
+
     /// Ignores the chunks up to `chunk`, whose broadcast ended before the viewer started.
     pub fn ignore_broadcast(&mut self, chunk: u32) {
         self.earlier_last_chunk = Some(chunk);
+        self.signed_last_chunk.take_if(|last| *last <= chunk);
     }
 
     /// Returns the signed number of the next chunk to report, once the first has been played.
@@ -259,7 +265,7 @@ impl Playout {
     }
 
     fn is_after_join(&self, chunk: u32) -> bool {
-        self.joined_chunk.is_some_and(|joined_chunk| chunk > joined_chunk)
+        self.joined_chunk.is_some() && Some(chunk) > self.joined_chunk.max(self.earlier_last_chunk)
     }
 
     fn skip_chunk(&mut self, chunk: u32, reason: SkipReason) -> Event {
@@ -286,9 +292,14 @@ impl Playout {
     }
 
     /// The next broadcast may have replaced the newest header, so the next chunk's counts too.
+    /// Beyond an announced last chunk, only the epoch that plays is still this broadcast.
     fn get_signed_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
         let headers = [store.get_header(self.next_chunk), store.get_newest_header()];
-        let last_chunks = headers.into_iter().flatten().filter(|h| h.is_last).map(|h| h.chunk);
+        let is_own_last = |header: &&ChunkHeader| {
+            let is_announced = self.announced_last_chunk.is_none_or(|last| header.chunk <= last);
+            header.is_last && (is_announced || self.epoch == Some(header.epoch))
+        };
+        let last_chunks = headers.into_iter().flatten().filter(is_own_last).map(|h| h.chunk);
         self.signed_last_chunk
             .or_else(|| last_chunks.filter(|&last| self.is_after_join(last)).min())
     }

@@ -3,6 +3,8 @@
 use tollbridge_proto::{Phase, RequestError};
 
 use crate::network::{Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, VIEWERS};
+use crate::run::Run;
+use crate::schedule::{Action, Schedule};
 use crate::{RECOVERY_S, start_broadcast_with_standby};
 
 fn request_end(network: &mut Network, publisher: usize) -> Result<(), RequestError> {
@@ -12,6 +14,10 @@ fn request_end(network: &mut Network, publisher: usize) -> Result<(), RequestErr
 
 fn cut_off(network: &mut Network, publisher: usize) {
     network.cuts.extend(ORIGINS.map(|origin| (publisher, origin)));
+}
+
+fn isolate_node(network: &mut Network, index: usize) {
+    network.cuts.extend((0..VIEWERS.end).map(|other| (other.min(index), other.max(index))));
 }
 
 #[track_caller]
@@ -88,4 +94,190 @@ fn origin_whose_clock_has_stood_still_does_not_end_the_next_broadcast() {
     network.run_for(10.0);
     assert_eq!(network.get_phase(PRIMARY), Phase::Live);
     assert!(VIEWERS.into_iter().all(|viewer| !network.nodes[&viewer].has_ended));
+}
+
+/// Starts the next broadcast at `publisher`, with new viewers.
+fn start_next_broadcast(network: &mut Network, publisher: usize) {
+    network.start_publisher(publisher, 0);
+    network.start_viewers();
+}
+
+#[test]
+fn standby_does_not_end_the_broadcast_in_an_outage() {
+    let mut network = start_broadcast_with_standby(0);
+    [PRIMARY, STANDBY].into_iter().for_each(|i| network.get_node(i).source.has_chunk = false);
+    network.run_for(4.0);
+    assert_eq!(request_end(&mut network, STANDBY), Err(RequestError::Standby));
+    network.get_node(STANDBY).is_ending = true;
+    network.run_for(4.0);
+    network.get_node(PRIMARY).source.has_chunk = true;
+    crate::assert_recovery(&mut network, PRIMARY);
+}
+
+#[test]
+fn standby_without_a_feed_accepts_the_end_once_the_live_publisher_has_gone() {
+    let mut network = start_broadcast_with_standby(0);
+    network.get_node(STANDBY).source.has_chunk = false;
+    network.nodes.remove(&PRIMARY);
+    network.run_for(2.0);
+    assert_eq!(request_end(&mut network, STANDBY), Ok(()));
+    assert_everything_ends(&mut network);
+}
+
+#[test]
+fn publisher_of_an_ended_broadcast_does_not_end_the_next_one() {
+    for has_own_origin in [false, true] {
+        let mut network = start_broadcast_with_standby(0);
+        cut_off(&mut network, PRIMARY);
+        if has_own_origin {
+            isolate_node(&mut network, ORIGINS.start);
+            network.cuts.remove(&(PRIMARY, ORIGINS.start));
+        }
+        network.run_for(4.0);
+        assert_eq!(request_end(&mut network, STANDBY), Ok(()));
+        network.run_for(3.0);
+        start_next_broadcast(&mut network, STANDBY);
+        network.run_for(8.0);
+        network.get_node(PRIMARY).is_ending = true;
+        network.run_for(5.0);
+        network.cuts.clear();
+        crate::assert_recovery(&mut network, STANDBY);
+        assert!(network.nodes[&PRIMARY].has_ended);
+        assert_eq!(network.get_phase(ORIGINS.start), Phase::Live);
+    }
+}
+
+#[test]
+fn origin_that_returns_for_the_last_chunk_does_not_end_the_next_broadcast() {
+    for step_index in 0..8 {
+        let mut network = crate::start_broadcast();
+        isolate_node(&mut network, ORIGINS.start);
+        network.run_for(1.5);
+        assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+        network.run_for(0.3);
+        network.start_publisher(STANDBY, 0);
+        network.run_for(0.6 + 0.04 * f64::from(step_index));
+        network.cuts.clear();
+        network.run_for(5.0);
+        assert_eq!(network.get_phase(STANDBY), Phase::Live, "step {step_index}");
+    }
+}
+
+#[test]
+fn viewer_that_starts_during_the_buffered_input_waits_for_the_next_broadcast() {
+    let mut network = crate::start_broadcast();
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(0.3);
+    network.start_viewers();
+    network.run_for(8.0);
+    network.start_publisher(STANDBY, 0);
+    crate::assert_recovery(&mut network, STANDBY);
+}
+
+#[test]
+fn origin_that_learns_the_previous_end_in_an_outage_does_not_report_an_end() {
+    let mut network = crate::start_broadcast();
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    assert_everything_ends(&mut network);
+    start_next_broadcast(&mut network, PRIMARY);
+    network.run_for(5.0);
+    network.get_node(PRIMARY).source.has_chunk = false;
+    network.run_for(2.0);
+    network.start_origin(ORIGINS.start);
+    network.run_for(5.0);
+    assert_eq!(
+        ORIGINS.map(|i| network.get_phase(i)).collect::<Vec<_>>(),
+        [Phase::Joining, Phase::Stalled]
+    );
+}
+
+#[test]
+fn origin_that_misses_the_end_learns_it_from_another() {
+    let mut network = crate::start_broadcast();
+    isolate_node(&mut network, ORIGINS.start);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(8.0);
+    network.nodes.remove(&PRIMARY);
+    network.run_for(1.0);
+    network.cuts.clear();
+    assert_everything_ends(&mut network);
+}
+
+#[test]
+fn suspended_viewer_reports_no_chunk_after_the_last() {
+    let mut network = crate::start_broadcast();
+    network.get_node(VIEWERS.start).socket_buffer = Some(Vec::new());
+    network.run_for(8.0);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(20.0);
+    network.resume_node(VIEWERS.start);
+    assert_everything_ends(&mut network);
+    let get_last_chunk = |viewer| network.nodes[&viewer].lines.last().unwrap().chunk;
+    assert_eq!(get_last_chunk(VIEWERS.start), get_last_chunk(VIEWERS.start + 1));
+}
+
+#[test]
+fn viewer_whose_clock_stops_during_sleep_ends_without_the_next_broadcast() {
+    let mut network = crate::start_broadcast();
+    let mut viewer = network.nodes.remove(&VIEWERS.start).unwrap();
+    let stopped_s = network.get_time_s();
+    network.run_for(20.0);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(40.0);
+    network.start_publisher(STANDBY, 0);
+    network.run_for(3.0);
+    viewer.clock.1 = stopped_s / network.get_time_s() - 1.0;
+    network.nodes.insert(VIEWERS.start, viewer);
+    network.run_for(15.0);
+    let viewer = &network.nodes[&VIEWERS.start];
+    assert!(viewer.has_ended);
+    assert!(
+        viewer.lines.iter().filter_map(|line| line.played).all(|(signer, _)| signer == PRIMARY)
+    );
+}
+
+/// Returns a broadcast with two publishers, two origins with disks and two viewers after `actions`.
+fn execute_with_disks(seed: u64, actions: &[(Action, f64)]) -> Run {
+    let selection = [(Action::RequestTakeover(PRIMARY), 5.0)];
+    let actions = [&selection, actions].concat();
+    Run::execute(&Schedule { counts: [2; 3], has_disks: true, actions, ..Schedule::generate(seed) })
+}
+
+const END_REQUEST: Action = Action::RequestEnd { publisher: PRIMARY, buffered_count: 5 };
+const STANDBY_AND_VIEWER_SPLIT: Action =
+    Action::Split { side_mask: 1 << STANDBY | 1 << VIEWERS.start, is_one_way: false };
+
+#[test]
+fn end_is_confirmed_only_once_a_disk_has_it_and_plays_out_meanwhile() {
+    let failures = [2, 3].map(|origin| (Action::ToggleDisk(origin), 0.0));
+    let mut run = execute_with_disks(0, &[&failures[..], &[(END_REQUEST, 10.0)]].concat());
+    assert!(!run.ends[0].is_confirmed);
+    let viewer = &run.network.nodes[&VIEWERS.start];
+    assert!(viewer.has_ended && viewer.lines.iter().all(|line| line.played.is_some()));
+    run.apply_action(&failures[0].0);
+    run.run_for(1.0);
+    assert!(run.ends[0].is_confirmed);
+}
+
+#[test]
+fn confirmed_end_outlasts_a_lost_disk_and_a_reboot_and_spares_the_next_broadcast() {
+    for (seed, has_next_broadcast) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let next =
+            if has_next_broadcast { Action::Restart(PRIMARY) } else { Action::Kill(PRIMARY) };
+        let actions = [
+            (STANDBY_AND_VIEWER_SPLIT, 0.0),
+            (END_REQUEST, 0.8),
+            (Action::Kill(2), 0.0),
+            (Action::Kill(3), 0.0),
+            (next, 5.0),
+            (Action::ReplaceDisk(2), 0.0),
+            (Action::Reboot(3), 0.0),
+            (Action::Heal, 10.0),
+        ];
+        let Run { network, ends, .. } = execute_with_disks(seed, &actions);
+        assert_eq!(ends[0].replica_count, 2, "seed {seed}");
+        assert!(network.nodes[&STANDBY].has_ended, "seed {seed}");
+        assert!(network.nodes[&VIEWERS.start].has_ended, "seed {seed}");
+        assert!(!has_next_broadcast || network.get_phase(PRIMARY) == Phase::Live, "seed {seed}");
+    }
 }

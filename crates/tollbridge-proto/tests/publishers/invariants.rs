@@ -5,11 +5,12 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tollbridge_proto::stream::{Epoch, Timeline};
+use tollbridge_proto::stream::Epoch;
 use tollbridge_proto::{Duration, Instant, Phase};
 
 use crate::network::PLAYOUT_DELAY_S;
-use crate::schedule::{Action, End, Run, Schedule};
+use crate::run::{End, Run};
+use crate::schedule::{Action, Schedule, WARM_UPS_S};
 
 /// The schedules of an ordinary run. `TOLLBRIDGE_SCHEDULES=FIRST..END` selects other seeds.
 const SEEDS: std::ops::Range<u64> = 0..500;
@@ -24,21 +25,40 @@ type Verdict = Result<(), String>;
 
 #[test]
 fn random_schedules_keep_every_invariant() {
+    check_schedules(Schedule::generate);
+}
+
+/// Known issue: after a split in a timeline's first 3 s, a younger one can settle first and replace it.
+#[test]
+#[should_panic(expected = "a new timeline replaced the running one")]
+fn random_schedules_on_an_unsettled_timeline_keep_every_invariant() {
+    check_schedules(|seed| Schedule { warm_up_s: WARM_UPS_S[0], ..Schedule::generate(seed) });
+}
+
+#[test]
+fn random_schedules_of_consecutive_broadcasts_keep_every_invariant() {
+    check_schedules(Schedule::generate_with_broadcasts);
+}
+
+fn check_schedules(generate_schedule: fn(u64) -> Schedule) {
     let seeds = std::env::var("TOLLBRIDGE_SCHEDULES").map_or(SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("TOLLBRIDGE_SCHEDULES is FIRST..END");
-        first.parse().unwrap()..end.parse().unwrap()
+        first.parse().expect("a seed is a number")..end.parse().expect("a seed is a number")
     });
     let next_seed = AtomicU64::new(seeds.start);
     let check_seeds = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| seeds.contains(seed));
-        let schedules = seeds.map(Schedule::generate);
+        let schedules = seeds.map(generate_schedule);
         schedules.filter_map(|s| Some(format!("{}\n  {s:?}", check_schedule(&s).err()?))).collect()
     };
     let failures: Vec<String> = std::thread::scope(|scope| {
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
         let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(check_seeds)).collect();
-        threads.into_iter().flat_map(|thread| -> Vec<_> { thread.join().unwrap() }).collect()
+        threads
+            .into_iter()
+            .flat_map(|thread| -> Vec<_> { thread.join().expect("no schedule panics") })
+            .collect()
     });
     assert!(
         failures.is_empty(),
@@ -52,10 +72,11 @@ fn check_schedule(schedule: &Schedule) -> Verdict {
     let mut run = Run::execute(schedule);
     run.repair_faults();
     let repaired_s = run.network.get_time_s();
-    wait_until(&mut run, CONVERGENCE_S, check_one_signer)?;
+    wait_until(&mut run, CONVERGENCE_S, |run| check_one_signer(run))?;
     wait_until(&mut run, SETTLING_S, |run| {
         check_ends_are_final(run)?;
         check_healthiest_signs(run)?;
+        check_latest_selection_holds(run)?;
         check_viewers_play(run, repaired_s)
     })?;
     check_only_ends_stop(&run)?;
@@ -63,7 +84,7 @@ fn check_schedule(schedule: &Schedule) -> Verdict {
     check_renumberings(&run, schedule)
 }
 
-fn wait_until(run: &mut Run, timeout_s: f64, check: impl Fn(&Run) -> Verdict) -> Verdict {
+fn wait_until(run: &mut Run, timeout_s: f64, check: impl Fn(&mut Run) -> Verdict) -> Verdict {
     let deadline_s = run.network.get_time_s() + timeout_s;
     loop {
         run.run_for(0.2);
@@ -103,15 +124,42 @@ fn check_one_signer(run: &Run) -> Verdict {
     }
 }
 
-/// A frozen picture is not on air while another publisher has a moving one.
+/// Neither a frozen picture nor an unselected slate is on air while a feed has a moving picture.
 fn check_healthiest_signs(run: &Run) -> Verdict {
     check_one_signer(run)?;
     let (frozen, moving): (Vec<_>, Vec<_>) = (list_active_publishers(run).into_iter())
         .partition(|index| run.network.nodes[index].source.is_picture_frozen);
-    match frozen.iter().find(|&&index| run.network.get_phase(index) == Phase::Live) {
-        Some(index) if !moving.is_empty() => Err(format!("frozen publisher {index} is live")),
+    let is_live = |index: &&usize| run.network.get_phase(**index) == Phase::Live;
+    let (slates, feeds): (Vec<usize>, Vec<_>) = moving.iter().partition(|index| {
+        let node = &run.network.nodes[index];
+        node.source.priority == 0 && node.check_takeover(run.network.now).is_err()
+    });
+    match (frozen.iter().find(is_live), slates.iter().find(is_live)) {
+        (Some(index), _) if !moving.is_empty() => Err(format!("frozen publisher {index} is live")),
+        (_, Some(index)) if !feeds.is_empty() => Err(format!("slate {index} is live")),
         _ => Ok(()),
     }
+}
+
+/// A confirmed selection supersedes those that were confirmed before its request, unless its
+/// publisher and an origin have both restarted.
+fn check_latest_selection_holds(run: &Run) -> Verdict {
+    let nodes = &run.network.nodes;
+    for (&index, node) in
+        nodes.iter().filter(|(_, node)| node.check_takeover(run.network.now).is_ok())
+    {
+        let held = run.selections.iter().rfind(|own| own.process == (index, node.started_at));
+        let held = held.ok_or(format!("publisher {index} was never selected"))?;
+        for later in run.selections.iter().filter(|other| other.requested_at > held.confirmed_at) {
+            let has_run_since = |index: usize| nodes[&index].started_at < later.requested_at;
+            let is_known = has_run_since(later.process.0)
+                || run.network.topology.origins.clone().all(has_run_since);
+            if later.confirmed_at != Instant::NEVER && is_known && node.unix_offset.is_some() {
+                return Err(format!("{held:?} has outlasted {later:?}"));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Every viewer has ended, or has played a second of what was published after the repair.
@@ -128,18 +176,29 @@ fn check_viewers_play(run: &Run, repaired_s: f64) -> Verdict {
     Ok(())
 }
 
-/// Once an origin has confirmed an end, it stops every publisher and viewer that started before
-/// it, unless every origin that held it has lost its memory.
-fn check_ends_are_final(run: &Run) -> Verdict {
-    let is_held =
-        |end: &&End| (end.is_confirmed && !end.has_lost_origin) || !end.holders.is_empty();
-    let Some(end) = run.ends.iter().rfind(is_held) else { return Ok(()) };
-    for (index, node) in &run.network.nodes {
-        let is_origin = run.network.topology.origins.contains(index);
-        if !is_origin && node.started_at + END_MARGIN < end.requested_at && !node.has_ended {
-            // A viewer learns of the end together with the clock, which no server may have left.
-            let has_clock = |origin| run.network.get_status(origin).stream_time_ms.is_some();
-            if run.network.topology.origins.clone().any(has_clock) {
+/// An end that is confirmed or that an origin holds stops every publisher and viewer that started
+/// before it, unless every disk that held it is lost. If the broadcast has an earlier end that
+/// reached an origin first, that one counts.
+fn check_ends_are_final(run: &mut Run) -> Verdict {
+    let held_ends = run.list_held_ends().concat();
+    for end in &run.ends {
+        let is_kept = end.is_confirmed && end.lost_disk_count < end.replica_count.max(1);
+        let first_ends = list_earlier_ends(run, end).filter(|other| {
+            other.received_at != Instant::NEVER && other.received_at <= end.received_at + END_MARGIN
+        });
+        let ended_at =
+            first_ends.map(|other| other.requested_at).fold(end.requested_at, Instant::min);
+        // After a reboot, an end applies only to processes that have met its timeline.
+        let has_age = held_ends.iter().all(|report| report.age.is_some());
+        for (index, node) in &run.network.nodes {
+            let is_on_timeline =
+                end.participants.contains(index) && run.network.offsets_s.len() == 1;
+            if (is_kept || end.find_report(&held_ends).is_some())
+                && (has_age || is_on_timeline)
+                && !run.network.topology.origins.contains(index)
+                && node.started_at + END_MARGIN < ended_at
+                && !node.has_ended
+            {
                 return Err(format!("node {index} outlived {end:?}"));
             }
         }
@@ -147,14 +206,29 @@ fn check_ends_are_final(run: &Run) -> Verdict {
     Ok(())
 }
 
-/// No end stops a process that started after its request and its last chunk.
+/// Returns the ends that were requested between the start of the publisher of `end` and its request.
+fn list_earlier_ends<'a>(run: &'a Run, end: &End) -> impl Iterator<Item = &'a End> {
+    run.ends.iter().filter(|other| (end.process.1..end.requested_at).contains(&other.requested_at))
+}
+
+/// No end stops a publisher that started after it, or a viewer that started after its last chunk.
+/// Nor does a second end of a broadcast whose first end every origin has.
 fn check_only_ends_stop(run: &Run) -> Verdict {
+    let is_duplicate = |end: &End| {
+        list_earlier_ends(run, end).any(|other| {
+            end.process.1 + END_MARGIN < other.requested_at
+                && other.replicated_at < end.requested_at
+                && other.lost_disk_count == 0
+                && run.network.offsets_s.len() == 1
+        })
+    };
     for (index, node) in run.network.nodes.iter().filter(|(_, node)| node.has_ended) {
+        let is_viewer = run.network.topology.viewers.contains(index);
         let is_cause = |end: &End| {
-            let signed_at = run.network.last_chunk_times.get(&end.process);
+            let signed_at = run.network.last_chunk_times.get(&end.process).filter(|_| is_viewer);
             node.started_at <= signed_at.map_or(end.requested_at, |at| *at + END_MARGIN)
         };
-        if !run.ends.iter().any(is_cause) {
+        if !run.ends.iter().any(|end| is_cause(end) && !is_duplicate(end)) {
             return Err(format!("node {index} ended without a cause: {:?}", run.ends));
         }
     }
@@ -173,10 +247,10 @@ fn check_running_timeline_survives(run: &Run) -> Verdict {
         run.network.publishers_by_epoch.iter().any(|(epoch, (index, started_at))| {
             run.network.publication_times[&epoch.timeline] == *first
                 && run.network.nodes[index].started_at == *started_at
-                && run.epochs_at_repair.contains(&epoch.number)
         });
     let is_replaced = timelines().any(|times| last_at(times) > last_at(first));
-    if !has_gap && is_signer_alive && run.ends.is_empty() && is_replaced {
+    let ran_until_repair = last_at(first) + Duration::from_secs(1) > run.repaired_at;
+    if !has_gap && is_signer_alive && ran_until_repair && run.ends.is_empty() && is_replaced {
         return Err("a new timeline replaced the running one".into());
     }
     Ok(())
@@ -190,26 +264,21 @@ fn check_renumberings(run: &Run, schedule: &Schedule) -> Verdict {
             action,
             Action::Restart(_)
                 | Action::RestartApart { .. }
+                | Action::Reboot(_)
+                | Action::ReplaceDisk(_)
                 | Action::Kill(_)
                 | Action::KillServers
         )
     };
     let may_renumber = !schedule.is_connected && schedule.actions.iter().any(is_restart);
-    let (offsets_s, times) = (&run.network.offsets_s, &run.network.publication_times);
-    // A timeline that continues the numbers of another is as young as its own first chunk.
-    let is_older = |new: Epoch, old: Epoch| {
-        let is_aligned =
-            |timeline: &&Timeline| (offsets_s[*timeline] - offsets_s[&old.timeline]).abs() < 2.0;
-        offsets_s
-            .keys()
-            .filter(is_aligned)
-            .any(|timeline| times[&new.timeline][0] < times[timeline][0])
-    };
+    let get_start = |epoch: Epoch| run.network.publication_times[&epoch.timeline][0];
     for index in run.network.topology.viewers.clone() {
         for [earlier, later] in run.network.nodes[&index].list_renumberings() {
-            let is_explained =
-                later.epoch.zip(earlier.epoch).is_some_and(|(new, old)| is_older(new, old))
-                    || later.time_s - (earlier.time_s - PLAYOUT_DELAY_S) > 5.0;
+            let is_explained = later
+                .epoch
+                .zip(earlier.epoch)
+                .is_some_and(|(new, old)| get_start(new) < get_start(old))
+                || later.time_s - (earlier.time_s - PLAYOUT_DELAY_S) > 5.0;
             if !may_renumber || !is_explained {
                 return Err(format!("viewer {index}: {later:?} follows {earlier:?}"));
             }

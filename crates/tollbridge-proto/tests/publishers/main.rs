@@ -4,6 +4,7 @@ mod ends;
 mod invariants;
 mod network;
 mod node;
+mod run;
 mod schedule;
 mod takeovers;
 mod uplink;

@@ -17,6 +17,8 @@ pub struct Node<S: Suite> {
     pub started_at: Instant,
     /// The reading of the process's monotonic clock at the network's time 0, and its rate error.
     pub clock: (Duration, f64),
+    /// A publisher's wall clock minus its monotonic clock, if it has one.
+    pub unix_offset: Option<Duration>,
     /// `Some` while the process is paused: the datagrams in its socket, with their senders.
     pub socket_buffer: Option<Vec<(usize, Vec<u8>)>>,
     pub source: SourceState,
@@ -50,6 +52,7 @@ impl<S: Suite> Node<S> {
             peer,
             started_at,
             clock,
+            unix_offset: None,
             socket_buffer: None,
             source: SourceState { has_chunk: true, ..SourceState::default() },
             is_ending: false,
@@ -69,6 +72,17 @@ impl<S: Suite> Node<S> {
         played.array_windows().filter(|[a, b]| get_offset(a) != get_offset(b)).copied().collect()
     }
 
+    /// Does what `POST /takeover` does.
+    pub fn request_takeover(&mut self, now: Instant) -> Result<(), RequestError> {
+        self.update_wall_clock(read_clock(self.clock, now));
+        self.peer.request_takeover(read_clock(self.clock, now))
+    }
+
+    /// Returns whether `POST /takeover` would answer 200 now, or why it would answer 409.
+    pub fn check_takeover(&self, now: Instant) -> Result<bool, RequestError> {
+        self.peer.check_takeover(read_clock(self.clock, now))
+    }
+
     /// Does what `POST /end` does at a publisher whose source holds `buffered_count` chunks.
     pub fn request_end(&mut self, now: Instant, buffered_count: u32) -> Result<(), RequestError> {
         self.peer.request_end(read_clock(self.clock, now))?;
@@ -83,6 +97,7 @@ impl<S: Suite> Node<S> {
         index: usize,
         layout: Layout,
     ) -> Option<Epoch> {
+        self.update_wall_clock(now);
         let chunk = get_chunk_at(self.peer.get_stream_time(now)?);
         self.due_chunk.replace(chunk).filter(|&previous| previous != chunk)?;
         self.peer.record_source(now, self.source);
@@ -107,6 +122,12 @@ impl<S: Suite> Node<S> {
         let segments: Vec<Arc<Segment>> =
             source.generate_segments(&SIGNING_KEY, &header).expect("the chunk fits");
         self.peer.publish_chunk(now, segments).then_some(epoch)
+    }
+
+    fn update_wall_clock(&mut self, now: Instant) {
+        if let Some(offset) = self.unix_offset {
+            self.peer.set_unix_time(now, offset + (now - Instant::ZERO));
+        }
     }
 }
 

@@ -1,8 +1,11 @@
 //! Takeovers from a publisher that is still live.
 
-use tollbridge_proto::{Phase, RequestError};
+use tollbridge_proto::audience::LayerRateController;
+use tollbridge_proto::stream::Layout;
+use tollbridge_proto::{Duration, Phase, RequestError};
+use tollbridge_sim::SimulatedSuite;
 
-use crate::network::{Network, ORIGINS, PRIMARY, STANDBY, VIEWERS};
+use crate::network::{Network, ORIGINS, PRIMARY, STANDBY, Topology, VIEWERS};
 use crate::{assert_playback, assert_recovery, start_broadcast_with_standby};
 
 #[track_caller]
@@ -76,4 +79,168 @@ fn operator_selects_a_publisher_over_any_priority() {
         assert_recovery(&mut network, publisher);
     }
     assert_no_skip(&network);
+}
+
+const SLATE: usize = 2;
+
+/// Returns a network in which the primary publisher signs, and a standby and a slate run.
+fn start_with_slate(seed: u64) -> Network<SimulatedSuite> {
+    let topology = Topology { origins: 3..5, viewers: 5..6, ..Topology::default() };
+    let mut network = Network::new(topology, seed);
+    network.start_origins();
+    network.start_viewers();
+    for index in [PRIMARY, STANDBY, SLATE] {
+        network.start_publisher(index, 0);
+        network.get_node(index).source.priority = if index == SLATE { 0 } else { 100 };
+        network.run_for(2.0 + 0.03 * seed as f64);
+    }
+    network
+}
+
+/// Requests a takeover, and runs until `POST /takeover` would answer 200.
+#[track_caller]
+fn select_publisher(network: &mut Network<SimulatedSuite>, index: usize) {
+    let (now, deadline_s) = (network.now, network.get_time_s() + 4.0);
+    assert_eq!(network.get_node(index).request_takeover(now), Ok(()));
+    while network.nodes[&index].check_takeover(network.now) != Ok(true) {
+        assert!(network.get_time_s() < deadline_s, "publisher {index} has not taken over");
+        network.run_for(0.01);
+    }
+}
+
+fn has_signed(network: &Network<SimulatedSuite>, index: usize) -> bool {
+    network.publishers_by_epoch.values().any(|(publisher, _)| *publisher == index)
+}
+
+#[test]
+fn slate_signs_nothing_after_a_crash_while_a_standby_is_healthy() {
+    for seed in 0..16 {
+        let mut network = start_with_slate(seed);
+        network.nodes.remove(&PRIMARY);
+        network.run_for(1.6);
+        assert_eq!(network.get_phase(STANDBY), Phase::Live, "seed {seed}");
+        network.run_for(5.0);
+        assert!(!has_signed(&network, SLATE), "seed {seed}");
+        network.nodes.remove(&STANDBY);
+        network.run_for(1.6);
+        assert_eq!(network.get_phase(SLATE), Phase::Live, "seed {seed}");
+    }
+}
+
+#[test]
+fn short_outage_of_every_origin_causes_no_takeover() {
+    for seed in 0..16 {
+        let mut network = start_with_slate(seed);
+        network.cuts.extend((0..3).flat_map(|publisher| [(publisher, 3), (publisher, 4)]));
+        network.run_for(0.7 + 0.05 * seed as f64);
+        network.cuts.clear();
+        network.run_for(4.0);
+        assert!(!has_signed(&network, STANDBY) && !has_signed(&network, SLATE), "seed {seed}");
+    }
+}
+
+#[test]
+fn feed_replaces_a_slate_although_it_lacks_an_origin() {
+    let mut network = start_with_slate(0);
+    network.nodes.remove(&STANDBY);
+    network.cuts.insert((PRIMARY, 4));
+    for (has_chunk, expected) in [(false, SLATE), (true, PRIMARY)] {
+        network.get_node(PRIMARY).source.has_chunk = has_chunk;
+        network.run_for(3.0);
+        assert_eq!(network.get_phase(expected), Phase::Live);
+    }
+}
+
+#[test]
+fn superseded_selection_does_not_return_when_its_successor_restarts() {
+    for seed in 0..8 {
+        let mut network = start_with_slate(seed);
+        network.nodes.remove(&STANDBY);
+        for index in [SLATE, PRIMARY] {
+            select_publisher(&mut network, index);
+            network.run_for(2.0);
+        }
+        network.nodes.remove(&PRIMARY);
+        network.run_for(2.0);
+        network.start_publisher(PRIMARY, 0);
+        network.run_for(15.0);
+        assert_eq!(network.get_phase(PRIMARY), Phase::Live, "seed {seed}");
+    }
+}
+
+#[test]
+fn selection_right_after_another_wins_whatever_the_wall_clocks_say() {
+    for seed in 0..8 {
+        let mut network = start_with_slate(seed);
+        network.get_node(STANDBY).unix_offset = Some(Duration::from_secs(1_000_000));
+        select_publisher(&mut network, STANDBY);
+        select_publisher(&mut network, SLATE);
+        let now = network.now;
+        assert_eq!(network.get_node(STANDBY).request_takeover(now), Ok(()));
+        network.run_for(0.02);
+        select_publisher(&mut network, PRIMARY);
+        network.run_for(15.0);
+        assert_eq!(network.get_phase(PRIMARY), Phase::Live, "seed {seed}");
+        assert_eq!(
+            network.nodes[&STANDBY].check_takeover(network.now),
+            Err(RequestError::Superseded)
+        );
+    }
+}
+
+#[test]
+fn publisher_that_was_selected_earlier_and_cut_off_does_not_revert_a_selection() {
+    let mut network = start_with_slate(0);
+    network.nodes.retain(|index, _| ![STANDBY, SLATE].contains(index));
+    network.get_node(PRIMARY).source.priority = 200;
+    select_publisher(&mut network, PRIMARY);
+    network.cuts.extend([(PRIMARY, 3), (PRIMARY, 4)]);
+    network.run_for(2.0);
+    network.start_publisher(STANDBY, 0);
+    network.run_for(2.0);
+    select_publisher(&mut network, STANDBY);
+    network.cuts.clear();
+    network.run_for(25.0);
+    assert_eq!(network.get_phase(STANDBY), Phase::Live);
+}
+
+#[test]
+fn operator_switches_do_not_lengthen_the_failback_delay() {
+    let mut network = start_with_slate(0);
+    for index in [STANDBY, PRIMARY].repeat(3) {
+        select_publisher(&mut network, index);
+        network.run_for(2.0);
+    }
+    for (has_chunk, duration_s, expected) in [(false, 3.0, STANDBY), (true, 11.5, PRIMARY)] {
+        network.get_node(PRIMARY).source.has_chunk = has_chunk;
+        network.run_for(duration_s);
+        assert_eq!(network.get_phase(expected), Phase::Live);
+    }
+}
+
+#[test]
+fn new_standby_without_a_feed_is_never_a_standby_and_refuses_a_takeover() {
+    let mut network = start_with_slate(0);
+    network.start_publisher(STANDBY, 0);
+    network.get_node(STANDBY).source.has_chunk = false;
+    for (phase, error) in
+        [(Phase::Joining, RequestError::Joining), (Phase::Stalled, RequestError::NoFeed)]
+    {
+        network.run_for(1.2);
+        let now = network.now;
+        assert_eq!(network.get_node(STANDBY).request_takeover(now), Err(error));
+        assert_eq!(network.get_phase(STANDBY), phase);
+    }
+}
+
+#[test]
+fn standby_adopts_the_middle_rates_of_the_live_publisher() {
+    let network = start_with_slate(0);
+    let state = network.nodes[&STANDBY].peer.get_signing_state(network.now).unwrap();
+    for (top_kbps, expected) in [(300, Some(network.topology.layout)), (400, None)] {
+        let layout = Layout::new([100, 120, 140, 160, top_kbps]).unwrap();
+        let mut controller = LayerRateController::new(layout, network.now);
+        assert_eq!(controller.follow_layout(network.now, state.live_layout), expected);
+        assert_eq!(controller.follow_layout(network.now, state.live_layout), None);
+    }
 }

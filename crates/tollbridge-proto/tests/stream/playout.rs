@@ -124,6 +124,19 @@ fn next_broadcast_does_not_undo_an_end() {
 }
 
 #[test]
+fn last_chunk_of_the_next_broadcast_does_not_replace_the_announced_one() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("111");
+    viewer.playout.set_last_chunk(2);
+    for chunk in 5..8 {
+        let mut header = ChunkHeader { is_last: chunk == 7, ..create_header(chunk) };
+        header.epoch.number += 1;
+        viewer.receive_stripes(&header, 1);
+    }
+    assert_eq!(viewer.play_on_time(9), "111E");
+}
+
+#[test]
 fn layer_is_joined_at_its_own_switch_point_only_above_an_unbroken_layer() {
     let mut viewer = Viewer::new();
     viewer.receive_layers("1");

@@ -164,13 +164,13 @@ fn priority_fails_back_and_the_operator_overrides_it() {
     let mut player = Player::read_digests(&viewer);
     let mut line = player.read_until("a chunk plays", |line| line.skip.is_none());
     let main = stream.start_publisher("--seed 2");
-    wait_for_phase(&main, Phase::Standby);
-    assert_eq!(main.send_request("POST", "/end", &[], "").status(), 409);
     line = read_takeover(&mut player, line, 2);
 
     assert_eq!(slate.send_request("POST", "/takeover", &[], "").status(), 200);
     assert_eq!(slate.get_status().phase, Phase::Live);
     read_takeover(&mut player, line, 1);
+    wait_for_phase(&main, Phase::Standby);
+    assert_eq!(main.send_request("POST", "/end", &[], "").status(), 409);
     for (node, expected_lines) in [
         (&main, ["tollbridge_phase{phase=\"standby\"} 1", "tollbridge_feed_takeovers_total 1"]),
         (&origin, ["tollbridge_feed_priority 0", "tollbridge_feed_takeovers_total 2"]),
@@ -267,7 +267,33 @@ fn origin_logs_a_corrupt_or_unwritable_end_file_and_serves() {
     assert_error(run_broadcast(), "ignoring the stored end");
     fs::remove_dir_all(stream.get_path("state")).unwrap();
     fs::write(stream.get_path("state"), "").unwrap();
-    assert_error(run_broadcast(), "cannot store the end");
+    let (_origin, read_log) = start_origin_with_log(&stream);
+    let mut publisher = stream.start_publisher("");
+    wait_for_phase(&publisher, Phase::Live);
+    assert_eq!(publisher.send_request("POST", "/end", &[], "").status(), 504);
+    assert_error(read_log(), "cannot store the end");
+    fs::remove_file(stream.get_path("state")).unwrap();
+    assert_eq!(publisher.send_request("POST", "/end", &[], "").status(), 202);
+    assert!(path.is_file() && publisher.wait_for_exit().success());
+}
+
+#[test]
+fn origin_serves_and_exits_while_its_end_file_blocks() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let mut origin = stream.start_origin(0, "");
+    assert!(stream.start_publisher("--duration 1s").wait_for_exit().success());
+    // A write to a pipe without a reader blocks, like one to a disk that hangs.
+    let path = find_end_file(&stream);
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let publisher = stream.start_publisher("");
+    let mut viewer = stream.start_viewer("--max-layer 0");
+    wait_for_phase(&viewer, Phase::Live);
+    assert_eq!(publisher.send_request("POST", "/end", &[], "").status(), 504);
+    assert!(viewer.wait_for_exit().success());
+    assert_eq!(origin.get_status().phase, Phase::Ended);
+    origin.send_signal(Signal::TERM);
+    assert!(origin.wait_for_exit().success());
 }
 
 #[test]

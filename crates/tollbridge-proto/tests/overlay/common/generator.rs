@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use arbitrary::{Result, Unstructured};
 use tollbridge_proto::Duration;
+use tollbridge_proto::EndState;
 use tollbridge_proto::audience::AudienceSummary;
 use tollbridge_proto::session::{Contact, PublicKey, TokenId};
 use tollbridge_proto::stream::{Epoch, MAX_BLOCK_BYTES, TREE_PATH_BYTES, Timeline};
@@ -95,17 +96,7 @@ impl<'a> Generator<'a, '_> {
             18 => Message::Audience(Box::new(self.generate_audience()?)),
             CLOSE_CODE => Message::Close,
             20 => Message::Feed(Box::new(self.generate_feed_status(chunk)?)),
-            21 => Message::FeedAnswer(Box::new(FeedAnswer {
-                sent_at: self.generate_duration()?,
-                echo: self.generate_duration()?,
-                clock: Some(self.generate_clock_report()?),
-                audience_time: self.generate_option(Self::generate_duration)?,
-                epoch: Some(self.generate_epoch()?),
-                rank: Rank::default(),
-                end: self.generate_option(Self::generate_end)?,
-                has_ended: flag,
-                complete_layer_count: Some(stripe),
-            })),
+            21 => Message::FeedAnswer(Box::new(self.generate_feed_answer(chunk, stripe, flag)?)),
             23 => Message::ServerReports(&[0; StripeSet::CAPACITY][..stripe.into()]),
             24 => Message::Token(Box::new(self.generate_token_message()?)),
             _ => Message::StreamTime(self.generate_duration()?),
@@ -171,6 +162,25 @@ impl<'a> Generator<'a, '_> {
         })
     }
 
+    fn generate_feed_answer(&mut self, chunk: u32, stripe: u8, flag: bool) -> Result<FeedAnswer> {
+        Ok(FeedAnswer {
+            sent_at: self.generate_duration()?,
+            echo: self.generate_duration()?,
+            clock: Some(self.generate_clock_report()?),
+            audience_time: self.generate_option(Self::generate_duration)?,
+            epoch: Some(self.generate_epoch()?),
+            rank: Rank::default(),
+            is_epoch_ending: flag,
+            layer_kbps: Some([chunk; _]),
+            standby_rank: flag.then(Rank::default),
+            has_other_owner: flag,
+            max_selection: self.generate_number()?,
+            ends: self.generate_ends()?,
+            end_state: EndState::Received,
+            complete_layer_count: Some(stripe),
+        })
+    }
+
     fn generate_feed_status(&mut self, chunk: u32) -> Result<FeedStatus> {
         Ok(FeedStatus {
             sent_at: self.generate_duration()?,
@@ -179,8 +189,12 @@ impl<'a> Generator<'a, '_> {
             clock: Some(self.generate_clock_report()?),
             epoch: Some(self.generate_epoch()?),
             rank: Rank::default(),
-            end: self.generate_option(Self::generate_end)?,
-            participation: Participation::Ending(chunk),
+            start: Default::default(),
+            max_selection: self.generate_number()?,
+            is_ready: true,
+            has_begun: true,
+            ends: self.generate_ends()?,
+            participation: Participation::Ending(self.generate_end()?),
             checked_chunk: Some(chunk),
         })
     }
@@ -281,7 +295,20 @@ impl<'a> Generator<'a, '_> {
     }
 
     fn generate_end(&mut self) -> Result<EndReport> {
-        Ok(EndReport { id: self.generate_number()? as u32, age: self.generate_duration()? })
+        Ok(EndReport {
+            number: self.generate_number()?,
+            previous_number: self.generate_number()?,
+            timeline: Some(self.generate_clock_report()?.timeline),
+            stream_time: self.generate_duration()?,
+            last_chunk: self.generate_chunk()?,
+            uptime: self.generate_duration()?,
+            delivery_delay: self.generate_duration()?,
+            age: self.generate_option(Self::generate_duration)?,
+        })
+    }
+
+    fn generate_ends(&mut self) -> Result<Vec<EndReport>> {
+        Ok(self.generate_option(Self::generate_end)?.into_iter().collect())
     }
 
     fn generate_pong(&mut self) -> Result<Pong> {
@@ -291,7 +318,7 @@ impl<'a> Generator<'a, '_> {
             unix_time: self.input.arbitrary::<Option<u64>>()?.map(Duration::from_micros),
             is_feed_stalled: self.input.arbitrary()?,
             has_ended: self.input.arbitrary()?,
-            end: self.generate_option(Self::generate_end)?.zip(Some(self.generate_chunk()?)),
+            ends: self.generate_ends()?.into_iter().map(|end| (end, true)).collect(),
             newest_chunk: self.generate_chunk()?,
             keyframe_mask: self.generate_number()? as u32,
         })

@@ -1,0 +1,103 @@
+//! An origin's ends: which of them are on its disk, and which may still get further chunks.
+
+use super::end::EndTable;
+use super::status::MAX_ROUND_TRIP;
+use super::{EPOCH_TIMEOUT, EndReport};
+use crate::Instant;
+use crate::stream::get_chunk_time;
+
+/// The ends that an origin must write to its disk.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct EndSnapshot {
+    /// Rises with each change.
+    pub revision: u64,
+    /// The ends, with their ages at the time of the snapshot.
+    pub ends: Vec<EndReport>,
+}
+
+/// An origin's table of ends. Without a store, an end counts as stored once it is in memory.
+#[derive(Debug, Default)]
+pub struct EndLedger {
+    table: EndTable,
+    /// The number of the end whose publisher still signs, and when that lapses without a chunk.
+    open_end: Option<(u64, Instant)>,
+    revision: u64,
+    /// The revision that added the newest end.
+    insertion_revision: u64,
+    polled_revision: u64,
+    /// `None` without a store.
+    stored_revision: Option<u64>,
+}
+
+impl EndLedger {
+    /// Restores the stored `ends`, whose ages at `now` must not be too low. From here on, the origin
+    /// confirms an end only after [`record_stored`](Self::record_stored).
+    pub fn restore_ends(&mut self, now: Instant, ends: &[EndReport]) {
+        self.merge_reports(now, now, ends);
+        (self.polled_revision, self.stored_revision) = (self.revision, Some(self.revision));
+    }
+
+    /// Returns the ends to store, if they have changed since the last call.
+    pub fn poll_snapshot(&mut self, now: Instant) -> Option<EndSnapshot> {
+        (std::mem::replace(&mut self.polled_revision, self.revision) != self.revision)
+            .then(|| EndSnapshot { revision: self.revision, ends: self.list_reports(now) })
+    }
+
+    /// Records that the snapshot with `revision` is synced to the disk.
+    pub fn record_stored(&mut self, revision: u64) {
+        self.stored_revision = self.stored_revision.max(Some(revision));
+    }
+
+    /// Returns the ends with their ages at `now`.
+    pub fn list_reports(&self, now: Instant) -> Vec<EndReport> {
+        self.table.list_reports(now)
+    }
+
+    /// Returns whether a restart would restore every end.
+    pub(super) fn is_stored(&self) -> bool {
+        self.stored_revision.is_none_or(|revision| revision >= self.insertion_revision)
+    }
+
+    /// Merges `reports` that were made no earlier than `made_at`. Returns whether one is new.
+    pub(super) fn merge_reports(
+        &mut self,
+        now: Instant,
+        made_at: Instant,
+        reports: &[EndReport],
+    ) -> bool {
+        let (previous_ends, previous_revision) = (self.list_reports(now), self.insertion_revision);
+        self.table.merge_reports(now, made_at, reports);
+        for end in self.list_reports(now).into_iter().rev() {
+            let is_open = match previous_ends.iter().find(|known| known.number == end.number) {
+                Some(known) if known.last_chunk == end.last_chunk => continue,
+                Some(_) => self.is_open(now, end.number),
+                None => {
+                    self.insertion_revision = self.revision + 1;
+                    let buffered = get_chunk_time(end.last_chunk) - end.stream_time;
+                    end.age.is_some_and(|age| age - buffered < MAX_ROUND_TRIP + EPOCH_TIMEOUT)
+                }
+            };
+            self.revision += 1;
+            if is_open {
+                self.open_end = Some((end.number, now + EPOCH_TIMEOUT));
+            }
+        }
+        self.insertion_revision != previous_revision
+    }
+
+    /// Returns whether the publisher of the end `number` may still deliver its buffered input.
+    pub(super) fn is_open(&self, now: Instant, number: u64) -> bool {
+        self.get_open_number(now) == Some(number)
+    }
+
+    /// Returns the number of the end for which [`is_open`](Self::is_open) holds.
+    pub(crate) fn get_open_number(&self, now: Instant) -> Option<u64> {
+        self.open_end.filter(|(_, closes_at)| now < *closes_at).map(|(number, _)| number)
+    }
+
+    /// Records that a chunk of the buffered input has arrived.
+    pub(super) fn record_chunk(&mut self, now: Instant, is_last: bool) {
+        let number = self.get_open_number(now).filter(|_| !is_last);
+        self.open_end = number.map(|number| (number, now + EPOCH_TIMEOUT));
+    }
+}

@@ -1,0 +1,136 @@
+//! A publisher's part in the end of its broadcast.
+
+use super::end::EndTable;
+use super::selection::HybridClock;
+use super::{EndReport, EndState, FeedAnswer, Participation, ProcessStart};
+use crate::clock::ClockReport;
+use crate::stream::{ChunkHeader, get_chunk_at};
+use crate::{Duration, Instant};
+
+/// An end is confirmed once this many origins have stored it, so that it outlasts one disk.
+const REPLICA_COUNT: usize = 2;
+/// After this long, one origin's disk suffices although others answer.
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The ends that a publisher knows, whether one applies to it, and whether that is confirmed.
+#[derive(Debug)]
+pub(super) struct PublisherEnd {
+    started_at: Instant,
+    start: ProcessStart,
+    /// The ends that origins have reported. An origin may discard this publisher's own.
+    table: EndTable,
+    participation: Participation,
+    /// When `participation` ceased to be active.
+    ended_at: Instant,
+    state: EndState,
+}
+
+impl PublisherEnd {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            started_at: now,
+            start: ProcessStart::default(),
+            table: EndTable::default(),
+            participation: Participation::Active,
+            ended_at: now,
+            state: EndState::None,
+        }
+    }
+
+    pub fn get_start(&self) -> &ProcessStart {
+        &self.start
+    }
+
+    pub fn get_state(&self) -> EndState {
+        self.state
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.participation == Participation::Active
+    }
+
+    pub fn is_ended_by_other(&self) -> bool {
+        self.participation == Participation::Ended
+    }
+
+    pub fn list_reports(&self, now: Instant) -> Vec<EndReport> {
+        self.table.list_reports(now)
+    }
+
+    pub fn get_participation(&self, now: Instant) -> Participation {
+        match self.participation {
+            Participation::Ending(end) => {
+                Participation::Ending(end.add_elapsed_time(now - self.ended_at))
+            }
+            other => other,
+        }
+    }
+
+    /// Returns whether the origin that sent `answer` has the newest end that this publisher knows.
+    pub fn is_known_to(&self, answer: &FeedAnswer) -> bool {
+        answer.ends.first().map_or(0, |end| end.number) == self.table.get_max_number()
+    }
+
+    /// Ends the broadcast at `now`, when the stream clock reads `clock`.
+    pub fn start_end(&mut self, now: Instant, clock: &ClockReport, hybrid_clock: &mut HybridClock) {
+        let previous_number = self.table.get_max_number();
+        let end = EndReport {
+            number: hybrid_clock.generate_number(previous_number),
+            previous_number,
+            timeline: Some(clock.timeline),
+            stream_time: clock.stream_time,
+            last_chunk: get_chunk_at(clock.stream_time),
+            uptime: self.start.get_uptime(clock).unwrap_or(now - self.started_at),
+            delivery_delay: Duration::ZERO,
+            age: Some(Duration::ZERO),
+        };
+        self.set_participation(now, Participation::Ending(end), EndState::Pending);
+    }
+
+    /// Records that this publisher has signed the chunk with `header`.
+    pub fn record_chunk(&mut self, header: &ChunkHeader) {
+        if let Participation::Ending(end) = &mut self.participation
+            && end.timeline == Some(header.epoch.timeline)
+        {
+            end.last_chunk = end.last_chunk.max(header.chunk);
+        }
+    }
+
+    /// Handles an origin's `answer` to a status sent at `asked_at`. Returns whether it has a new end.
+    pub fn record_answer(&mut self, now: Instant, asked_at: Instant, answer: &FeedAnswer) -> bool {
+        let uptime = asked_at - self.started_at;
+        if let Some(report) = &answer.clock {
+            self.start.record_clock(uptime, report);
+        }
+        let new_ends = self.table.merge_reports(now, asked_at, &answer.ends);
+        if self.is_active() && new_ends.iter().any(|end| self.start.is_before(uptime, end)) {
+            self.set_participation(now, Participation::Ended, EndState::Received);
+        }
+        !new_ends.is_empty()
+    }
+
+    /// Advances the state by the origins' latest `answers`.
+    pub fn update_state<'a>(
+        &mut self,
+        now: Instant,
+        answers: impl Iterator<Item = &'a FeedAnswer>,
+    ) {
+        if self.is_active() {
+            return;
+        }
+        let states: Vec<_> = answers.map(|answer| answer.end_state).collect();
+        let required_count = match now - self.ended_at < REPLICATION_TIMEOUT {
+            true => states.len().clamp(1, REPLICA_COUNT),
+            false => 1,
+        };
+        if states.iter().filter(|&&state| state == EndState::Confirmed).count() >= required_count {
+            self.state = EndState::Confirmed;
+        } else if states.iter().any(|&state| state >= EndState::Received) {
+            self.state = self.state.max(EndState::Received);
+        }
+    }
+
+    fn set_participation(&mut self, now: Instant, participation: Participation, state: EndState) {
+        (self.participation, self.ended_at, self.state) = (participation, now, state);
+    }
+}

@@ -1,0 +1,115 @@
+//! Which of the ends that origins announce closes a viewer's broadcast, and at which chunk.
+
+use super::end::EndTable;
+use super::{EndReport, Pong, ProcessStart};
+use crate::clock::ClockReport;
+use crate::stream::{get_chunk_at, get_chunk_time};
+use crate::{Duration, Instant};
+
+/// A final last chunk that is this far ahead of the viewer's clock shows that the clock has stopped.
+const MAX_CLOCK_LAG: Duration = Duration::from_secs(2);
+/// A playout that is this late has been suspended for long enough to miss an end.
+const MIN_SUSPENSION: Duration = Duration::from_secs(1);
+/// The longest wait for an origin's answer after a suspension.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The chunks of a viewer's broadcast, numbered on its own clock.
+#[derive(Debug)]
+pub struct BroadcastBounds {
+    /// The last chunk of the previous broadcast, or `u32::MAX` while that still gets chunks.
+    pub earlier_last_chunk: Option<u32>,
+    /// The last chunk of the viewer's broadcast, once that is final. The inner `None` is a chunk
+    /// that has no number on the viewer's clock.
+    pub last_chunk: Option<Option<u32>>,
+}
+
+/// The ends that a viewer knows.
+#[derive(Debug)]
+pub struct ViewerEnd {
+    started_at: Instant,
+    start: ProcessStart,
+    table: EndTable,
+    /// The numbers of the ends that came after the viewer's start.
+    applicable_numbers: Vec<u64>,
+    earlier_last_chunk: Option<u32>,
+    /// When the viewer resumed from a suspension whose chunks it has not all reported.
+    resumed_at: Option<Instant>,
+    /// When the latest answered ping was sent.
+    asked_at: Instant,
+}
+
+impl ViewerEnd {
+    /// Creates the state of a viewer that starts at `now`.
+    pub fn new(now: Instant) -> Self {
+        Self {
+            started_at: now,
+            start: ProcessStart::default(),
+            table: EndTable::default(),
+            applicable_numbers: Vec::new(),
+            earlier_last_chunk: None,
+            resumed_at: None,
+            asked_at: now,
+        }
+    }
+
+    /// Records by how much the next chunk to report is overdue.
+    pub fn record_lateness(&mut self, now: Instant, lateness: Duration) {
+        self.resumed_at = (lateness >= MIN_SUSPENSION).then(|| self.resumed_at.unwrap_or(now));
+    }
+
+    /// Returns whether no origin has told yet if the broadcast ended during a suspension.
+    pub fn is_awaiting_origin(&self, now: Instant) -> bool {
+        self.resumed_at.is_some_and(|at| self.asked_at < at && now - at < RESUMPTION_TIMEOUT)
+    }
+
+    /// Handles an origin's `pong`. `clock` is the viewer's stream clock at `now`.
+    pub fn handle_pong(
+        &mut self,
+        now: Instant,
+        pong: &Pong,
+        clock: Option<ClockReport>,
+    ) -> BroadcastBounds {
+        let sent_at = Instant::ZERO + pong.ping_sent_at;
+        self.asked_at = self.asked_at.max(sent_at);
+        let uptime = sent_at - self.started_at;
+        if let Some(report) = &pong.clock {
+            self.start.record_clock(uptime, report);
+        }
+        let reports: Vec<_> = pong.ends.iter().map(|(end, _)| *end).collect();
+        let new_ends = self.table.merge_reports(now, sent_at, &reports);
+        let applicable_ends = new_ends.iter().filter(|end| self.start.is_before(uptime, end));
+        self.applicable_numbers.extend(applicable_ends.map(|end| end.number));
+        let known_ends = self.table.list_reports(now);
+        self.applicable_numbers.retain(|&number| known_ends.iter().any(|end| end.number == number));
+
+        // The viewer may have left the timeline of an end before that became final.
+        let live_chunk = clock.map(|clock| get_chunk_at(clock.stream_time));
+        let mut bounds = BroadcastBounds {
+            earlier_last_chunk: self.earlier_last_chunk.min(live_chunk),
+            last_chunk: None,
+        };
+        for known in known_ends {
+            let announced = pong.ends.iter().find(|(end, _)| end.number == known.number);
+            if self.applicable_numbers.contains(&known.number) {
+                let closed = announced.filter(|(_, is_final)| *is_final);
+                let last_chunk = closed.map(|(end, _)| convert_last_chunk(end, clock));
+                bounds.last_chunk = bounds.last_chunk.into_iter().chain(last_chunk).min();
+            } else if clock.is_some_and(|clock| Some(clock.timeline) == known.timeline) {
+                let (end, is_final) = announced.copied().unwrap_or((known, true));
+                bounds.earlier_last_chunk = Some(if is_final { end.last_chunk } else { u32::MAX });
+            }
+        }
+        self.earlier_last_chunk = bounds.earlier_last_chunk;
+        bounds
+    }
+}
+
+/// Returns the number that the last chunk of `end` has on `clock`, if the two can be compared.
+fn convert_last_chunk(end: &EndReport, clock: Option<ClockReport>) -> Option<u32> {
+    let (clock, signed_time) = (clock?, get_chunk_time(end.last_chunk));
+    let time = match end.timeline == Some(clock.timeline) {
+        true => signed_time,
+        false => clock.stream_time + (signed_time - end.stream_time) - end.age?,
+    };
+    (time <= clock.stream_time + MAX_CLOCK_LAG).then(|| get_chunk_at(time))
+}

@@ -1,0 +1,30 @@
+# Which broadcast an end stops
+
+Revises [Publisher handover](publisher-handover.md). `docs/stream-format.md` has the rules.
+
+## Problem
+An end stopped every process whose uptime exceeded its age. Testers, which are models, broke that on real processes in four
+ways: a reboot replaced the age by a wall clock's, a sleeping page understated its uptime, an origin dated a second copy of
+an end later than the first, and a publisher of an ended broadcast made a new end.
+
+## Options
+All were rejected by reasoning, not by measurement.
+
+| Identity | Why not |
+|---|---|
+| A counter that origins keep | An origin with an empty disk counts from 0 again. |
+| A random identifier that a process adopts from an origin | A new publisher adopts the old one from an origin that missed the end, and is stopped when that origin catches up. |
+| The wall clocks of publishers and viewers | Viewers' clocks are often wrong. |
+| **An interval of a timeline** | Chosen. Every node already shares the stream clock, an origin that missed the end still has the right time, and a file needs no clock. |
+
+The age remains for a process that never met the timeline: one that reached no origin before the end, or was on another
+side of a split. After a reboot there is no age, and such a process counts toward the next broadcast. Estimating the age
+from the wall clock would stop it, but a slow wall clock would then stop the next match, which is worse.
+
+One latest end would need an order between timelines, and each candidate (ages, counters, wall clocks) fails under one of the
+faults above. Nodes therefore keep one end per timeline. Its number only decides which timeline is forgotten first.
+
+## Two ends of one broadcast
+"The earlier request counts" fails when a cut-off publisher got 504, the operator then got 202 from the standby, and the
+first returns: a viewer that started in between would outlive a confirmed end. "Whichever a node learns first" does not
+converge. The rule is that the end which reached an origin first counts, which every node can compute from the two ends.
