@@ -1,6 +1,6 @@
 //! The phases, skip reasons and reports of a viewer without a picture.
 
-use tollbridge_proto::{Phase, Role, SkipReason};
+use tollbridge_proto::{Bitrate, Phase, Role, SkipReason};
 
 use crate::network::{Network, PUBLISHER_ROLE};
 
@@ -70,4 +70,40 @@ fn viewer_that_cannot_start_during_the_broadcast_reports_skips() {
     network.nodes[viewer].max_datagram_bytes = 600;
     network.run_for(15_000);
     assert!(network.get_status(viewer).audience.recent_skip_count >= 50);
+}
+
+#[test]
+fn refused_viewer_reports_no_capacity_through_a_short_loss_of_its_origin() {
+    let mut network = start_broadcast(3);
+    network.nodes[ORIGIN].peer.set_fixed_budget(Some(Bitrate::ZERO));
+    network.nodes[VIEWER].peer.set_fixed_budget(Some(Bitrate::ZERO));
+    network.run_for(1_000);
+    let viewer = network.add_node(Role::Viewer);
+    network.run_for(10_000);
+    for step in 0..60 {
+        network.nodes[viewer].blocked_sender = (step < 28).then_some(ORIGIN);
+        assert_eq!(network.get_phase(viewer), Phase::NoCapacity, "step={step}");
+        network.run_for(100);
+    }
+}
+
+/// Returns the phase of a viewer, 20 s after its start behind an IPv4 path with `mtu_bytes`.
+fn join_with_mtu(mtu_bytes: usize) -> Phase {
+    let mut network = start_broadcast(3);
+    let viewer = network.add_node(Role::Viewer);
+    network.nodes[viewer].max_datagram_bytes = mtu_bytes - 28;
+    network.run_for(20_000);
+    network.get_phase(viewer)
+}
+
+#[test]
+fn viewer_plays_behind_a_path_mtu_of_1_128() {
+    assert_eq!(join_with_mtu(1_128), Phase::Live);
+}
+
+/// Known issue: blocks have a fixed size, and no phase names a path that drops them.
+#[test]
+#[should_panic(expected = "the phase names no cause")]
+fn viewer_behind_a_smaller_path_mtu_plays_or_names_the_cause() {
+    assert_ne!(join_with_mtu(1_000), Phase::Joining, "the phase names no cause");
 }

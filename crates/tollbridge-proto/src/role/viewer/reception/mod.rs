@@ -97,16 +97,19 @@ impl Reception {
         self.window.get_queue_delay() + endpoint.get_link().get_uplink_queue_delay()
     }
 
-    /// Returns the received stripes whose children stay.
+    /// Returns the received stripes whose children stay. In an outage of the feed, every stripe
+    /// lags, and no other relay could serve them better.
     pub fn get_relayed_stripes<S: Suite>(
         &self,
         stream: &StreamState<S>,
         availability: &Availability,
         now: Instant,
+        is_in_outage: bool,
     ) -> StripeSet {
         let deadlines = stream.get_deadlines(now);
         let is_relayed = |&stripe: &usize| {
             !self.subscriptions.is_paused(stripe)
+                || is_in_outage
                 || (deadlines.and_then(|deadlines| availability.get_lag(stripe, &deadlines)))
                     .is_some_and(|lag| lag < MAX_PAUSED_LAG)
         };
