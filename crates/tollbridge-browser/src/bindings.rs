@@ -185,7 +185,7 @@ impl BrowserViewer {
     pub fn handle_timeout(&mut self) {
         (self.woke_at, self.has_input) = (read_clock(), false);
         self.driver.handle_timeout(self.woke_at);
-        for url in self.driver.poll_unknown_listeners(self.woke_at) {
+        for url in self.driver.poll_due_listeners(self.woke_at) {
             self.host.request_listener(&url);
         }
         while self.driver.send_datagram(read_clock()) {}

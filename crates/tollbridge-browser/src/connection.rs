@@ -10,6 +10,9 @@ use crate::sdp::format_answer;
 
 /// A connection closes if it does not open, or delivers nothing, for this long.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An origin may have lost a connection that is silent for this long despite this many datagrams.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
+const MAX_UNANSWERED_COUNT: u32 = 4;
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 /// The newest datagrams that wait for a connection to open: a probe and a handshake.
 const MAX_HELD_DATAGRAM_COUNT: usize = 2;
@@ -22,7 +25,11 @@ pub struct Connection {
     pub buffered_bytes: usize,
     /// Whether a datagram was sent since then.
     pub has_sent: bool,
+    /// Whether the remote end is an origin, which accepts a second connection beside this one.
+    pub is_to_origin: bool,
     is_open: bool,
+    /// The datagrams sent since `active_at`.
+    unanswered_count: u32,
     held_datagrams: VecDeque<Vec<u8>>,
     local: Option<Ticket>,
     remote: Option<Ticket>,
@@ -37,7 +44,9 @@ impl Connection {
             active_at: now,
             buffered_bytes: 0,
             has_sent: false,
+            is_to_origin: false,
             is_open: false,
+            unanswered_count: 0,
             held_datagrams: VecDeque::new(),
             local: None,
             remote: None,
@@ -47,6 +56,13 @@ impl Connection {
 
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    /// Returns whether the origin has stopped answering, as after its restart or an address change.
+    pub fn is_unanswered(&self, now: Instant) -> bool {
+        self.is_to_origin
+            && self.unanswered_count >= MAX_UNANSWERED_COUNT
+            && now - self.active_at >= MAX_SILENCE
     }
 
     pub fn get_local_ufrag(&self) -> Option<&String> {
@@ -89,7 +105,7 @@ impl Connection {
     }
 
     pub fn handle_open(&mut self, host: &impl Host, now: Instant) {
-        (self.is_open, self.active_at) = (true, now);
+        (self.is_open, self.active_at, self.unanswered_count) = (true, now, 0);
         for datagram in std::mem::take(&mut self.held_datagrams) {
             self.send_datagram(host, &datagram);
         }
@@ -98,6 +114,7 @@ impl Connection {
     pub fn send_datagram(&mut self, host: &impl Host, datagram: &[u8]) {
         if self.is_open {
             self.has_sent = true;
+            self.unanswered_count += 1;
             return host.send_datagram(self.id, datagram);
         }
         if self.held_datagrams.len() == MAX_HELD_DATAGRAM_COUNT {

@@ -39,6 +39,8 @@ pub struct ConnectionCounts {
 pub struct ConnectionTable<H> {
     host: H,
     connections: BTreeMap<Locator, Connection>,
+    /// Each is being opened beside an unanswered connection. The first of the two to answer stays.
+    replacements: BTreeMap<Locator, Connection>,
     /// Oldest first.
     spares: VecDeque<Connection>,
     failures: Vec<(Locator, Instant)>,
@@ -53,6 +55,7 @@ impl<H: Host> ConnectionTable<H> {
         Self {
             host,
             connections: BTreeMap::new(),
+            replacements: BTreeMap::new(),
             spares: VecDeque::new(),
             failures: Vec::new(),
             stun_addresses: Vec::new(),
@@ -71,15 +74,17 @@ impl<H: Host> ConnectionTable<H> {
         self.stun_addresses = addresses;
     }
 
-    /// Returns whether `locator` has no connection, and has not just lost one.
-    pub fn needs_dial(&self, locator: Locator) -> bool {
-        !self.connections.contains_key(&locator)
+    /// Returns whether `locator` has no connection or an unanswered one, and has not just lost one.
+    pub fn needs_dial(&self, now: Instant, locator: Locator) -> bool {
+        self.connections.get(&locator).is_none_or(|connection| connection.is_unanswered(now))
+            && !self.replacements.contains_key(&locator)
             && self.failures.iter().all(|(failed, _)| *failed != locator)
     }
 
     /// Starts to open a connection. Beyond [`MAX_CONNECTION_COUNT`], only origins are dialled.
     pub fn dial_locator(&mut self, now: Instant, locator: Locator, route: Route) {
-        let connection = match route {
+        let is_to_origin = !matches!(route, Route::Viewer);
+        let mut connection = match route {
             Route::Viewer if self.connections.len() >= MAX_CONNECTION_COUNT => return,
             Route::Viewer => {
                 let spare = self.spares.pop_front();
@@ -102,13 +107,19 @@ impl<H: Host> ConnectionTable<H> {
                 connection
             }
         };
-        self.connections.insert(locator, connection);
+        connection.is_to_origin = is_to_origin;
+        match self.connections.contains_key(&locator) {
+            true => self.replacements.insert(locator, connection),
+            false => self.connections.insert(locator, connection),
+        };
     }
 
     /// Sends or holds `datagram`. Without a connection to `destination`, it is dropped.
     pub fn send_datagram(&mut self, destination: Locator, datagram: &[u8]) {
-        if let Some(connection) = self.connections.get_mut(&destination) {
-            connection.send_datagram(&self.host, datagram);
+        for connections in [&mut self.connections, &mut self.replacements] {
+            if let Some(connection) = connections.get_mut(&destination) {
+                connection.send_datagram(&self.host, datagram);
+            }
         }
     }
 
@@ -137,7 +148,8 @@ impl<H: Host> ConnectionTable<H> {
     }
 
     pub fn handle_local_ticket(&mut self, id: ConnectionId, ticket: Ticket) {
-        let mut connections = self.connections.values_mut().chain(&mut self.spares);
+        let mut connections = (self.connections.values_mut().chain(self.replacements.values_mut()))
+            .chain(&mut self.spares);
         if let Some(connection) = connections.find(|connection| connection.id == id) {
             connection.set_local_ticket(&self.host, ticket);
         }
@@ -145,16 +157,25 @@ impl<H: Host> ConnectionTable<H> {
 
     /// Records that `id` has opened or delivered a datagram, and returns its locator.
     pub fn handle_arrival(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
+        for (locator, replacement) in self.replacements.extract_if(.., |_, own| own.id == id) {
+            if let Some(replaced) = self.connections.insert(locator, replacement) {
+                self.host.close_connection(replaced.id);
+            }
+        }
         let (locator, connection) = self.connections.iter_mut().find(|(_, own)| own.id == id)?;
+        if let Some(replacement) = self.replacements.remove(locator) {
+            self.host.close_connection(replacement.id);
+        }
         connection.handle_open(&self.host, now);
         Some(*locator)
     }
 
     /// Removes `id`, which has failed or was closed by the remote end, and returns its locator.
     pub fn handle_close(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
-        let locator = self.close_connections(|_, connection| connection.id == id).pop()?;
+        let mut connections = self.connections.iter().chain(&self.replacements);
+        let (&locator, _) = connections.find(|(_, connection)| connection.id == id)?;
         self.failures.push((locator, now));
-        Some(locator)
+        self.close_connections(|_, connection| connection.id == id).pop()
     }
 
     /// Closes the connections for which `predicate` holds, and returns their locators.
@@ -162,12 +183,19 @@ impl<H: Host> ConnectionTable<H> {
         &mut self,
         predicate: impl Fn(Locator, &Connection) -> bool,
     ) -> Vec<Locator> {
-        let closed = self.connections.extract_if(.., |locator, own| predicate(*locator, own));
+        let is_selected = |locator: &Locator, own: &mut Connection| predicate(*locator, own);
+        for (_, replacement) in self.replacements.extract_if(.., is_selected) {
+            self.host.close_connection(replacement.id);
+        }
         let close_connection = |(locator, connection): (_, Connection)| {
             self.host.close_connection(connection.id);
             locator
         };
-        closed.map(close_connection).collect()
+        let closed: Vec<_> =
+            self.connections.extract_if(.., is_selected).map(close_connection).collect();
+        self.connections
+            .extend(closed.iter().filter_map(|own| self.replacements.remove_entry(own)));
+        closed
     }
 
     /// Renews the spare connections, closes the idle ones, and returns the locators of those.

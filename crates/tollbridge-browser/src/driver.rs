@@ -56,7 +56,7 @@ impl<H: Host> Driver<H> {
         if options.listener.manifest.version != StreamManifest::VERSION {
             return Err(StartError::UnsupportedVersion(options.listener.manifest.version));
         }
-        let directory = OriginDirectory::new(&options.listener, &options.origin_urls);
+        let directory = OriginDirectory::new(now, &options.listener, &options.origin_urls);
         let config = PeerConfig {
             role: Role::Viewer,
             descriptor: directory.build_descriptor(TransportId::WEBRTC),
@@ -82,11 +82,11 @@ impl<H: Host> Driver<H> {
         self.update_origins(now);
     }
 
-    /// Returns the listeners whose manifest is needed. Only the WebSocket depends on listeners.
-    pub fn poll_unknown_listeners(&mut self, now: Instant) -> Vec<String> {
-        match self.selector.get_sharing().get_transport().id {
-            TransportId::WEBSOCKET => self.directory.poll_unknown_listeners(now),
-            _ => Vec::new(),
+    /// Returns the listeners whose manifest is needed.
+    pub fn poll_due_listeners(&mut self, now: Instant) -> Vec<String> {
+        match self.peer.is_drained() {
+            true => Vec::new(),
+            false => self.directory.poll_due_listeners(now, self.selector.get_sharing()),
         }
     }
 
@@ -104,13 +104,18 @@ impl<H: Host> Driver<H> {
     /// Records that `id` is open, and returns its locator.
     pub fn handle_open(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
         let locator = self.connections.handle_arrival(now, id)?;
-        self.selector.record_arrival(now, locator.get_transport());
-        self.directory.record_arrival(locator.get_address());
+        if self.is_origin(locator) {
+            self.selector.record_arrival(now, locator.get_transport());
+            self.directory.record_arrival(locator.get_address());
+        }
         Some(locator)
     }
 
     pub fn handle_datagram(&mut self, now: Instant, id: ConnectionId, datagram: &mut [u8]) {
         let Some(source) = self.handle_open(now, id) else { return };
+        if self.is_origin(source) {
+            self.directory.record_datagram();
+        }
         self.peer.handle_datagram(now, source, datagram);
         while let Some(signal) = self.peer.poll_signal() {
             // An introducer's route outlasts the sharing, and an answer would reveal the address.
@@ -133,13 +138,17 @@ impl<H: Host> Driver<H> {
 
     /// Runs the timers that are due, and passes the transports' state to the peer.
     pub fn handle_timeout(&mut self, now: Instant) {
+        let newest_chunk = self.peer.get_newest_header().map(|header| header.chunk);
+        self.selector.record_newest_chunk(now, newest_chunk);
         let is_test_due = self.selector.poll_udp_test(now);
         self.apply_selection(now);
         let is_active = !self.peer.is_drained();
-        let mut addresses = self.directory.get_recent_addresses().to_vec();
-        if let Some(&address) = addresses.first().filter(|_| is_test_due && is_active) {
-            self.dial_locator(now, Locator::new(TransportId::WEBRTC, address));
+        if is_test_due && is_active {
+            for address in self.directory.list_test_addresses() {
+                self.dial_locator(now, Locator::new(TransportId::WEBRTC, address));
+            }
         }
+        let mut addresses = self.directory.get_recent_addresses().to_vec();
         if !(is_active && self.selector.get_sharing().get_transport().connects_viewers) {
             addresses.clear();
         }
@@ -164,12 +173,20 @@ impl<H: Host> Driver<H> {
         true
     }
 
+    fn is_origin(&self, locator: Locator) -> bool {
+        locator.get_transport() == TransportId::WEBSOCKET
+            || self.directory.find_origin(locator.get_address()).is_some()
+    }
+
     fn dial_locator(&mut self, now: Instant, locator: Locator) {
-        if self.connections.needs_dial(locator)
+        if self.connections.needs_dial(now, locator)
             && let Some(route) = self.directory.find_route(locator)
         {
             if matches!(route, Route::Origin(_)) {
                 self.selector.record_dial(now);
+            }
+            if !matches!(route, Route::Viewer) {
+                self.directory.record_dial(now);
             }
             self.connections.dial_locator(now, locator, route);
             self.send_signals(now);

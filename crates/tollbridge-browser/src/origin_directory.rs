@@ -5,12 +5,21 @@ use std::net::SocketAddr;
 
 use serde::Deserialize;
 use tollbridge_proto::transport::TransportId;
-use tollbridge_proto::{Duration, Instant, Locator, StreamDescriptor, StreamManifest};
+use tollbridge_proto::{
+    Duration, Instant, Locator, ManifestOrigin, StreamDescriptor, StreamManifest,
+};
 
 use crate::connection_table::Route;
+use crate::transport_selector::Sharing;
 
+/// The manifests may be out of date if no origin has sent a datagram this long after a dial.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval between requests for the manifests while no origin answers.
+const UNANSWERED_FETCH_INTERVAL: Duration = Duration::from_secs(3);
 /// The interval between requests for the manifest of a listener that has not answered.
-const FETCH_INTERVAL: Duration = Duration::from_secs(10);
+const UNKNOWN_FETCH_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval between requests for the manifests while only a WebSocket reaches an origin.
+const FALLBACK_FETCH_INTERVAL: Duration = Duration::from_secs(30);
 /// A second STUN server covers a lost answer and a failed origin.
 const STUN_SERVER_COUNT: usize = 2;
 
@@ -25,43 +34,88 @@ pub struct OriginDirectory {
     manifest: StreamManifest,
     /// The base URL of each listener, with its origin's key once that is known.
     listeners: BTreeMap<String, Option<[u8; 32]>>,
-    fetch_at: Instant,
+    /// The last request for all manifests.
+    refreshed_at: Instant,
+    /// The last request for those of the listeners without a key.
+    fetched_at: Instant,
+    /// The first dial of an origin since the last datagram from one.
+    unanswered_since: Option<Instant>,
     /// The origins' addresses, the one that has answered last at the front.
     addresses: Vec<SocketAddr>,
 }
 
 impl OriginDirectory {
     /// `page_urls` are the listeners that the page names.
-    pub fn new(listener: &Listener, page_urls: &[String]) -> Self {
+    pub fn new(now: Instant, listener: &Listener, page_urls: &[String]) -> Self {
         let manifest = listener.manifest.clone();
         let urls = page_urls.iter().chain(&manifest.listener_urls);
-        let mut origins = manifest.origins.clone();
-        origins.retain(|origin| !origin.address.ip().is_unspecified());
-        origins.sort_by_key(|origin| origin.key != manifest.websocket_key);
         let mut directory = Self {
             listeners: urls.map(|url| (normalize_url(url), None)).collect(),
-            fetch_at: Instant::ZERO,
-            addresses: origins.iter().map(|origin| origin.address).collect(),
+            refreshed_at: now,
+            fetched_at: Instant::ZERO,
+            unanswered_since: None,
+            addresses: Vec::new(),
             manifest,
         };
         directory.add_listener(listener);
         directory
     }
 
-    /// Records which origin is behind `listener`, unless that serves another stream.
+    /// Records which origin is behind `listener`, and the addresses that it has resolved, unless it
+    /// serves another stream.
     pub fn add_listener(&mut self, Listener { url, manifest }: &Listener) {
-        if manifest.verifying_key == self.manifest.verifying_key {
-            self.listeners.insert(normalize_url(url), Some(manifest.websocket_key));
+        if manifest.verifying_key != self.manifest.verifying_key {
+            return;
         }
+        self.listeners.insert(normalize_url(url), Some(manifest.websocket_key));
+        let mut resolved = manifest.origins.clone();
+        resolved.retain(|origin| !origin.address.ip().is_unspecified());
+        resolved.sort_by_key(|origin| origin.key != manifest.websocket_key);
+        let origins = &mut self.manifest.origins;
+        origins
+            .retain(|own| resolved.contains(own) || resolved.iter().all(|new| new.key != own.key));
+        for origin in resolved {
+            if !self.addresses.contains(&origin.address) {
+                self.addresses.push(origin.address);
+            }
+            if !origins.contains(&origin) {
+                origins.push(origin);
+            }
+        }
+        self.addresses.retain(|address| origins.iter().any(|own| own.address == *address));
     }
 
     /// Returns the listeners whose manifest is to be requested now.
-    pub fn poll_unknown_listeners(&mut self, now: Instant) -> Vec<String> {
-        if now < self.fetch_at {
+    pub fn poll_due_listeners(&mut self, now: Instant, sharing: Sharing) -> Vec<String> {
+        let is_unanswered =
+            self.unanswered_since.is_some_and(|since| now - since >= ANSWER_TIMEOUT);
+        let age = now - self.refreshed_at;
+        let is_refresh_due = (is_unanswered && age >= UNANSWERED_FETCH_INTERVAL)
+            || (sharing == Sharing::Unavailable && age >= FALLBACK_FETCH_INTERVAL);
+        // Only the WebSocket depends on the key behind a listener.
+        let needs_keys = sharing.get_transport().id == TransportId::WEBSOCKET;
+        if is_refresh_due {
+            self.refreshed_at = now;
+        } else if !needs_keys || now - self.fetched_at < UNKNOWN_FETCH_INTERVAL {
             return Vec::new();
         }
-        self.fetch_at = now + FETCH_INTERVAL;
-        self.listeners.iter().filter(|(_, key)| key.is_none()).map(|(url, _)| url.clone()).collect()
+        self.fetched_at = now;
+        let due = self.listeners.iter().filter(|(_, key)| is_refresh_due || key.is_none());
+        due.map(|(url, _)| url.clone()).collect()
+    }
+
+    /// Records that a connection to an origin is being opened.
+    pub fn record_dial(&mut self, now: Instant) {
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    /// Records a datagram from an origin. A connection also opens to an origin with another key.
+    pub fn record_datagram(&mut self) {
+        self.unanswered_since = None;
+    }
+
+    pub fn find_origin(&self, address: SocketAddr) -> Option<&ManifestOrigin> {
+        self.manifest.origins.iter().find(|origin| origin.address == address)
     }
 
     /// Returns the descriptor with the origins that `transport` reaches.
@@ -72,7 +126,7 @@ impl OriginDirectory {
     }
 
     pub fn find_route(&self, locator: Locator) -> Option<Route> {
-        let origin = self.manifest.origins.iter().find(|own| own.address == locator.get_address());
+        let origin = self.find_origin(locator.get_address());
         if locator.get_transport() == TransportId::WEBRTC {
             return Some(
                 origin.map_or(Route::Viewer, |_| Route::Origin(self.manifest.fingerprint)),
@@ -88,6 +142,14 @@ impl OriginDirectory {
         if let Some(index) = self.addresses.iter().position(|own| *own == address) {
             self.addresses[..=index].rotate_right(1);
         }
+    }
+
+    /// Returns every address of the origin that has answered last. A WebSocket does not show which
+    /// of them the network can reach.
+    pub fn list_test_addresses(&self) -> Vec<SocketAddr> {
+        let find_key = |address: &SocketAddr| self.find_origin(*address).map(|origin| origin.key);
+        let key = self.addresses.first().and_then(find_key);
+        self.addresses.iter().copied().filter(|address| find_key(address) == key).collect()
     }
 
     /// Returns the addresses of the origins that have answered last.

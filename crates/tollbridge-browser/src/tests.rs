@@ -1,5 +1,7 @@
 //! The connection table on a recording host, and the choice of transport.
 
+mod driver;
+
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -68,7 +70,7 @@ fn two_hours_of_dials_stay_within_the_limit_and_leave_no_connection() {
         now += Duration::from_millis(40);
         let locator = get_locator(step as u16 % 1_000);
         match step % 3 {
-            0 if table.needs_dial(locator) => table.dial_locator(now, locator, Route::Viewer),
+            0 if table.needs_dial(now, locator) => table.dial_locator(now, locator, Route::Viewer),
             _ => table.handle_remote_ticket(now, locator, create_ticket(&format!("{step:04}"))),
         }
         if step % 50 == 0 {
@@ -103,6 +105,38 @@ fn viewers_that_dial_each_other_at_once_open_one_connection_with_opposite_roles(
         let [(1, answer)] = &host.answers.borrow()[..] else { panic!("expected one answer") };
         assert!(answer.contains(&format!("a=setup:{role}")), "{answer}");
         assert_eq!(*host.sent.borrow(), [b"initiation"]);
+    }
+}
+
+#[test]
+fn unanswered_connection_to_an_origin_races_a_new_one() {
+    for answering_id in [1, 2] {
+        let host = RecordingHost::default();
+        let (mut table, locator) = (ConnectionTable::new(&host, [0; 8]), get_locator(1));
+        table.dial_locator(get_time(0), locator, Route::Origin([1; 32]));
+        table.handle_arrival(get_time(0), 1);
+        assert!(!table.needs_dial(get_time(2_000), locator), "an idle connection is replaced");
+        (0..4).for_each(|_| table.send_datagram(locator, b"ping"));
+        assert!(!table.needs_dial(get_time(999), locator));
+        assert!(table.needs_dial(get_time(1_000), locator));
+        table.dial_locator(get_time(1_000), locator, Route::Origin([1; 32]));
+        assert!(!table.needs_dial(get_time(1_050), locator));
+        assert_eq!(table.handle_arrival(get_time(1_100), answering_id), Some(locator));
+        assert_eq!(*host.unclosed.borrow(), BTreeSet::from([answering_id]));
+    }
+}
+
+#[test]
+fn page_that_receives_chunks_stays_on_webrtc_without_an_origin() {
+    let mut selector =
+        TransportSelector::new(Preferences { is_sharing_enabled: true, is_metered: false });
+    selector.record_arrival(get_time(0), TransportId::WEBRTC);
+    selector.record_dial(get_time(0));
+    for step in 0..200 {
+        let now = get_time(200 * u64::from(step));
+        selector.record_newest_chunk(now, Some(step.min(100)));
+        selector.poll_udp_test(now);
+        assert_eq!(selector.get_sharing() == Sharing::On, step < 125, "{step}");
     }
 }
 

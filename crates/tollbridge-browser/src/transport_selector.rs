@@ -45,8 +45,10 @@ pub struct TransportSelector {
     preferences: Preferences,
     has_udp_worked: bool,
     is_udp_blocked: bool,
-    /// The first dial of an origin over WebRTC since anything arrived over it.
+    /// The first dial of an origin over WebRTC since an origin has answered over it.
     unanswered_since: Option<Instant>,
+    /// The newest verified chunk, and when it arrived.
+    newest_chunk: (Option<u32>, Instant),
     tested_at: Instant,
     websocket_received_at: Option<Instant>,
 }
@@ -58,6 +60,7 @@ impl TransportSelector {
             has_udp_worked: false,
             is_udp_blocked: false,
             unanswered_since: None,
+            newest_chunk: (None, Instant::ZERO),
             tested_at: Instant::ZERO,
             websocket_received_at: None,
         }
@@ -89,7 +92,15 @@ impl TransportSelector {
         self.has_udp_worked = true;
     }
 
-    /// Records that a connection of `transport` has opened or delivered a datagram.
+    /// Records the number of the newest verified chunk. While other viewers deliver new ones, a page
+    /// stays on WebRTC without an origin.
+    pub fn record_newest_chunk(&mut self, now: Instant, chunk: Option<u32>) {
+        if chunk != self.newest_chunk.0 {
+            self.newest_chunk = (chunk, now);
+        }
+    }
+
+    /// Records that a connection of `transport` to an origin has opened or delivered a datagram.
     pub fn record_arrival(&mut self, now: Instant, transport: TransportId) {
         match transport {
             TransportId::WEBSOCKET => self.websocket_received_at = Some(now),
@@ -103,7 +114,8 @@ impl TransportSelector {
     /// Applies the timeouts, and returns whether to test UDP with a connection to an origin.
     pub fn poll_udp_test(&mut self, now: Instant) -> bool {
         let timeout = if self.has_udp_worked { ANSWER_TIMEOUT } else { FIRST_ANSWER_TIMEOUT };
-        self.is_udp_blocked |= self.unanswered_since.is_some_and(|since| now - since >= timeout);
+        self.is_udp_blocked |= (self.unanswered_since)
+            .is_some_and(|since| now - since.max(self.newest_chunk.1) >= timeout);
         let is_delivering =
             self.websocket_received_at.is_some_and(|time| now - time < MAX_WEBSOCKET_SILENCE);
         let is_due = self.get_sharing() == Sharing::Unavailable

@@ -1,0 +1,101 @@
+//! The driver's recovery from origins that fail or move.
+
+use tollbridge_proto::{ManifestOrigin, StreamManifest};
+
+use super::*;
+use crate::driver::{Driver, StartOptions};
+use crate::origin_directory::Listener;
+
+const URL: &str = "https://a.example/";
+
+/// `origins` has the key's byte and an address of each. The first is behind the listener.
+fn create_listener(origins: &[(u8, &str)]) -> Listener {
+    let create_origin = |&(key, address): &(u8, &str)| ManifestOrigin {
+        key: [key; 32],
+        address: address.parse().unwrap(),
+    };
+    let manifest = StreamManifest {
+        version: StreamManifest::VERSION,
+        verifying_key: [7; 32],
+        feed_key: [8; 32],
+        token_key: None,
+        playout_delay_ms: 3_000,
+        origins: origins.iter().map(create_origin).collect(),
+        fingerprint: [9; 32],
+        websocket_key: [origins[0].0; 32],
+        listener_urls: Vec::new(),
+    };
+    Listener { url: URL.into(), manifest }
+}
+
+fn create_driver(
+    host: &RecordingHost,
+    listener: Listener,
+    is_sharing_enabled: bool,
+) -> Driver<&RecordingHost> {
+    let options = StartOptions {
+        listener,
+        origin_urls: vec![URL.into()],
+        token: None,
+        preferences: Preferences { is_sharing_enabled, is_metered: false },
+        reports_chunks: false,
+        secret_key: [3; 32],
+        seed: [4; 32],
+        ufrag_seed: [5; 8],
+    };
+    Driver::new(host, &options, get_time(0)).unwrap()
+}
+
+/// Runs one timeout. `listener` is the answer to each request for the manifest.
+fn run_timeout(driver: &mut Driver<&RecordingHost>, now: Instant, listener: &Listener) {
+    driver.handle_timeout(now);
+    for url in driver.poll_due_listeners(now) {
+        assert_eq!(url, URL);
+        driver.add_listener(now, listener);
+    }
+    while driver.send_datagram(now) {}
+}
+
+#[test]
+fn datagrams_of_a_viewer_without_media_do_not_prevent_the_websocket() {
+    let (host, origins) = (RecordingHost::default(), [(1, "192.0.2.1:7400")]);
+    let mut driver = create_driver(&host, create_listener(&origins), true);
+    driver.selector.record_stun_answer();
+    driver.connections.dial_locator(get_time(0), get_locator(2), Route::Viewer);
+    for now in (0..60).map(|step| get_time(100 * step)) {
+        driver.handle_datagram(now, 1, &mut [0x80; 40]);
+        run_timeout(&mut driver, now, &create_listener(&origins));
+    }
+    assert_eq!(driver.connections.count_connections().open, 1);
+    assert_eq!(driver.selector.get_sharing(), Sharing::Unavailable);
+}
+
+#[test]
+fn page_without_an_answer_follows_a_moved_origin_and_a_proxy_that_has_failed_over() {
+    let (first, second) = ((1, "192.0.2.1:7400"), (2, "192.0.2.2:7400"));
+    let cases: [(bool, &[_], &[_]); 2] =
+        [(true, &[first], &[(1, "192.0.2.3:7400")]), (false, &[first, second], &[second, first])];
+    for (is_sharing_enabled, initial, current) in cases {
+        let host = RecordingHost::default();
+        let mut driver = create_driver(&host, create_listener(initial), is_sharing_enabled);
+        for step in 0..40 {
+            run_timeout(&mut driver, get_time(100 * step), &create_listener(current));
+        }
+        let origins = driver.peer.get_origins().iter();
+        let actual: Vec<_> = origins.map(|own| (own.key.0[0], own.locator.get_address())).collect();
+        assert_eq!(actual, [(current[0].0, current[0].1.parse().unwrap())]);
+    }
+}
+
+#[test]
+fn udp_test_dials_every_address_of_an_origin() {
+    let (host, origins) =
+        (RecordingHost::default(), [(1, "[2001:db8::1]:7400"), (1, "192.0.2.1:7400")]);
+    let mut driver = create_driver(&host, create_listener(&origins), true);
+    driver.selector.record_dial(get_time(0));
+    driver.handle_timeout(get_time(1_000));
+    for (_, address) in origins {
+        let locator = Locator::new(TransportId::WEBRTC, address.parse().unwrap());
+        assert!(!driver.connections.needs_dial(get_time(1_000), locator), "{address}");
+    }
+}
