@@ -33,6 +33,7 @@
  *
  * @typedef {ConnectionMessage
  *   | MediaMessage
+ *   | { type: "loaded" }
  *   | { type: "status", json: string }
  *   | { type: "chunk", json: string }
  *   | { type: "failure", message: string }} WorkerMessage

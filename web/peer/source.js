@@ -12,18 +12,20 @@ import { PeerConnections } from "./peer-connections.js";
 const network = Reflect.get(navigator, "connection");
 
 /**
- * Rejects if the WebAssembly module cannot be loaded, or if no origin answers.
- * @param {{ originUrls: URL[], token: string | null, isSharingEnabled: boolean }} options
+ * Rejects if the WebAssembly module or the Worker cannot be loaded, or if no origin answers.
+ * `isSharingEnabled` is called after those downloads, since the choice can change during them.
+ * @param {{ originUrls: URL[], token: string | null, isSharingEnabled: () => boolean }} options
  */
 export async function createPeerSource({ originUrls, token, isSharingEnabled }) {
-  const source = new PeerSource(isSharingEnabled);
+  const source = new PeerSource();
   try {
     const urls = originUrls.map(String);
     const [module, listener] = await Promise.all([
       WebAssembly.compileStreaming(fetch(new URL("generated/viewer_bg.wasm", import.meta.url))),
       Promise.any(urls.map(fetchListener)),
+      source.waitForWorker(),
     ]);
-    source.startViewer({ module, listener, token, originUrls: urls });
+    source.startViewer({ module, listener, token, originUrls: urls }, isSharingEnabled());
     return source;
   } catch (error) {
     source.close();
@@ -47,23 +49,34 @@ class PeerSource {
   #connections = new PeerConnections((message, transfer) => this.#postMessage(message, transfer));
   /** Aborts, with the cause, when the source is closed or has failed. */
   #lifetime = new AbortController();
-  #isSharingEnabled;
+  #isSharingEnabled = false;
   /** @type {{ resolve: (status: any) => void, reject: (error: Error) => void }[]} */
   #statusRequests = [];
   #streamId = 0;
   /** @type {(message: MediaMessage) => void} */
   #handleMedia = () => {};
 
-  /** @param {boolean} isSharingEnabled */
-  constructor(isSharingEnabled) {
-    this.#isSharingEnabled = isSharingEnabled;
+  constructor() {
     this.#worker.onmessage = ({ data }) => this.#handleMessage(data);
     this.#worker.onerror = ({ message }) => this.#stop(message ?? "the Worker cannot be loaded");
   }
 
-  /** @param {Pick<StartMessage, "module" | "listener" | "token" | "originUrls">} options */
-  startViewer(options) {
+  /** Resolves at the Worker's first message. Call it in the task that has created the source. */
+  waitForWorker() {
+    const { signal } = this.#lifetime;
+    return new Promise((resolve, reject) => {
+      this.#worker.addEventListener("message", resolve, { once: true });
+      signal.addEventListener("abort", () => reject(signal.reason));
+    });
+  }
+
+  /**
+   * @param {Pick<StartMessage, "module" | "listener" | "token" | "originUrls">} options
+   * @param {boolean} isSharingEnabled
+   */
+  startViewer(options, isSharingEnabled) {
     this.#lifetime.signal.throwIfAborted();
+    this.#isSharingEnabled = isSharingEnabled;
     const reportsChunks = new URLSearchParams(location.search).has("chunks");
     const preferences = this.#getPreferences();
     this.#postMessage({ type: "start", ...options, preferences, reportsChunks });
@@ -148,6 +161,8 @@ class PeerSource {
   /** @param {WorkerMessage} message */
   #handleMessage(message) {
     switch (message.type) {
+      case "loaded":
+        return;
       case "status":
         return this.#statusRequests.shift()?.resolve(JSON.parse(message.json));
       case "chunk":

@@ -142,3 +142,4 @@ function handleMessage(message) {
 }
 
 addEventListener("message", ({ data }) => callViewer(() => handleMessage(data)));
+postToPage({ type: "loaded" });

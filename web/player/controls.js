@@ -160,8 +160,8 @@ export class Controls {
       if (event.target === video && !isTouch) this.togglePause();
       this.revealControls();
       // After a pointer's click, Space and the arrow keys act on the picture again.
-      const isOnBar = event.target instanceof Element && event.target.closest("#controls");
-      if (event.detail > 0 && isOnBar && !stage.classList.contains("has-panel")) {
+      const selector = "#sharing-notice, #stage:not(.has-panel) #controls";
+      if (event.detail > 0 && event.target instanceof Element && event.target.closest(selector)) {
         stage.focus({ preventScroll: true });
       }
     });

@@ -4,6 +4,10 @@ import { waitForEvent } from "./events.js";
 
 /** @import { Playback, PlaybackProblem } from "./source.js" */
 
+export function hasNativeHlsPlayer() {
+  return document.createElement("video").canPlayType("application/vnd.apple.mpegurl") !== "";
+}
+
 /** @implements {Playback} */
 export class HlsPlayback {
   /** It exceeds the download of the first segments on a slow link. */
@@ -33,7 +37,7 @@ export class HlsPlayback {
     const { phase, libraryUrl } = this.#source;
     if (phase !== "live") return null;
     if (libraryUrl && globalThis.MediaSource) return this.#playWithLibrary(libraryUrl, signal);
-    if (!this.#video.canPlayType("application/vnd.apple.mpegurl")) return "unsupported";
+    if (!hasNativeHlsPlayer()) return "unsupported";
     this.#video.src = this.#source.getPlaylistUrl().href;
     this.#timeShift.returnToLive();
     await waitForEvent(this.#video, "error", signal);

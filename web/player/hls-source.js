@@ -9,10 +9,15 @@ const STATUS_MAX_AGE_MS = 2000;
 const PHASE_BY_HTTP_STATUS = {
   401: "unauthorized",
   403: "revoked",
-  404: "waiting",
   409: "displaced",
   415: "no_video",
-  503: "waiting",
+};
+/** By a part of the body of a 503 response. */
+const PHASE_BY_CAUSE = {
+  "has not started": "waiting",
+  "first segments": "joining",
+  "no feed": "stalled",
+  "no uplink": "no_capacity",
 };
 /** After these, only a new source requests playlists. */
 const FINAL_PHASES = ["revoked", "displaced"];
@@ -88,7 +93,9 @@ export class HlsSource {
       if (claim) this.#playlistUrls.forEach((url) => url.searchParams.set("claim", claim));
       response = await fetch(variantUrl, { signal });
     }
-    if (!response.ok) return PHASE_BY_HTTP_STATUS[response.status] ?? "unreachable";
-    return /^#EXT-X-ENDLIST/m.test(await response.text()) ? "ended" : "live";
+    const body = await response.text();
+    if (response.ok) return /^#EXT-X-ENDLIST/m.test(body) ? "ended" : "live";
+    const [, phase] = Object.entries(PHASE_BY_CAUSE).find(([cause]) => body.includes(cause)) ?? [];
+    return PHASE_BY_HTTP_STATUS[response.status] ?? phase ?? "unreachable";
   }
 }

@@ -1,9 +1,7 @@
 // Tells the user of a browser peer what it shares, and remembers the switch that stops it.
 
 import { getElement, setHidden, setText } from "./dom.js";
-
-/** The value is "on" or "off", and absent until the user has answered the notice. */
-const STORAGE_KEY = "tollbridge-sharing";
+import { addChoiceListener, isSharingEnabled, loadChoice, saveChoice } from "./sharing-choice.js";
 
 /** @satisfies {Record<string, [label: string, title: string, detail: string]>} */
 // prettier-ignore
@@ -15,11 +13,12 @@ const TEXTS = {
 };
 
 export class SharingNotice {
-  isEnabled = true;
+  /** The position of the switch. */
+  #isEnabled = isSharingEnabled();
   #isOpen = loadChoice() === null;
   #isAvailable = false;
-  /** @type {keyof TEXTS} The source's state while the switch is on. */
-  #enabledState = "on";
+  /** @type {keyof TEXTS | undefined} What the source has last reported. */
+  #sourceState;
   #root;
   #applyChoice;
 
@@ -31,75 +30,60 @@ export class SharingNotice {
     this.#root = root;
     this.#applyChoice = applyChoice;
     getElement(root, "sharing-switch", HTMLElement).addEventListener("click", () => {
-      this.#setEnabled(!this.isEnabled);
-      saveChoice(this.isEnabled);
+      saveChoice(!this.#isEnabled);
     });
     for (const id of ["sharing-toggle", "sharing-close"]) {
       getElement(root, id, HTMLElement).addEventListener("click", () => {
         this.#isOpen = !this.#isOpen;
-        saveChoice(this.isEnabled);
+        if (loadChoice() === null) saveChoice(true);
         this.#renderNotice();
       });
     }
   }
 
   /**
-   * Applies the saved choice, now and whenever another tab changes it.
+   * Applies the saved choice, now and whenever any player of the site changes it.
    * @param {AbortSignal} signal
    */
-  followOtherTabs(signal) {
-    const applySavedChoice = () => this.#setEnabled(loadChoice() ?? this.isEnabled);
-    window.addEventListener("storage", applySavedChoice, { signal });
-    applySavedChoice();
+  followChoice(signal) {
+    addChoiceListener(() => this.#setEnabled(isSharingEnabled()), signal);
+    this.#setEnabled(isSharingEnabled());
   }
 
   /**
    * @param {import("./source.js").Status} status
    * @param {boolean} canShare Whether the source has a sharing switch.
    */
-  showStatus({ phase, sharing = "on" }, canShare) {
+  showStatus({ phase, sharing }, canShare) {
     this.#isAvailable =
       canShare && !["ended", "displaced", "revoked", "unauthorized"].includes(phase);
-    if (sharing !== "off") this.#enabledState = sharing;
+    this.#sourceState = sharing;
     this.#renderNotice();
   }
 
   /** @param {boolean} isEnabled */
   #setEnabled(isEnabled) {
-    if (isEnabled === this.isEnabled) return;
-    this.isEnabled = isEnabled;
+    if (isEnabled === this.#isEnabled) return;
+    this.#isEnabled = isEnabled;
     this.#applyChoice(isEnabled);
     this.#renderNotice();
   }
 
+  /** Returns "off" only once both the switch and the source are off. */
+  #getState() {
+    if (this.#sourceState && this.#sourceState !== "off") return this.#sourceState;
+    return this.#isEnabled ? "on" : "off";
+  }
+
   #renderNotice() {
     const root = this.#root;
-    const [label, title, detail] = TEXTS[this.isEnabled ? this.#enabledState : "off"];
+    const [label, title, detail] = TEXTS[this.#getState()];
     setText(root, "sharing-label", label);
     setText(root, "sharing-title", title);
     setText(root, "sharing-detail", detail);
     setHidden(root, "sharing-toggle", !this.#isAvailable);
     setHidden(root, "sharing-notice", !this.#isAvailable || !this.#isOpen);
-    root.getElementById("sharing-switch")?.setAttribute("aria-checked", String(this.isEnabled));
+    root.getElementById("sharing-switch")?.setAttribute("aria-checked", String(this.#isEnabled));
     root.getElementById("sharing-toggle")?.setAttribute("aria-expanded", String(this.#isOpen));
-  }
-}
-
-/** Returns `null` without a saved choice, which includes a browser that blocks storage. */
-function loadChoice() {
-  try {
-    const value = localStorage.getItem(STORAGE_KEY);
-    return value === null ? null : value === "on";
-  } catch {
-    return null;
-  }
-}
-
-/** @param {boolean} isEnabled */
-function saveChoice(isEnabled) {
-  try {
-    localStorage.setItem(STORAGE_KEY, isEnabled ? "on" : "off");
-  } catch (error) {
-    console.warn("the sharing choice lasts only until the page closes:", error);
   }
 }

@@ -1,30 +1,52 @@
 // Chooses the source for the element's attributes and the browser's abilities.
 
+import { hasNativeHlsPlayer } from "./hls-playback.js";
 import { HlsSource } from "./hls-source.js";
 import { isWebmSupported } from "./media-buffer.js";
+import { isSharingEnabled } from "./sharing-choice.js";
 import { SourceError } from "./source.js";
 
 const PEER_MODULE_URL = new URL("../peer/source.js", import.meta.url).href;
 const SETUP_ERROR_TITLE = "The player is not set up correctly";
+const RETRY_INTERVAL_MS = 2000;
 
 /**
- * Returns the peer if the browser can run it and decode its stream, and otherwise HLS.
+ * Returns the peer if the browser can run it and decode its stream, and otherwise HLS. A peer that
+ * fails to start is retried once, and then for as long as HLS is no alternative.
  * @param {Element} element
- * @param {() => boolean} isSharingEnabled
+ * @param {AbortSignal} signal Ends the retries.
+ * @param {(failure: Error) => void} showFailure Receives the cause of each repeated failure.
  * @returns {Promise<import("./source.js").Source>}
  */
-export async function selectSource(element, isSharingEnabled) {
+export async function selectSource(element, signal, showFailure) {
   const { originUrls, token, mode } = parseAttributes(element);
+  const fallback = createHlsSource(element);
   const canRunPeer = globalThis.WebAssembly && globalThis.Worker && "any" in AbortSignal;
-  if (mode === "auto" && isWebmSupported() && canRunPeer) {
+  if (mode !== "auto" || !isWebmSupported() || !canRunPeer) return fallback;
+  let peerModule;
+  for (let attempt = 0; ; attempt++) {
     try {
-      const { createPeerSource } = await import(PEER_MODULE_URL);
-      return await createPeerSource({ originUrls, token, isSharingEnabled: isSharingEnabled() });
+      // A browser remembers that the import of a URL has failed.
+      peerModule ??= await import(PEER_MODULE_URL + (attempt ? `?attempt=${attempt}` : ""));
+      return await peerModule.createPeerSource({ originUrls, token, isSharingEnabled });
     } catch (error) {
-      console.warn("the peer did not start, so HLS is used:", error);
+      console.warn("the peer did not start:", error);
+      signal.throwIfAborted();
+      if (attempt > 0) {
+        if (await isHlsUsable(fallback)) return fallback;
+        const cause = error instanceof AggregateError ? error.errors[0] : error;
+        showFailure(new SourceError("The player cannot start", `It keeps trying. ${cause}`));
+      }
     }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+    signal.throwIfAborted();
   }
-  return createHlsSource(element);
+}
+
+/** @param {HlsSource} source */
+async function isHlsUsable(source) {
+  const hasPlayer = source.libraryUrl !== null || hasNativeHlsPlayer();
+  return hasPlayer && (await source.fetchStatus()).phase !== "unreachable";
 }
 
 /** @param {Element} element */

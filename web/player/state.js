@@ -34,6 +34,7 @@ const STATES = {
   waiting: ["waiting", "Not started", "The broadcast has not started yet", "Keep this page open. Playback starts by itself."],
   interrupted: ["waiting", "Interrupted", "The broadcast is interrupted", "Keep this page open. Playback starts when the feed returns."],
   ended: ["ended", "Ended", "The broadcast has ended", "Thank you for watching."],
+  ended_at_peer: ["ended", "Ended", "The broadcast has ended", "Thank you for watching. Reload this page to watch the next broadcast."],
   draining: ["error", "Not playing", "The viewer is stopping", "Start “tollbridge view” again. This page reconnects."],
   unreachable: ["error", "Not playing", "No origin answers", "Check your network connection, and that your firewall allows outgoing UDP. The viewer keeps trying."],
   unreachable_from_browser: ["error", "Not playing", "The broadcast cannot be reached", "Check your network connection. The player keeps trying."],
@@ -61,7 +62,8 @@ export function getPlayerState(observation) {
   const { status, picture, mode } = observation;
   const isAdvancing = mode !== "finished" && (picture === "moving" || picture === "still");
   const hasEnded = status.phase === "ended";
-  const state = hasEnded ? buildState("ended") : getLiveState(observation);
+  const endedCause = status.sharing ? "ended_at_peer" : "ended";
+  const state = hasEnded ? buildState(endedCause) : getLiveState(observation);
   if (mode === "paused" || (mode === "rewound" && isAdvancing)) {
     // The history plays whatever has become of the broadcast, which a banner then states.
     const hasBanner = hasEnded || state.name === "error";

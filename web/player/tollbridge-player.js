@@ -6,6 +6,7 @@ import { getElement, setHidden, setText } from "./dom.js";
 import { handleKey } from "./keyboard.js";
 import { QuotaNotice } from "./quota-notice.js";
 import { Session } from "./session.js";
+import { isSharingEnabled } from "./sharing-choice.js";
 import { SharingNotice } from "./sharing-notice.js";
 import { createHlsSource, selectSource } from "./source-selection.js";
 import { getFailureState, getJoiningState } from "./state.js";
@@ -81,13 +82,16 @@ export class TollbridgePlayer extends HTMLElement {
     if (signal.aborted || !this.isConnected) return;
     this.#addListeners(signal);
     this.#showState(getJoiningState(""));
+    const showFailure = (/** @type {Error} */ error) => {
+      if (!signal.aborted) this.#showState(getFailureState(error));
+    };
     try {
-      const source =
-        this.#assignedSource ?? (await selectSource(this, () => this.#sharing.isEnabled));
+      this.#assignedSource?.setSharing?.(isSharingEnabled());
+      const source = this.#assignedSource ?? (await selectSource(this, signal, showFailure));
       if (signal.aborted) source.close();
       else this.#startSession(source);
     } catch (error) {
-      if (!signal.aborted) this.#showState(getFailureState(/** @type {Error} */ (error)));
+      showFailure(/** @type {Error} */ (error));
     }
   }
 
@@ -101,7 +105,7 @@ export class TollbridgePlayer extends HTMLElement {
     this.#video.addEventListener("error", () => this.#handleDecoderFailure(), { signal });
     const reclaimButton = getElement(this.#root, "reclaim", HTMLElement);
     reclaimButton.addEventListener("click", () => this.#restartPlayer(), { signal });
-    this.#sharing.followOtherTabs(signal);
+    this.#sharing.followChoice(signal);
   }
 
   /** @param {Source} source */
@@ -116,7 +120,7 @@ export class TollbridgePlayer extends HTMLElement {
       const playback = { height: this.#video.videoHeight, delaySeconds: session.getDelaySeconds() };
       this.#details.showStatus(status, isPlaying ? playback : null);
       this.#quota.showStatus(status);
-      this.#sharing.showStatus(session.status, "setSharing" in source);
+      this.#sharing.showStatus(session.status, "setSharing" in source && !session.failure);
     });
   }
 

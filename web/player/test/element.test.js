@@ -181,6 +181,7 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     await peer.evaluate((peer) => (peer.status.sharing = "metered"));
     await page.getByText(/connection is metered.*can see your IP address/).waitFor();
     await page.getByRole("switch", { checked: true }).click();
+    await peer.evaluate((peer) => (peer.status.sharing = "off"));
     await page.getByText("You are not sharing this stream.").waitFor();
     assert.deepEqual(await peer.evaluate((peer) => peer.sharingHistory), [true, false]);
     await page.reload();
@@ -191,6 +192,58 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     assert.deepEqual(await peer.evaluate((peer) => peer.sharingHistory), [false, true]);
     await page.$eval("tollbridge-player", (player) => player.remove());
     assert.ok(await peer.evaluate((peer) => peer.isClosed), "a removed player keeps its peer");
+  });
+
+  for (const storage of ["available", "full"]) {
+    test(`two players of a page share one choice if storage is ${storage}`, async (context) => {
+      const { page } = await openPlayer(context);
+      await waitForPeer(page);
+      if (storage === "full") await page.evaluate("Storage.prototype.setItem = undefined");
+      await page.$eval("tollbridge-player", (player) => player.after(player.cloneNode()));
+      const [first, second] = await page.locator("tollbridge-player").all();
+      await second.getByRole("switch").waitFor();
+      await first.getByRole("switch").click();
+      await second.locator("#sharing-close").click();
+      const histories = await page.$$eval("tollbridge-player", (players) =>
+        players.map((player) => Reflect.get(player, "source").sharingHistory.join()),
+      );
+      assert.deepEqual(histories, ["true,false", "true,false"]);
+      assert.notEqual(await page.evaluate(`localStorage["tollbridge-sharing"]`), "on");
+    });
+  }
+
+  test("the notice says that sharing is off only once the peer reports it", async (context) => {
+    const { page } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await peer.evaluate((peer) => (peer.status.sharing = "metered"));
+    await page.getByText("connection is metered").waitFor();
+    await page.getByRole("switch").click();
+    assert.equal(await page.locator("#sharing-label").textContent(), "Not uploading");
+    await peer.evaluate((peer) => (peer.status.sharing = "off"));
+    await page.getByText("You are not sharing this stream.").waitFor();
+  });
+
+  test("Space pauses after a click on the sharing switch", async (context) => {
+    const { page } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await page.getByRole("switch").click();
+    await pressKeys(page, "Space");
+    assert.deepEqual(await peer.evaluate((peer) => peer.sharingHistory), [true, false]);
+    await waitForState(page, "paused");
+  });
+
+  test("on HLS, the notice names the cause of a 503", async (context) => {
+    const { page } = await openPlayer(context, 'mode="hls"');
+    for (const [body, expected] of [
+      ["the origin has no uplink to spare for HLS", "no capacity left"],
+      ["the origin is collecting its first segments", "Waiting for the first picture"],
+      ["this origin has no feed", "The broadcast is interrupted"],
+      ["the broadcast has not started yet", "has not started yet"],
+    ]) {
+      await page.route("**/live.m3u8", (route) => route.fulfill({ status: 503, body }));
+      await page.reload();
+      await page.locator("#notice", { hasText: expected }).waitFor();
+    }
   });
 
   test("the end waits for a paused user, covers the picture and offers a replay", async (context) => {

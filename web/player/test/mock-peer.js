@@ -13,10 +13,10 @@ export class MockPeer {
   #startMs = 0;
   #isStreamOpen = false;
 
-  /** @param {{ originUrls: URL[], token: string | null, isSharingEnabled: boolean }} options */
+  /** @param {{ originUrls: URL[], token: string | null, isSharingEnabled: () => boolean }} options */
   constructor({ originUrls, token, isSharingEnabled }) {
     this.options = { originUrls: originUrls.map(String), token };
-    this.sharingHistory = [isSharingEnabled];
+    this.sharingHistory = [isSharingEnabled()];
   }
 
   async fetchStatus() {

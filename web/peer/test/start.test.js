@@ -1,0 +1,92 @@
+// What happens to a page while its peer loads, in Chromium.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { Broadcast } from "../../player/test/broadcast.js";
+import { openBrowserPage, waitForState } from "../../player/test/browser.js";
+import { startPublicOrigin, TEST_OPTIONS, waitForStatus, waitUntil } from "./pages.js";
+
+/** @import { Page, Route } from "playwright-core" */
+
+/** @param {Page} page */
+function waitForLiveStatus(page) {
+  return waitForStatus(page, (status) => status.phase === "live" || status.transport === "hls");
+}
+
+test("the start of a peer", TEST_OPTIONS, async (context) => {
+  const broadcast = await Broadcast.create(context);
+  const { publicUrl } = await startPublicOrigin(broadcast);
+  const rates = ["--layer-kbps", "100,200,300,400,500"];
+  const publisher = await broadcast.startPublisher("synthetic", broadcast.directory, rates);
+  const { browser } = await openBrowserPage(context);
+  const url = `${publicUrl}watch`;
+  /** @type {(name: string, run: (page: Page) => Promise<void>) => Promise<void>} */
+  const runPageTest = (name, run) =>
+    context.test(name, async () => {
+      const profile = await browser.newContext();
+      await run(await profile.newPage()).finally(() => profile.close());
+    });
+
+  await runPageTest("a tab that is loading follows the sharing switch", async (page) => {
+    await page.goto(url);
+    const loadingPage = await page.context().newPage();
+    /** @type {Route[]} */
+    const heldRoutes = [];
+    await loadingPage.route("**/stream.json", (route) => heldRoutes.push(route), { times: 1 });
+    await loadingPage.addInitScript(`window.RTCPeerConnection = class extends RTCPeerConnection {
+      constructor(options) { super(options); window.hasUsedWebrtc = true; }
+    };`);
+    await loadingPage.goto(url);
+    await waitUntil(() => heldRoutes.length, Boolean);
+    await page.getByRole("switch").click();
+    await waitUntil(() => loadingPage.evaluate(`localStorage["tollbridge-sharing"]`), Boolean);
+    await heldRoutes[0].continue();
+    assert.equal((await waitForLiveStatus(loadingPage)).sharing, "off");
+    assert.equal(await loadingPage.evaluate("window.hasUsedWebrtc"), undefined);
+  });
+
+  for (const path of ["stream.json", "peer/source.js", "peer/worker.js"]) {
+    await runPageTest(`a failed request for ${path} is repeated`, async (page) => {
+      let failureCount = 0;
+      await page.context().route(publicUrl + path, (route) => {
+        return failureCount++ === 0 ? route.fulfill({ status: 502 }) : route.continue();
+      });
+      await page.goto(url);
+      assert.notEqual((await waitForLiveStatus(page)).transport, "hls");
+      assert.ok(failureCount > 0);
+    });
+  }
+
+  await runPageTest("a link with another token in its fragment applies", async (page) => {
+    await page.goto(`${url}#token=first`);
+    await page.goto(`${url}#token=second`);
+    await page.waitForSelector('tollbridge-player[token="second"]');
+  });
+
+  await runPageTest("the documented content security policy allows the peer", async (page) => {
+    const manual = readFileSync(new URL("../../../docs/player.md", import.meta.url), "utf8");
+    const [policy] = /default-src[^`]+/.exec(manual) ?? assert.fail("the manual has no policy");
+    const header = policy.replaceAll("s://origin.example", `://${new URL(url).host}`);
+    await page.route(url, async (route) => {
+      const response = await route.fetch();
+      const headers = {
+        "content-type": "text/html",
+        "content-security-policy": header.replaceAll("\n", " "),
+      };
+      await route.fulfill({ response, headers });
+    });
+    await page.addInitScript(`localStorage["tollbridge-sharing"] = "off"`);
+    await page.goto(url);
+    assert.equal((await waitForLiveStatus(page)).transport, "websocket");
+  });
+
+  await runPageTest("the end tells how to watch the next broadcast", async (page) => {
+    await page.goto(url);
+    await waitForLiveStatus(page);
+    await fetch(`${publisher.url}end`, { method: "POST" });
+    await waitForState(page, "ended");
+    assert.match(await page.locator("#notice-detail").innerText(), /Reload this page/);
+  });
+});
