@@ -6,7 +6,7 @@
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tollbridge_proto::StandardSuite;
-use tollbridge_proto::session::ViewerToken;
+use tollbridge_proto::session::{TokenId, ViewerToken};
 use tollbridge_proto::tokens::{Claim, DeviceId, Refusal, TokenLedger};
 
 use super::routes::Rejection;
@@ -40,13 +40,16 @@ impl AccessQuery {
         Ok(Some(format!("?token={token}&claim={time_ms}-{}", hex::encode(device.0))))
     }
 
-    /// Claims the token, and returns the device that holds it, or `None` on an open stream.
-    pub async fn admit_player(&self, node: &NodeHandle) -> Result<Option<DeviceId>, Rejection> {
+    /// Returns the claim of a player with a valid token, or `None` on an open stream.
+    pub async fn check_player(
+        &self,
+        node: &NodeHandle,
+    ) -> Result<Option<(TokenId, Claim)>, Rejection> {
         let Some(token) = self.verify_token(node)? else { return Ok(None) };
         let claim = parse_claim(self.claim.as_deref().unwrap_or_default())?;
         let id = token.get_id::<StandardSuite>();
-        access_ledger(node, move |ledger| ledger.claim_token(read_unix_time(), id, claim)).await?;
-        Ok(Some(claim.device))
+        access_ledger(node, move |ledger| ledger.check_revocation(id)).await?;
+        Ok(Some((id, claim)))
     }
 
     fn verify_token(&self, node: &NodeHandle) -> Result<Option<ViewerToken>, Rejection> {
@@ -61,12 +64,27 @@ impl AccessQuery {
     }
 }
 
+/// Records `claim`, and returns the device that then holds the token.
+pub(super) async fn claim_token(
+    node: &NodeHandle,
+    claim: Option<(TokenId, Claim)>,
+) -> Result<Option<DeviceId>, Rejection> {
+    let Some((id, claim)) = claim else { return Ok(None) };
+    access_ledger(node, move |ledger| ledger.claim_token(read_unix_time(), id, claim)).await?;
+    Ok(Some(claim.device))
+}
+
 async fn access_ledger(
     node: &NodeHandle,
     access: impl FnOnce(&mut TokenLedger) -> Result<(), Refusal> + Send + 'static,
 ) -> Result<(), Rejection> {
-    let result = node.access_peer(|peer, _| peer.get_token_ledger_mut().map_or(Ok(()), access));
-    result.await.map_err(Rejection::from_unavailable)?.map_err(|refusal| match refusal {
+    let result = node.access_peer(|peer, now| {
+        let is_ready = !peer.is_synchronizing_tokens(now);
+        is_ready.then(|| peer.get_token_ledger_mut().map_or(Ok(()), access))
+    });
+    let result = (result.await.map_err(Rejection::from_unavailable)?)
+        .ok_or_else(|| Rejection::from_unavailable("the origin is loading the revoked tokens"))?;
+    result.map_err(|refusal| match refusal {
         Refusal::Displaced => Rejection::new(StatusCode::CONFLICT, refusal),
         Refusal::Revoked => Rejection::new(StatusCode::FORBIDDEN, refusal),
     })

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use tollbridge_proto::stream::get_chunk_at;
+use tollbridge_proto::stream::{get_chunk_at, get_chunk_time};
 use tollbridge_proto::{Duration, Instant, Peer, StandardSuite};
 
 use super::Hls;
+use super::isolation::{ANSWER_WINDOW, MIN_FEED_AGE};
 use super::window::Chunk;
 use crate::{HlsStatus, NodeStopped, read_clock, read_unix_time};
 
@@ -22,6 +23,7 @@ struct Snapshot {
     chunks: Vec<Chunk>,
     /// The last chunk of a broadcast that has ended.
     last_chunk: Option<u32>,
+    is_feed_stalled: bool,
 }
 
 /// Runs until the node stops.
@@ -36,7 +38,9 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
             })
             .await?;
         if let Some(snapshot) = snapshot {
+            let is_interrupted = snapshot.is_feed_stalled && snapshot.last_chunk.is_none();
             store_chunks(&hls, snapshot);
+            update_isolation(&hls, is_interrupted).await?;
         }
         let mut state = hls.lock_state();
         state.pacer.set_allowance(allowance);
@@ -45,6 +49,19 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
             sent_byte_count: state.pacer.get_sent_byte_count(),
         });
     }
+}
+
+async fn update_isolation(hls: &Hls, is_interrupted: bool) -> Result<(), NodeStopped> {
+    if !is_interrupted {
+        let state = &mut *hls.lock_state();
+        state.isolation.record_feed(state.window.has_recent_gap());
+    } else if hls.lock_state().isolation.poll_probe(read_clock()) {
+        let is_global = (hls.node)
+            .access_peer(|peer, now| peer.probe_feed_outage(now, now - ANSWER_WINDOW))
+            .await?;
+        hls.lock_state().isolation.record_outage(read_clock(), is_global);
+    }
+    Ok(())
 }
 
 fn read_chunks(
@@ -70,6 +87,7 @@ fn read_chunks(
         first_chunk,
         chunks: (first_chunk..).map_while(read_chunk).collect(),
         last_chunk: peer.has_feed_ended(now).then_some(newest_chunk),
+        is_feed_stalled: stream_time - get_chunk_time(newest_chunk) >= MIN_FEED_AGE,
     })
 }
 

@@ -3,6 +3,7 @@
 mod access;
 mod audience;
 mod collector;
+mod isolation;
 mod pacer;
 mod playlist;
 mod routes;
@@ -50,6 +51,7 @@ struct Hls {
 #[derive(Default)]
 struct HlsState {
     window: window::SegmentWindow,
+    isolation: isolation::IsolationDetector,
     pacer: pacer::Pacer,
     audience: audience::Audience,
 }

@@ -22,6 +22,8 @@ pub(super) struct Pacer {
     sent_byte_count: u64,
     /// The time and `sent_byte_count` at the last measurement.
     measurement: (Instant, u64),
+    /// The bytes that were scheduled before the last measurement for a time after it.
+    backlog_bytes: u64,
     rate: Bitrate,
 }
 
@@ -67,9 +69,13 @@ impl Pacer {
         let retained_bytes = self.rate.get_transfer_bytes(SMOOTHING_TIME - (now - measured_at));
         let new_bytes = add_packet_headers(self.sent_byte_count - byte_count);
         self.rate = Bitrate::from_transfer(retained_bytes + new_bytes, SMOOTHING_TIME);
+        let (elapsed, due_bytes) = (now - measured_at, self.backlog_bytes + new_bytes);
+        let sent_bytes = due_bytes.min(self.allowance.get_transfer_bytes(elapsed));
+        self.backlog_bytes = if self.sent_until > now { due_bytes - sent_bytes } else { 0 };
         let has_refused = self.refused_at.is_some_and(|time| now - time < SMOOTHING_TIME);
         Egress {
             rate: self.rate.min(self.allowance),
+            current_rate: Bitrate::from_transfer(sent_bytes, elapsed).min(self.allowance),
             is_in_demand: has_refused || self.allowance < (self.rate * 2).max(STANDBY_ALLOWANCE),
         }
     }

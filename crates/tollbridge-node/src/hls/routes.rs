@@ -12,18 +12,17 @@ use futures_util::{StreamExt, stream};
 use tollbridge_media::is_video_payload;
 use tollbridge_proto::Duration;
 
-use super::access::AccessQuery;
+use super::access::{AccessQuery, claim_token};
 use super::pacer::MAX_SEGMENT_DELAY;
 use super::playlist::{format_media_playlist, format_multivariant_playlist};
-use super::{Hls, RENDITIONS};
+use super::window::{MediaSegment, START_SEGMENT_COUNT};
+use super::{Hls, HlsState, RENDITIONS};
 use crate::public::PublicClient;
 use crate::read_clock;
 
 const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
 /// For a playlist that belongs to one token.
 const PRIVATE_CACHING: &str = "private, no-store";
-/// A player starts this many segments before the end of a live playlist.
-const START_SEGMENT_COUNT: usize = 3;
 /// The unit in which a segment is paced.
 const PART_BYTES: usize = 16 << 10;
 /// A part may leave this early, which covers the resolution of the timer.
@@ -54,7 +53,7 @@ pub(super) async fn get_multivariant_playlist(
     Query(query): Query<AccessQuery>,
 ) -> Result<Response, Rejection> {
     let player_query = query.create_player_query(&hls.node).await?;
-    check_availability(&hls)?;
+    list_playable_segments(&hls)?;
     let caching = if player_query.is_some() { PRIVATE_CACHING } else { "public, max-age=60" };
     let text = format_multivariant_playlist(&player_query.unwrap_or_default());
     Ok(build_response(PLAYLIST_TYPE, caching, text))
@@ -68,16 +67,14 @@ pub(super) async fn get_media_playlist(
     headers: HeaderMap,
 ) -> Result<Response, Rejection> {
     let rendition = find_rendition(&rendition)?;
-    let device = query.admit_player(&hls.node).await?;
-    check_availability(&hls)?;
-    let (segments, is_ended) = {
-        let window = &hls.lock_state().window;
-        (window.list_segments(), window.is_ended())
-    };
+    let claim = query.check_player(&hls.node).await?;
+    let (segments, is_ended) = list_playable_segments(&hls)?;
     let text = format_media_playlist(&segments, is_ended);
     // A playlist does not wait behind segments, but its bytes delay later ones.
     admit_response(&hls, text.len(), MAX_SEGMENT_DELAY * 5)?;
     hls.lock_state().pacer.schedule_part(read_clock(), text.len());
+    // A refused request must not displace the device that plays.
+    let device = claim_token(&hls.node, claim).await?;
 
     let viewer = device.map(|device| device.0).ok_or((client.ip, headers.get(header::USER_AGENT)));
     if hls.lock_state().audience.record_request(read_clock(), viewer, rendition) {
@@ -112,17 +109,24 @@ fn find_rendition(name: &str) -> Result<usize, Rejection> {
     })
 }
 
-fn check_availability(hls: &Hls) -> Result<(), Rejection> {
-    let segments = hls.lock_state().window.list_segments();
-    let min_count = if hls.lock_state().window.is_ended() { 1 } else { START_SEGMENT_COUNT };
+/// Returns the playlist's entries, and whether it has ended.
+fn list_playable_segments(hls: &Hls) -> Result<(Vec<Arc<MediaSegment>>, bool), Rejection> {
+    let HlsState { window, isolation, .. } = &*hls.lock_state();
+    let (segments, is_ended) = (window.list_segments(), window.is_ended());
+    if !is_ended && isolation.is_isolated() {
+        return Err(Rejection::from_unavailable("this origin has no feed; use another"));
+    }
+    if !is_ended && segments.len() < START_SEGMENT_COUNT {
+        return Err(Rejection::from_unavailable(match window.is_live() {
+            true => "the origin is collecting its first segments",
+            false => "the broadcast has not started yet",
+        }));
+    }
     match segments.iter().rev().find_map(|segment| segment.input.first()) {
-        _ if segments.len() < min_count => {
-            Err(Rejection::from_unavailable("the broadcast has not started yet"))
-        }
         Some(keyframe) if !is_video_payload(keyframe[0].get_payload()) => {
             Err(Rejection::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "the stream carries no video"))
         }
-        _ => Ok(()),
+        _ => Ok((segments, is_ended)),
     }
 }
 

@@ -27,6 +27,19 @@ fn push_chunks(window: &mut SegmentWindow, chunks: Range<u32>, epoch: Option<u64
     }
 }
 
+/// Pushes a last chunk without a payload.
+fn push_end_marker(window: &mut SegmentWindow, last_chunk: u32) {
+    let header = ChunkHeader {
+        is_last: true,
+        ..create_source().build_header(last_chunk, Layout::default())
+    };
+    let payloads = [(); 5].map(|()| Vec::new());
+    window.push_chunk(
+        last_chunk,
+        sign_chunk::<StandardSuite>(&SigningKey([1; 32]), &header, &payloads).unwrap(),
+    );
+}
+
 /// Returns the playlist's segment numbers, and those tags that vary.
 fn summarize_playlist(window: &SegmentWindow) -> String {
     let text = format_media_playlist(&window.list_segments(), window.is_ended());
@@ -51,8 +64,60 @@ fn lost_chunks_are_gaps_and_a_new_epoch_is_a_discontinuity() {
     assert_eq!(summarize_playlist(&window), expected);
     assert!(window.find_segment("12-gap.ts").is_none());
 
-    push_chunks(&mut window, 200..221, Some(4));
-    assert_eq!(summarize_playlist(&window), "MEDIA-SEQUENCE:20 DISCONTINUITY-SEQUENCE:0 20");
+    push_chunks(&mut window, 200..251, Some(4));
+    assert_eq!(summarize_playlist(&window), "MEDIA-SEQUENCE:21 DISCONTINUITY-SEQUENCE:0 21 22 23");
+}
+
+#[test]
+fn epoch_change_between_keyframes_is_a_gap() {
+    let mut window = SegmentWindow::default();
+    push_chunks(&mut window, 0..12, Some(1));
+    push_chunks(&mut window, 12..41, Some(2));
+    let expected = "MEDIA-SEQUENCE:0 DISCONTINUITY-SEQUENCE:0 0 GAP 1 DISCONTINUITY 2";
+    assert_eq!(summarize_playlist(&window), expected);
+}
+
+#[test]
+fn signed_end_after_an_announced_end_keeps_the_playlist() {
+    let mut window = SegmentWindow::default();
+    push_chunks(&mut window, 0..20, Some(1));
+    window.end_playlist();
+    push_chunks(&mut window, 20..35, None);
+    push_end_marker(&mut window, 35);
+    push_chunks(&mut window, 36..2_000, None);
+    assert_eq!(window.list_segments().len(), 2);
+    assert!(summarize_playlist(&window).ends_with(" 0 1 ENDLIST"));
+    assert!(window.find_segment(&window.list_segments()[0].name).is_some());
+}
+
+#[test]
+fn ended_playlist_lasts_until_the_next_one_plays_and_its_segments_for_its_duration() {
+    let mut window = SegmentWindow::default();
+    push_chunks(&mut window, 0..1_000, Some(1));
+    window.end_playlist();
+    let (expected, segments) = (summarize_playlist(&window), window.list_segments());
+    push_chunks(&mut window, 1_000..1_040, Some(2));
+    assert_eq!(summarize_playlist(&window), expected);
+    push_chunks(&mut window, 1_040..1_051, Some(2));
+    assert!(!window.is_ended());
+    // RFC 8216, section 6.2.2: the duration of the playlist and of the segment.
+    push_chunks(&mut window, 1_051..1_051 + 460, Some(2));
+    assert!(segments.iter().all(|segment| window.find_segment(&segment.name).is_some()));
+}
+
+#[test]
+fn segments_with_one_name_have_the_same_chunks() {
+    let [mut complete, mut late, mut interrupted] = [(); 3].map(|()| SegmentWindow::default());
+    push_chunks(&mut complete, 0..80, Some(1));
+    push_chunks(&mut late, 20..80, Some(1));
+    push_chunks(&mut interrupted, 0..20, Some(1));
+    push_chunks(&mut interrupted, 20..30, None);
+    push_chunks(&mut interrupted, 30..80, Some(1));
+    assert!(late.list_segments().iter().all(|own| complete.find_segment(&own.name).is_some()));
+    for segment in [late, interrupted].iter().flat_map(SegmentWindow::list_segments) {
+        let other = complete.find_segment(&segment.name);
+        assert!(other.is_none_or(|other| other.input == segment.input), "{}", segment.name);
+    }
 }
 
 #[test]
@@ -60,15 +125,7 @@ fn last_chunk_without_a_payload_ends_the_playlist_and_is_in_no_segment() {
     for (last_chunk, expected) in [(20, " 0 1 ENDLIST"), (21, " 0 1 #EXTINF:0.2, 2 ENDLIST")] {
         let mut window = SegmentWindow::default();
         push_chunks(&mut window, 0..last_chunk, Some(0));
-        let header = ChunkHeader {
-            is_last: true,
-            ..create_source().build_header(last_chunk, Layout::default())
-        };
-        let payloads = [(); 5].map(|()| Vec::new());
-        window.push_chunk(
-            last_chunk,
-            sign_chunk::<StandardSuite>(&SigningKey([1; 32]), &header, &payloads).unwrap(),
-        );
+        push_end_marker(&mut window, last_chunk);
         assert!(summarize_playlist(&window).ends_with(expected), "{last_chunk}");
         for segment in window.list_segments() {
             assert!(segment.input.iter().all(|chunk| chunk[0].get_chunk() < last_chunk));
@@ -94,6 +151,30 @@ fn window_slides_and_an_origin_that_starts_later_has_the_same_segments() {
     assert_eq!(late.list_segments().len(), 2);
     for segment in late.list_segments() {
         assert_eq!(early.find_segment(&segment.name).unwrap().input.len(), segment.input.len());
+    }
+}
+
+/// Known issue: an origin counts only the epochs since its own start.
+#[test]
+#[should_panic(expected = "the discontinuity sequences differ")]
+fn origin_that_starts_after_a_takeover_has_the_same_discontinuity_sequence() {
+    let [mut early, mut late] = [(); 2].map(|()| SegmentWindow::default());
+    push_chunks(&mut early, 0..30, Some(1));
+    let [expected, actual] = [&mut early, &mut late].map(|window| {
+        push_chunks(window, 30..100, Some(2));
+        window.list_segments().last().unwrap().discontinuity_sequence
+    });
+    assert_eq!(actual, expected, "the discontinuity sequences differ");
+}
+
+#[test]
+fn pacer_reports_a_burst_at_the_allowance_for_as_long_as_it_is_sent() {
+    let (mut pacer, allowance) = (Pacer::default(), Bitrate::from_kbps(8_400));
+    pacer.set_allowance(allowance);
+    pacer.schedule_part(Instant::ZERO, 1_000_000);
+    for step in 1..=6 {
+        let egress = pacer.measure_egress(Instant::ZERO + Duration::from_millis(200 * step));
+        assert_eq!(egress.current_rate, if step <= 5 { allowance } else { Bitrate::ZERO });
     }
 }
 

@@ -26,7 +26,8 @@ const BACKLOG_PROCESS_COUNT: usize = 3;
 /// and any busy process on the host would stop HLS.
 const NICE_INCREMENT: i32 = 5;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(4);
-const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// A live player has used up its buffer by then.
+const PROCESS_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// The process slots. Requests for old segments have their own, so they delay no live one.
 pub(super) struct Transcoder {

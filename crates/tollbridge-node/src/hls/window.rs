@@ -16,8 +16,10 @@ use super::RENDITIONS;
 pub(super) const SEGMENT_CHUNK_COUNT: u32 = 10;
 /// The segments in a playlist: 90 s.
 pub(super) const LISTED_SEGMENT_COUNT: usize = 45;
+/// A player starts this many segments before the end of a live playlist.
+pub(super) const START_SEGMENT_COUNT: usize = 3;
 /// Further segments stay available to players whose playlist is out of date.
-const RETAINED_SEGMENT_COUNT: usize = 2 * LISTED_SEGMENT_COUNT + 2;
+const RETAINED_SEGMENT_COUNT: usize = 2 * LISTED_SEGMENT_COUNT + START_SEGMENT_COUNT + 2;
 /// Bounds the chunks that wait for the next keyframe.
 const MAX_RUN_CHUNK_COUNT: usize = 64;
 
@@ -30,7 +32,7 @@ pub(super) struct MediaSegment {
     /// The publication time of the first chunk.
     pub unix_time: Duration,
     pub discontinuity_sequence: u64,
-    /// The file name. Its digest is the same at every origin, and unknown without the stream.
+    /// The file name. Its digest covers the chunks of `input`, and is unknown without the stream.
     pub name: String,
     /// Consecutive chunks from a keyframe, which include `chunks`. A gap has none.
     pub input: Vec<Chunk>,
@@ -40,7 +42,12 @@ pub(super) struct MediaSegment {
 
 #[derive(Default)]
 pub(super) struct SegmentWindow {
+    /// The segments that can be loaded, which include those of earlier playlists.
     segments: VecDeque<Arc<MediaSegment>>,
+    /// The segments that the live playlist has had. They are the last of `segments`.
+    live_count: usize,
+    /// The entries of the last playlist that has ended, until the live one is long enough to play.
+    ended_playlist: Vec<Arc<MediaSegment>>,
     /// The latest consecutive chunks, from a keyframe.
     run: Vec<Chunk>,
     next_chunk: Option<u32>,
@@ -49,7 +56,6 @@ pub(super) struct SegmentWindow {
     discontinuity_sequence: u64,
     /// The Unix time of chunk 0.
     unix_offset: Duration,
-    is_ended: bool,
 }
 
 impl SegmentWindow {
@@ -58,7 +64,18 @@ impl SegmentWindow {
     }
 
     pub fn is_ended(&self) -> bool {
-        self.is_ended
+        !self.ended_playlist.is_empty()
+    }
+
+    /// Returns whether a broadcast that has not ended has delivered media.
+    pub fn is_live(&self) -> bool {
+        self.live_count > 0 || !self.run.is_empty()
+    }
+
+    /// Returns whether a gap is among the segments that a live player has still to load.
+    pub fn has_recent_gap(&self) -> bool {
+        let count = self.live_count.min(START_SEGMENT_COUNT + 1);
+        self.iter_newest_segments(count).count() < count
     }
 
     pub fn set_unix_offset(&mut self, unix_offset: Duration) {
@@ -66,16 +83,17 @@ impl SegmentWindow {
     }
 
     /// Adds the chunk `number`, and returns the segment that it completes. A jump of the numbers, or
-    /// a chunk after the end, starts a new playlist.
+    /// media after the end, starts a new playlist.
     pub fn push_chunk(&mut self, number: u32, chunk: Chunk) -> Option<Arc<MediaSegment>> {
-        if self.next_chunk != Some(number) || (self.is_ended && !chunk.is_empty()) {
-            *self = Self { unix_offset: self.unix_offset, ..Self::default() };
+        if self.next_chunk != Some(number) {
+            self.start_playlist();
         }
         self.next_chunk = number.checked_add(1);
         let is_last = chunk.first().is_some_and(|base| base.get_header().is_last);
+        let run_epoch = self.run.last().map(|chunk| chunk[0].get_header().epoch);
         // A chunk that only marks the end has no payload.
         let is_decodable = (chunk.first().filter(|base| !base.get_payload().is_empty()))
-            .is_some_and(|base| !self.run.is_empty() || base.get_header().is_keyframe());
+            .is_some_and(|base| base.get_header().is_decodable_after(run_epoch));
         self.run.extend(is_decodable.then_some(chunk));
         // A segment waits for the next one's first chunk, which its last audio frame overlaps.
         let segment = (number.checked_sub(SEGMENT_CHUNK_COUNT))
@@ -93,17 +111,19 @@ impl SegmentWindow {
     /// Ends the playlist after the last pushed chunk.
     pub fn end_playlist(&mut self) {
         if let Some(last) = self.run.last().map(|chunk| chunk[0].get_chunk())
-            && self.segments.back().is_none_or(|segment| segment.chunks.end <= last)
+            && self.list_live_segments(0).last().is_none_or(|segment| segment.chunks.end <= last)
         {
             self.append_segment(last - last % SEGMENT_CHUNK_COUNT..last + 1);
         }
-        self.is_ended = true;
+        if self.live_count > 0 {
+            self.ended_playlist = self.list_live_segments(0);
+        }
+        self.start_playlist();
     }
 
     /// Returns the playlist's entries. A live one omits the newest segment, which is being encoded.
     pub fn list_segments(&self) -> Vec<Arc<MediaSegment>> {
-        let end = self.segments.len().saturating_sub(usize::from(!self.is_ended));
-        self.segments.range(end.saturating_sub(LISTED_SEGMENT_COUNT)..end).cloned().collect()
+        if self.is_ended() { self.ended_playlist.clone() } else { self.list_live_segments(1) }
     }
 
     /// Returns those of the last `count` segments that are no gaps.
@@ -117,21 +137,36 @@ impl SegmentWindow {
         segments.find(|segment| segment.name == name && !segment.input.is_empty()).cloned()
     }
 
+    fn list_live_segments(&self, omitted_count: usize) -> Vec<Arc<MediaSegment>> {
+        let count = self.live_count.saturating_sub(omitted_count).min(LISTED_SEGMENT_COUNT);
+        let end = self.segments.len().saturating_sub(omitted_count);
+        self.segments.range(end - count..end).cloned().collect()
+    }
+
+    fn start_playlist(&mut self) {
+        self.run.clear();
+        (self.live_count, self.epoch, self.discontinuity_sequence) = (0, None, 0);
+    }
+
     fn append_segment(&mut self, chunks: Range<u32>) -> Option<Arc<MediaSegment>> {
         let earlier_keyframe = (self.run.iter().map(|chunk| chunk[0].get_header()))
             .rposition(|header| header.is_keyframe() && header.chunk < chunks.start);
         self.run.drain(..earlier_keyframe.unwrap_or(0));
-        let is_complete =
-            self.run.first().is_some_and(|chunk| chunk[0].get_chunk() <= chunks.start);
-        if self.is_ended || (!is_complete && self.segments.is_empty()) {
+        let first_chunk = self.run.first().map(|chunk| chunk[0].get_chunk());
+        let is_complete = first_chunk.is_some_and(|first| first <= chunks.start);
+        // The preceding chunk primes the audio codecs, and origins that have started earlier have it.
+        let is_primed = first_chunk.is_some_and(|first| first <= chunks.start.saturating_sub(1));
+        if self.live_count == 0 && !is_primed {
             return None;
         }
         let input = if is_complete { self.run.clone() } else { Vec::new() };
         let (mut digest, previous_epoch) = (Sha256::new(), self.epoch);
-        for chunk in input.iter().filter(|chunk| chunks.contains(&chunk[0].get_chunk())) {
+        for chunk in &input {
             // Block 0 has the publisher's signature.
             digest.update(chunk[0].get_block(0));
-            self.epoch = Some(chunk[0].get_header().epoch);
+            if chunks.contains(&chunk[0].get_chunk()) {
+                self.epoch = Some(chunk[0].get_header().epoch);
+            }
         }
         self.discontinuity_sequence +=
             u64::from(previous_epoch.is_some() && previous_epoch != self.epoch);
@@ -144,6 +179,10 @@ impl SegmentWindow {
             input,
             outputs: Default::default(),
         }));
+        self.live_count += 1;
+        if self.live_count > START_SEGMENT_COUNT {
+            self.ended_playlist.clear();
+        }
         self.segments.drain(..self.segments.len().saturating_sub(RETAINED_SEGMENT_COUNT));
         self.segments.back().cloned()
     }

@@ -15,6 +15,7 @@ pub struct SendLimit {
     rate: Option<Bitrate>,
     /// The rate that `rate` has replaced, and until when it applies if it is higher.
     previous_rate: (Option<Bitrate>, Instant),
+    external_rate: Bitrate,
     paid_at: Instant,
 }
 
@@ -28,6 +29,11 @@ impl SendLimit {
             self.previous_rate = (previous, now + delay);
         }
         self.paid_at = self.paid_at.min(now + BURST);
+    }
+
+    /// Deducts `rate`, which the node sends outside the overlay, from the limit, up to half of it.
+    pub fn set_external_rate(&mut self, rate: Bitrate) {
+        self.external_rate = rate;
     }
 
     /// Returns the rate that can be sustained.
@@ -49,6 +55,7 @@ impl SendLimit {
         let (previous, expires_at) = self.previous_rate;
         let previous = if now < expires_at { previous } else { self.rate };
         if let Some(rate) = self.rate.zip(previous).map(|(rate, previous)| rate.max(previous)) {
+            let rate = rate - self.external_rate.min(rate / 2);
             self.paid_at = self.paid_at.max(now) + rate.get_transfer_time(wire_bytes as u64);
         }
     }

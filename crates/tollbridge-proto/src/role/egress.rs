@@ -15,6 +15,8 @@ const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(20);
 pub struct Egress {
     /// The recent send rate.
     pub rate: Bitrate,
+    /// The send rate since the last update, which the overlay's packets yield of the user's limit.
+    pub current_rate: Bitrate,
     /// Whether its clients need more than the allowance.
     pub is_in_demand: bool,
 }
@@ -41,6 +43,15 @@ impl<S: Suite> Peer<S> {
         matches!(&self.role, RoleState::Origin(origin) if origin.has_feed_ended(now))
     }
 
+    /// At an origin, probes the others. Returns whether the feed is missing everywhere, as far as
+    /// the answers to the probes since `since` show. Without any, this origin may be partitioned.
+    pub fn probe_feed_outage(&mut self, now: Instant, since: Instant) -> bool {
+        let mut others = self.endpoint.get_directory().get_origins().to_vec();
+        others.retain(|origin| origin.key != self.endpoint.get_local_key());
+        others.iter().for_each(|&origin| self.endpoint.probe_origin(now, origin));
+        others.is_empty() || self.endpoint.get_sessions_mut().has_probed_feed(since) == Some(false)
+    }
+
     /// Returns the verified segments of the complete layers of `chunk`, in stripe order.
     pub fn list_complete_segments(&self, chunk: u32) -> Vec<Arc<Segment>> {
         let store = self.stream.get_store();
@@ -55,6 +66,7 @@ impl<S: Suite> Peer<S> {
     pub fn update_egress(&mut self, egress: Egress) -> Bitrate {
         let RoleState::Origin(origin) = &mut self.role else { return Bitrate::ZERO };
         let previous = std::mem::replace(&mut origin.egress, egress);
+        self.endpoint.set_external_rate(egress.current_rate);
         let budget = self.endpoint.get_uplink_budget().admission_limit;
         // The overlay measures little more than it sends, so a half-used budget is a lower bound.
         let is_lower_bound = origin.get_granted() * 2 < budget

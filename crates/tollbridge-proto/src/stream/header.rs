@@ -41,6 +41,11 @@ impl ChunkHeader {
         self.is_switch_point(0)
     }
 
+    /// Returns whether this chunk can follow one of `epoch` in a decoder, or start it with `None`.
+    pub fn is_decodable_after(&self, epoch: Option<Epoch>) -> bool {
+        epoch == Some(self.epoch) || self.is_keyframe()
+    }
+
     /// Returns whether a viewer can start to decode `layer` at this chunk.
     pub fn is_switch_point(&self, layer: usize) -> bool {
         self.switch_mask >> layer & 1 == 1

@@ -86,3 +86,15 @@ proptest! {
         prop_assert!(measure_peak_rate(kbps, &[(0, MAX_PACKET_BYTES)]) >= Bitrate::from_kbps(kbps).scale_by(0.9));
     }
 }
+
+#[test]
+fn packets_get_what_the_external_rate_leaves_of_the_limit() {
+    let (mut limit, mut sent_bytes) = (create_limit(30_000), 0);
+    limit.set_external_rate(Bitrate::from_kbps(10_000));
+    while limit.get_send_time() < START + WINDOW {
+        limit.record_packet(limit.get_send_time().max(START), MAX_PACKET_BYTES);
+        sent_bytes += MAX_PACKET_BYTES as u64;
+    }
+    let kbps = Bitrate::from_transfer(sent_bytes, WINDOW).as_kbps();
+    assert!((19_000..=20_000).contains(&kbps), "{kbps}");
+}
