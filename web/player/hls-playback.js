@@ -17,6 +17,8 @@ export class HlsPlayback {
   #timeShift;
   /** @type {import("hls.js").default | null} */
   #library = null;
+  /** @type {{ unixMs: number, isPaused: boolean } | null} Where the next connection continues. */
+  #resumePoint = null;
 
   /**
    * @param {HTMLVideoElement} video
@@ -81,14 +83,41 @@ export class HlsPlayback {
     try {
       library.loadSource(this.#source.getPlaylistUrl().href);
       library.attachMedia(this.#video);
-      this.#timeShift.returnToLive();
+      if (this.#timeShift.isLive || !this.#resumePoint) this.#timeShift.returnToLive();
+      this.#video.addEventListener("canplay", () => this.#restorePosition(), {
+        once: true,
+        signal,
+      });
       return await new Promise((_, reject) => {
         signal.addEventListener("abort", () => reject(signal.reason));
         library.on(Hls.Events.ERROR, (_, { fatal, error }) => fatal && reject(error));
       });
     } finally {
+      this.#savePosition();
       this.#library = null;
       library.destroy();
     }
+  }
+
+  /** Returns the Unix time of media time 0, which differs between connections. */
+  #getTimeOriginMs() {
+    const fragment = this.#library?.latestLevelDetails?.fragments[0];
+    return fragment?.programDateTime ? fragment.programDateTime - 1000 * fragment.start : null;
+  }
+
+  #savePosition() {
+    const originMs = this.#getTimeOriginMs();
+    if (originMs === null || this.#timeShift.isLive) return;
+    const { currentTime, paused } = this.#video;
+    this.#resumePoint ??= { unixMs: originMs + 1000 * currentTime, isPaused: paused };
+  }
+
+  #restorePosition() {
+    const [point, originMs] = [this.#resumePoint, this.#getTimeOriginMs()];
+    this.#resumePoint = null;
+    if (!point || originMs === null || this.#timeShift.isLive) return;
+    const start = this.getSeekWindow()?.start ?? 0;
+    this.#video.currentTime = Math.max(start, (point.unixMs - originMs) / 1000);
+    if (!point.isPaused) this.#timeShift.setPaused(false);
   }
 }

@@ -16,6 +16,7 @@ const PHASE_BY_HTTP_STATUS = {
 const PHASE_BY_CAUSE = {
   "has not started": "waiting",
   "first segments": "joining",
+  "is loading": "joining",
   "no feed": "stalled",
   "no uplink": "no_capacity",
 };

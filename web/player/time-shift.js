@@ -20,6 +20,10 @@ export class TimeShift {
     video.addEventListener("pause", () => (this.isLive &&= !video.paused), { signal });
     video.addEventListener("play", () => this.leaveRemovedMedia(), { signal });
     video.addEventListener("timeupdate", () => this.#detectLivePosition(), { signal });
+    // Chromium pauses the media of a tab that it freezes.
+    let wasLive = false;
+    document.addEventListener("freeze", () => (wasLive = this.isLive), { signal });
+    document.addEventListener("resume", () => wasLive && this.returnToLive(), { signal });
   }
 
   /** @returns {"live" | "paused" | "rewound" | "finished"} */
@@ -74,8 +78,10 @@ export class TimeShift {
 
   /** Rewound playback reaches the live position during an outage, which adds no media. */
   #detectLivePosition() {
-    if (this.isLive || this.#video.paused || this.#video.seeking || !this.getSeekWindow()) return;
-    this.isLive = this.getShiftSeconds() < LIVE_MARGIN_S;
+    if (this.isLive || this.#video.paused || this.#video.seeking) return;
+    if (this.getSeekWindow()) this.isLive = this.getShiftSeconds() < LIVE_MARGIN_S;
+    // Chromium's own HLS player resumes a live playlist at its end.
+    else this.isLive = this.#video.src.startsWith("http");
   }
 
   /** Browsers refuse to start with sound before the user has interacted with the page. */

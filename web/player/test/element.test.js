@@ -17,6 +17,7 @@ import { MockSite } from "./mock-site.js";
 const TEST_OPTIONS = { timeout: 180_000 };
 const WAIT_TIMEOUT_MS = 60_000;
 const site = await MockSite.create({ after });
+const LIBRARY_ATTRIBUTES = `mode="hls" hls-library="${site.originUrl}hls.js?library"`;
 const browser = await launchBrowser();
 after(() => browser.close());
 
@@ -230,6 +231,54 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     await pressKeys(page, "Space");
     assert.deepEqual(await peer.evaluate((peer) => peer.sharingHistory), [true, false]);
     await waitForState(page, "paused");
+  });
+
+  test("a live tab plays again after the browser has frozen it", async (context) => {
+    const { page } = await openPlayer(context);
+    await waitForPeer(page);
+    await page.dispatchEvent("body", "freeze");
+    await page.$eval("video", (video) => video.pause());
+    await waitForState(page, "paused");
+    await page.dispatchEvent("body", "resume");
+    assert.equal(await page.$eval("video", (video) => video.paused), false);
+    await assertPlayback(page, "live");
+  });
+
+  test("hls.js keeps a pause and its position through a reconnection", async (context) => {
+    const { page } = await openPlayer(context, LIBRARY_ATTRIBUTES);
+    await waitForState(page, "live");
+    await page.getByLabel("Position").fill("-20");
+    await assertPlayback(page, "rewound");
+    await clickButton(page, "Pause");
+    await page.route("**/media.m3u8*", (route) => route.fulfill({ status: 404 }));
+    await page.waitForSelector("video:not([src])", { state: "attached" });
+    await page.unroute("**/media.m3u8*");
+    await page.waitForSelector("video[src]", { state: "attached" });
+    await waitForTimes(page);
+    assert.ok(await page.$eval("video", (video) => video.paused));
+    await page.locator("#shift-label", { hasText: /−(0:[2-5]|1:)/ }).waitFor();
+    await clickButton(page, "Play");
+    await assertPlayback(page, "rewound");
+  });
+
+  const stillOptions = { todo: "known issue: the frames of HLS are not compared" };
+  test("hls.js reports a still picture", stillOptions, async (context) => {
+    const { page } = await openPlayer(context, LIBRARY_ATTRIBUTES);
+    await page.evaluate("CanvasRenderingContext2D.prototype.drawImage = () => {}; 0");
+    const { position } = await assertPlayback(page, "live");
+    await waitForTimes(page, (times) => times.position > position + 5);
+    assert.equal(await page.getAttribute("tollbridge-player", "state"), "still");
+  });
+
+  const delayOptions = { todo: "known issue: skipped chunks take no media time" };
+  test("the delay includes an outage during a pause", delayOptions, async (context) => {
+    const { page } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await clickButton(page, "Pause");
+    await peer.evaluate((peer) => peer.advanceStream(-5));
+    await page.waitForTimeout(6000);
+    const text = (await page.locator("#delay").textContent()) ?? "";
+    assert.ok(parseFloat(text) > 3.4 + 5, `the delay is ${text} after a pause of 6 s`);
   });
 
   test("on HLS, the notice names the cause of a 503", async (context) => {

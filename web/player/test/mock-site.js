@@ -114,9 +114,11 @@ export class MockSite {
   #formatMediaPlaylist() {
     const elapsedMs = Math.min(Date.now(), this.#endMs) - this.#startMs;
     const firstIndex = Math.floor(elapsedMs / 1000 / SEGMENT_S);
+    const firstSegmentMs = this.#startMs + 1000 * SEGMENT_S * (firstIndex - WINDOW_SEGMENT_COUNT);
     return [
       `#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:${SEGMENT_S}`,
       `#EXT-X-MEDIA-SEQUENCE:${firstIndex}\n#EXT-X-MAP:URI="init.mp4"`,
+      `#EXT-X-PROGRAM-DATE-TIME:${new Date(firstSegmentMs).toISOString()}`,
       ...Array.from(
         { length: WINDOW_SEGMENT_COUNT },
         (_, index) => `#EXTINF:${SEGMENT_S},\nmedia${firstIndex + index}.m4s`,
