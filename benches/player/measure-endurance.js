@@ -3,35 +3,16 @@
 // prints their connections and memory every minute.
 // Usage: measure-endurance.js MINUTES. TOLLBRIDGE_EXECUTABLE names the executable.
 
-import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { startPublicOrigin } from "../../web/peer/test/pages.js";
-import { launchUndrivenBrowser, startReportingSite } from "../../web/peer/test/reporting-site.js";
+import { launchUndrivenBrowser, readMemoryMib, startReportingSite } from "../../web/peer/test/reporting-site.js";
 import { Broadcast, killNode } from "../../web/player/test/broadcast.js";
 
 const [MINUTES] = process.argv.slice(2);
 const JOIN_INTERVAL_MS = 1500;
 const VIEWER_COUNT = 3;
-
-/**
- * Returns the proportional set size of a process and its descendants, in MiB.
- * @param {number | string | undefined} pid
- * @returns {number}
- */
-function readMemoryMib(pid) {
-  try {
-    const [, kib] = /^Pss: +(\d+)/m.exec(readFileSync(`/proc/${pid}/smaps_rollup`, "utf8")) ?? [];
-    const children = readdirSync(`/proc/${pid}/task`).flatMap(
-      (task) => readFileSync(`/proc/${pid}/task/${task}/children`, "utf8").match(/\d+/g) ?? [],
-    );
-    return children.reduce((sum, child) => sum + readMemoryMib(child), Number(kib ?? 0) / 1024);
-  } catch {
-    // The process has just exited.
-    return 0;
-  }
-}
 
 test("hidden relays under churn", async (context) => {
   const broadcast = await Broadcast.create(context);

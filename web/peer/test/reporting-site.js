@@ -2,7 +2,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -42,8 +42,9 @@ const CHROMIUM_FLAGS = [
  * Serves a page that embeds the player of the origin at `publicUrl`.
  * @param {import("node:test").TestContext} context
  * @param {string} publicUrl
+ * @param {string} policy The page's content security policy.
  */
-export async function startReportingSite(context, publicUrl) {
+export async function startReportingSite(context, publicUrl, policy = "") {
   const port = await reservePort();
   let command = "";
   const site = {
@@ -61,6 +62,7 @@ export async function startReportingSite(context, publicUrl) {
       site.lines.push(site.report.line);
       return response.end(command);
     }
+    if (policy) response.setHeader("content-security-policy", policy);
     response.setHeader("content-type", "text/html").end(`<!doctype html>
       <script type="module" src="${publicUrl}player/tollbridge-player.js"></script>
       <tollbridge-player src="${publicUrl}"></tollbridge-player>
@@ -98,3 +100,22 @@ export function launchUndrivenBrowser(context, name, url) {
   });
   return child;
 }
+
+/**
+ * Returns the proportional set size of a process and its descendants, in MiB.
+ * @param {number | string | undefined} pid
+ * @returns {number}
+ */
+export function readMemoryMib(pid) {
+  try {
+    const [, kib] = /^Pss: +(\d+)/m.exec(readFileSync(`/proc/${pid}/smaps_rollup`, "utf8")) ?? [];
+    const children = readdirSync(`/proc/${pid}/task`).flatMap(
+      (task) => readFileSync(`/proc/${pid}/task/${task}/children`, "utf8").match(/\d+/g) ?? [],
+    );
+    return children.reduce((sum, child) => sum + readMemoryMib(child), Number(kib ?? 0) / 1024);
+  } catch {
+    // The process has just exited.
+    return 0;
+  }
+}
+

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { Broadcast } from "../../player/test/broadcast.js";
 import { openBrowserPage, waitForState } from "../../player/test/browser.js";
 import { startPublicOrigin, TEST_OPTIONS, waitForStatus, waitUntil } from "./pages.js";
+import { startReportingSite } from "./reporting-site.js";
 
 /** @import { Page, Route } from "playwright-core" */
 
@@ -53,7 +54,8 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
       await page.context().route(publicUrl + path, (route) => {
         return failureCount++ === 0 ? route.fulfill({ status: 502 }) : route.continue();
       });
-      await page.goto(url);
+      // Unlike /watch, this page preloads no script, so the player makes the first request.
+      await page.goto((await startReportingSite(context, publicUrl)).url);
       assert.notEqual((await waitForLiveStatus(page)).transport, "hls");
       assert.ok(failureCount > 0);
     });
@@ -69,16 +71,9 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     const manual = readFileSync(new URL("../../../docs/player.md", import.meta.url), "utf8");
     const [policy] = /default-src[^`]+/.exec(manual) ?? assert.fail("the manual has no policy");
     const header = policy.replaceAll("s://origin.example", `://${new URL(url).host}`);
-    await page.route(url, async (route) => {
-      const response = await route.fetch();
-      const headers = {
-        "content-type": "text/html",
-        "content-security-policy": header.replaceAll("\n", " "),
-      };
-      await route.fulfill({ response, headers });
-    });
+    const site = await startReportingSite(context, publicUrl, header.replaceAll("\n", " "));
     await page.addInitScript(`localStorage["tollbridge-sharing"] = "off"`);
-    await page.goto(url);
+    await page.goto(site.url);
     assert.equal((await waitForLiveStatus(page)).transport, "websocket");
   });
 
