@@ -69,7 +69,8 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
-            exp_annotations: { summary: The origin keeps refusing handshakes. Add cores or origins. }
+            exp_annotations:
+              { summary: The origin keeps refusing handshakes. Add cores or origins. }
       - alertname: TollbridgeEncoderOverloaded
         eval_time: 5m
         exp_alerts:

@@ -7,6 +7,8 @@
 pub mod chunk_line;
 #[cfg(feature = "encoder")]
 pub mod encoder;
+#[cfg(not(target_arch = "wasm32"))]
+pub mod ingest_program;
 // It names files, which a browser does not have.
 #[cfg(not(target_arch = "wasm32"))]
 pub mod ingest_protocol;

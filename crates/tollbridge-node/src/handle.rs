@@ -23,6 +23,7 @@ type PeerAccess = Box<dyn FnOnce(&mut Peer<StandardSuite>, Instant) + Send>;
 pub(crate) enum Command {
     GetStatus(oneshot::Sender<(Status, ViewerLimits)>),
     UpdateLimits(Box<dyn FnOnce(&mut ViewerLimits) + Send>, oneshot::Sender<ViewerLimits>),
+    SendServerReports(Vec<u8>),
     AccessPeer(PeerAccess),
     SetOrigins(Vec<Contact>),
     Drain,
@@ -168,6 +169,11 @@ impl NodeHandle {
         segments: Vec<Arc<Segment>>,
     ) -> Result<bool, NodeStopped> {
         self.access_peer(|peer, now| peer.publish_chunk(now, segments)).await
+    }
+
+    /// Sends `payload` to the servers of the other role, unreliably.
+    pub(crate) async fn send_server_reports(&self, payload: Vec<u8>) -> Result<(), NodeStopped> {
+        self.send_command(Command::SendServerReports(payload)).await
     }
 
     /// Runs `access` on the event loop, with the peer and its time.

@@ -357,6 +357,11 @@ impl<S: DatagramSocket> Node<S> {
                 let _ = reply.send(self.limits);
             }
             Command::AccessPeer(access) => access(&mut self.peer, self.now),
+            Command::SendServerReports(payload) => {
+                // An outbox holds one datagram, which an update of the tokens may have filled.
+                self.send_round();
+                self.peer.send_server_reports(self.now, &payload);
+            }
             Command::SetOrigins(origins) => self.peer.set_origins(self.now, origins),
             Command::Drain => self.start_drain(),
         }

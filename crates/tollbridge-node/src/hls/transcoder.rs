@@ -13,7 +13,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tollbridge_media::WebmMuxer;
-use tollbridge_media::ingest_protocol::{PROGRAM_NAME, encode_message};
+use tollbridge_media::ingest_program::{create_command, get_default_program};
+use tollbridge_media::ingest_protocol::encode_message;
 use tollbridge_media::transcode_protocol::{TRANSCODE_ARGUMENT, TranscodeJob};
 use tollbridge_proto::stream::join_layer;
 
@@ -37,6 +38,8 @@ pub(super) struct Transcoder {
 
 impl Transcoder {
     pub fn new() -> Self {
+        // This opens the executable, before an upgrade can replace it.
+        get_default_program();
         Self {
             live_slots: Arc::new(Semaphore::new(LIVE_PROCESS_COUNT)),
             backlog_slots: Arc::new(Semaphore::new(BACKLOG_PROCESS_COUNT)),
@@ -78,9 +81,9 @@ fn build_job(segment: &MediaSegment, rendition: &Rendition) -> io::Result<Transc
 }
 
 async fn run_process(job: &TranscodeJob) -> io::Result<Bytes> {
-    let program = std::env::current_exe()?.with_file_name(PROGRAM_NAME);
+    let program = get_default_program();
     let create_error = |cause: String| io::Error::other(format!("{}: {cause}", program.display()));
-    let mut command = Command::new(&program);
+    let mut command = Command::from(create_command(program));
     command.arg(TRANSCODE_ARGUMENT).kill_on_drop(true);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().map_err(|error| create_error(error.to_string()))?;

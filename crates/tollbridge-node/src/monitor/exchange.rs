@@ -88,7 +88,7 @@ async fn exchange_reports(
         table.remove_stale_publishers(now, status.phase == Phase::Ended);
         monitor.send_modify(|monitor| monitor.update_overview(now, unix_ms, &status, &table));
         for payload in table.build_payloads(now) {
-            node.access_peer(move |peer, now| peer.send_server_reports(now, &payload)).await?;
+            node.send_server_reports(payload).await?;
             sleep(PAYLOAD_INTERVAL.into()).await;
         }
     }

@@ -1,5 +1,7 @@
 //! The monitors of two origins and two publishers, in virtual time.
 
+mod delivery;
+
 use tollbridge_media::IngestStatus;
 use tollbridge_proto::MAX_SERVER_REPORTS_BYTES;
 use tollbridge_proto::audience::{AudienceSummary, ViewerCounts};
