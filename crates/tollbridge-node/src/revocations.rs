@@ -1,8 +1,8 @@
 //! The file in which an origin or a publisher keeps the revoked tokens across restarts.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io;
+use std::fs::{File, Metadata};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -33,9 +33,12 @@ pub(crate) struct RevocationStore {
 #[derive(Debug)]
 struct RevocationFile {
     path: PathBuf,
-    /// The number of the ledger's revocations that the file held at `version`.
+    /// The number of the ledger's revocations that the file held at `versions`.
     saved_count: usize,
-    version: Option<FileVersion>,
+    versions: [Option<FileVersion>; 2],
+    /// The file as another program last changed it. A slow copy still writes to it after a save has
+    /// replaced it.
+    foreign_file: Option<File>,
 }
 
 /// The inode, the size and the change time.
@@ -45,8 +48,9 @@ impl RevocationStore {
     /// Returns the store and its tokens. A missing file has none. A damaged or unreachable one is an
     /// error, since ignoring it would admit revoked tokens.
     pub(crate) fn open(path: PathBuf) -> Result<(Self, Vec<TokenId>), FileError> {
-        let version = read_version(&path);
-        let text = read_text(&path).map_err(|cause| FileError::new(&path, cause))?;
+        let versions = [path.metadata().ok().map(get_version), None];
+        let text = (open_file(&path).and_then(|file| file.as_ref().map(read_text).transpose()))
+            .map_err(|cause| FileError::new(&path, cause))?;
         if text.as_ref().is_some_and(|text| !text.ends_with('\n')) {
             let line_number = text.iter().flat_map(|text| text.split('\n')).count();
             let message =
@@ -61,7 +65,12 @@ impl RevocationStore {
                 )
             })?;
         let saved_count = BTreeSet::from_iter(&tokens).len();
-        let file = Arc::new(Mutex::new(RevocationFile { path, saved_count, version }));
+        let file = Arc::new(Mutex::new(RevocationFile {
+            path,
+            saved_count,
+            versions,
+            foreign_file: None,
+        }));
         Ok((Self { file, final_tokens: Arc::default() }, tokens))
     }
 
@@ -76,7 +85,7 @@ impl RevocationStore {
         let mut file = self.file.clone().lock_owned().await;
         let (node, final_tokens) = (node.clone(), self.final_tokens.clone());
         let save = move || {
-            let is_unchanged = read_version(&file.path) == file.version;
+            let is_unchanged = file.read_versions() == file.versions;
             let saved_count = is_unchanged.then_some(file.saved_count);
             let select_unsaved =
                 move |tokens: &[_]| (Some(tokens.len()) != saved_count).then(|| tokens.to_vec());
@@ -120,37 +129,62 @@ impl RevocationFile {
     /// Adds `tokens` to the file, drops its damaged lines, and returns its other tokens.
     fn merge_tokens(&mut self, tokens: &[TokenId]) -> Result<Vec<TokenId>, FileError> {
         let convert_error = |cause| FileError::new(&self.path, cause);
-        // The lock is on the directory, because a save replaces the file.
-        let directory = create_parent_directory(&self.path).and_then(File::open);
-        let directory =
-            directory.and_then(|own| own.lock().map(|()| own)).map_err(convert_error)?;
-        let stored_text = read_text(&self.path).map_err(convert_error)?.unwrap_or_default();
-        let mut stored: Vec<_> = parse_lines(&stored_text).flatten().collect();
+        let directory = create_parent_directory(&self.path).map_err(convert_error)?;
+        let _lock = self.lock_file(&directory).map_err(convert_error)?;
+        let file = open_file(&self.path).map_err(convert_error)?;
+        let [version, mut foreign_version] = self.read_versions();
+        let [stored_text, foreign_text] = [&file, &self.foreign_file]
+            .map(|file| file.as_ref().map_or(Ok(String::new()), read_text).map_err(convert_error));
+        let stored_text = stored_text?;
+        let mut stored: Vec<_> =
+            parse_lines(&stored_text).chain(parse_lines(&foreign_text?)).flatten().collect();
+        if version != self.versions[0] {
+            (self.foreign_file, foreign_version) = (file, version);
+        }
         let mut unique = BTreeSet::new();
         let merged = stored.iter().chain(tokens).filter(|token| unique.insert(**token));
         let text = merged.map(|token| hex::encode(token.0)).collect::<Vec<_>>().join("\n") + "\n";
         // Two processes that replaced a complete file would take turns forever.
         if stored_text == text {
-            (File::open(&self.path).and_then(|file| file.sync_all()))
-                .and_then(|()| directory.sync_all())
-                .map_err(convert_error)?;
+            for path in [&self.path, &directory] {
+                File::open(path).and_then(|file| file.sync_all()).map_err(convert_error)?;
+            }
         } else {
             replace_file(&self.path, &text, SECRET_FILE_MODE)?;
         }
-        (self.saved_count, self.version) = (tokens.len(), read_version(&self.path));
+        (self.saved_count, self.versions) =
+            (tokens.len(), [self.read_versions()[0], foreign_version]);
         let known = BTreeSet::from_iter(tokens);
         stored.retain(|token| !known.contains(token));
         Ok(stored)
     }
+
+    /// The lock is on a separate file, because a save replaces the list.
+    fn lock_file(&self, directory: &Path) -> io::Result<File> {
+        let name = format!(".{}.lock", self.path.file_name().unwrap_or_default().display());
+        let lock = File::create(directory.join(name))?;
+        lock.lock().map(|()| lock)
+    }
+
+    fn read_versions(&self) -> [Option<FileVersion>; 2] {
+        let foreign_metadata = self.foreign_file.as_ref().and_then(|file| file.metadata().ok());
+        [self.path.metadata().ok(), foreign_metadata].map(|metadata| metadata.map(get_version))
+    }
 }
 
-fn read_version(path: &Path) -> Option<FileVersion> {
-    path.metadata().ok().map(|own| (own.ino(), own.size(), own.ctime(), own.ctime_nsec()))
+fn get_version(metadata: Metadata) -> FileVersion {
+    (metadata.ino(), metadata.size(), metadata.ctime(), metadata.ctime_nsec())
 }
 
-fn read_text(path: &Path) -> io::Result<Option<String>> {
-    let read = || fs::read(path).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
-    (!is_absent(path)).then(read).transpose()
+fn open_file(path: &Path) -> io::Result<Option<File>> {
+    (!is_absent(path)).then(|| File::open(path)).transpose()
+}
+
+fn read_text(mut file: &File) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    file.rewind()?;
+    file.read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// Returns the token of each line that is not blank, or the number of a line that has none.

@@ -15,6 +15,9 @@ pub(super) const MAX_RECORD_COUNT: usize = 500_000;
 /// A claim's time is limited to this far ahead of the origin's clock, so that a later one wins.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 
+/// A device that started at most this long ago is later than a claim from the origin's future.
+const RECENT_START_AGE: Duration = Duration::from_secs(10);
+
 /// The decision on one device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Admission {
@@ -81,9 +84,10 @@ impl TokenLedger {
         token: TokenId,
         claim: Claim,
     ) -> Result<(), Refusal> {
-        let time_ms = claim.time_ms.min((unix_time + MAX_CLOCK_SKEW).as_millis());
-        let mut claims = self.records.get(&token).into_iter().flat_map(|record| &record.claims);
-        if claims.all(|other| other.device != claim.device) {
+        let claims = self.records.get(&token).map_or(&[][..], |record| &record.claims);
+        if claims.iter().all(|other| other.device != claim.device) {
+            let holder_time_ms = claims.first().map_or(0, |holder| holder.time_ms);
+            let time_ms = adjust_claim_time(unix_time, holder_time_ms, claim.time_ms);
             self.merge_claims(token, &[Claim { time_ms, ..claim }]);
         }
         // Logging an unchanged record lets a new publisher get the active tokens first.
@@ -186,5 +190,17 @@ impl TokenLedger {
         }
         self.change_log.insert(self.next_version, token);
         self.next_version += 1;
+    }
+}
+
+/// Returns the time to record for a new device's claim of `time_ms`. A `holder_time_ms` in the future
+/// of `unix_time` shows that a clock is or was wrong, and then serves as a logical clock.
+fn adjust_claim_time(unix_time: Duration, holder_time_ms: u64, time_ms: u64) -> u64 {
+    let max_time_ms = (unix_time + MAX_CLOCK_SKEW).as_millis();
+    let is_recent = ((unix_time - RECENT_START_AGE).as_millis()..=max_time_ms).contains(&time_ms);
+    match holder_time_ms > max_time_ms {
+        false => time_ms.min(max_time_ms),
+        true if is_recent => holder_time_ms.saturating_add(1),
+        true => time_ms.min(holder_time_ms.saturating_add(1)),
     }
 }

@@ -162,21 +162,17 @@ fn status_differs_between_different_revocations_of_equal_count() {
 }
 
 #[test]
-fn synchronization_waits_for_each_first_server_while_it_makes_progress() {
+fn synchronization_waits_for_each_first_server_for_a_bounded_time() {
     let [first, second, third] = [0, 1, 2].map(crate::session::SessionId::from_index);
     let get_time = |seconds| Instant::ZERO + Duration::from_secs(seconds);
-    let partial = LedgerUpdate { sequence: 1, has_more_revocations: true, ..Default::default() };
     let mut synchronization = Synchronization::default();
     assert!(!synchronization.is_pending(get_time(0)));
     synchronization.add_session(get_time(0), first, true);
-    synchronization.add_session(get_time(0), second, false);
-    synchronization.record_update(get_time(0), first, &LedgerUpdate::default());
-    for seconds in [1, 2] {
-        synchronization.record_update(get_time(seconds), second, &partial);
-        assert!(synchronization.is_pending(get_time(seconds)));
-    }
-    synchronization.add_session(get_time(3), third, false);
-    assert!(!synchronization.is_pending(get_time(3)), "a repeated update is no progress");
+    synchronization.add_session(get_time(1), second, false);
+    synchronization.remove_session(first);
+    assert!(synchronization.is_pending(get_time(1)));
+    synchronization.add_session(get_time(2), third, false);
+    assert!(!synchronization.is_pending(get_time(2)));
 }
 
 #[test]
@@ -197,17 +193,21 @@ fn origin_with_a_slow_clock_does_not_displace_the_holder() {
     }
 }
 
-/// Known issue: claims are ordered by the origins' wall clocks.
 #[test]
-#[should_panic(expected = "the device that started last is refused")]
 fn latest_device_holds_the_token_after_a_clock_steps_back_or_with_clock_skew() {
-    let mut ledger = TokenLedger::default();
-    let results =
-        [(1, UNIX_TIME + Duration::from_secs(5)), (2, UNIX_TIME)].map(|(device, time)| {
+    for error_s in [5, 3_600] {
+        let mut servers = Servers::default();
+        servers.restart_publisher();
+        for (device, offset_s) in [(3, error_s), (2, 0), (1, 1)] {
             let (token, device) = create_use(1, device);
-            ledger.claim_token(time, token, Claim { time_ms: time.as_millis(), device })
-        });
-    assert!(results[1].is_ok(), "the device that started last is refused");
+            let time = UNIX_TIME + Duration::from_secs(offset_s);
+            let claim = Claim { time_ms: time.as_millis(), device };
+            assert_eq!(servers.origins[0].claim_token(time, token, claim), Ok(()));
+            servers.run_until_idle();
+            assert_eq!(servers.origins[1].claim_token(UNIX_TIME, token, claim), Ok(()));
+        }
+        assert_eq!(servers.origins[2].get_admission(create_use(1, 3)), DISPLACED);
+    }
 }
 
 proptest! {

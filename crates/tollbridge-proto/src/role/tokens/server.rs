@@ -26,7 +26,6 @@ impl ServerTokens {
     }
 
     /// Returns whether the role may handle `message`. A viewer without a claim gets only the clock.
-    /// None gets an answer while the ledger may lack its revocation, so it turns to another origin.
     pub fn admit_message<S: Suite>(
         &self,
         endpoint: &mut Endpoint<S>,
@@ -35,11 +34,6 @@ impl ServerTokens {
         message: &Message<'_>,
     ) -> bool {
         match get_token_use(endpoint, id).map(|viewer| self.ledger.get_admission(viewer)) {
-            Some(Admission::Admitted | Admission::Unclaimed)
-                if self.synchronization.is_pending(now) =>
-            {
-                false
-            }
             None | Some(Admission::Admitted) => true,
             Some(Admission::Unclaimed) => {
                 send_message(endpoint, now, id, TokenMessage::ClaimRequest);
@@ -63,6 +57,8 @@ impl ServerTokens {
         message: &TokenMessage,
     ) {
         match (message, self.replicators.get_mut(&id)) {
+            // The ledger may lack the token's revocation. The viewer is asked for its claim again.
+            (TokenMessage::Claim { .. }, None) if self.synchronization.is_pending(now) => {}
             (&TokenMessage::Claim { time_ms }, None) => {
                 if let Some((token, device)) = get_token_use(endpoint, id)
                     && let Some(unix_time) = endpoint.get_sessions().get_unix_time(now)
@@ -83,7 +79,9 @@ impl ServerTokens {
             }
             (TokenMessage::Update(update), Some(_)) => {
                 self.ledger.merge_update(update, self.is_publisher);
-                self.synchronization.record_update(now, id, update);
+                if !update.has_more_revocations {
+                    self.synchronization.remove_session(id);
+                }
                 let (sequence, checksum) = (update.sequence, self.ledger.get_checksum());
                 send_message(
                     endpoint,

@@ -35,3 +35,12 @@ fn pem_file_without_line_breaks_is_not_printed() {
         assert!(message.contains("key.pem") && message.contains("a line of its own"), "{message}");
     }
 }
+
+#[test]
+fn pem_text_in_place_of_a_path_is_not_printed() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let text = "-----BEGIN PRIVATE KEY-----\nQQQQ\n-----END PRIVATE KEY-----";
+    let output = stream.build_command("origin stream.toml").env("TOLLBRIDGE_KEY", text).output();
+    let message = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(message.contains("<redacted secret>") && !message.contains("QQQQ"), "{message}");
+}

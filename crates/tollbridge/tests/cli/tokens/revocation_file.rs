@@ -1,7 +1,7 @@
 //! The file of revoked tokens, under faults of the disk and of the operator.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -79,18 +79,31 @@ fn file_that_is_restored_damaged_or_deleted_is_completed_again() {
 }
 
 #[test]
+fn backup_that_is_still_being_copied_during_a_save_applies() {
+    let stream = create_stream();
+    let origin = stream.start_origin(0, "");
+    assert_eq!(revoke_token(&origin, &stream.issue_token()), 200);
+    let mut copy = File::create(find_file(&stream)).unwrap();
+    assert_eq!(revoke_token(&origin, &stream.issue_token()), 200);
+    copy.write_all(b"0123456789abcdef\n").unwrap();
+    wait_until("the backup applies", || count_revocations(&origin) == 3);
+    assert_eq!(fs::read_to_string(find_file(&stream)).unwrap().lines().count(), 3);
+}
+
+#[test]
 fn write_that_hangs_gives_500_is_completed_later_and_does_not_prevent_the_exit() {
     let stream = create_stream();
     let mut origin = stream.start_origin(0, "");
     assert_eq!(revoke_token(&origin, &stream.issue_token()), 200);
     let path = find_file(&stream);
-    let directory = File::open(path.parent().unwrap()).unwrap();
+    let lock_name = format!(".{}.lock", path.file_name().unwrap().display());
+    let lock = File::open(path.with_file_name(lock_name)).unwrap();
     let revoke_while_locked = || {
-        directory.lock().unwrap();
+        lock.lock().unwrap();
         assert_eq!(revoke_token(&origin, &stream.issue_token()), 500);
     };
     revoke_while_locked();
-    directory.unlock().unwrap();
+    lock.unlock().unwrap();
     wait_until("it is saved", || fs::read_to_string(&path).unwrap().lines().count() == 2);
     revoke_while_locked();
     origin.send_signal(Signal::TERM);
