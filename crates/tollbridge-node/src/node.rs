@@ -90,6 +90,9 @@ impl<S: DatagramSocket> Node<S> {
         let limits = config.limits;
         let seed = crate::generate_random_bytes()?;
         let now = read_clock();
+        if config.role == Role::Origin {
+            socket.retain_reply_addresses();
+        }
         let workers =
             (config.role == Role::Origin).then(|| start_threads(&mut socket)).transpose()?;
         let mut peer = Peer::new(config, seed, now);

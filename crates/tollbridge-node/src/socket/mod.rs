@@ -41,6 +41,10 @@ pub trait DatagramSocket {
     /// Ends one iteration's calls to [`send`](Self::send).
     fn flush(&mut self, _now: Instant) {}
 
+    /// Makes the socket keep answering a silent peer from the address that this peer sent to, as
+    /// an origin must.
+    fn retain_reply_addresses(&mut self) {}
+
     /// Moves the send calls to `thread_count` threads, which is not 0, if the socket can.
     fn start_send_threads(&mut self, _thread_count: usize) -> io::Result<()> {
         Ok(())

@@ -23,11 +23,11 @@ const SLOT_COUNT: usize = 8;
 /// Receive offload can merge datagrams up to the largest IP packet. Only the pages that the
 /// kernel has written to become resident.
 const SLOT_BYTES: usize = 1 << 16;
-/// How long a socket on a fixed port, whose address may be published, keeps answering a silent
-/// peer from the address that this peer sent to.
-const FIXED_PORT_REPLY_DURATION: Duration = Duration::from_secs(60);
-/// The same on any other port. It is short, so that a viewer soon follows a change of its route.
-const EPHEMERAL_PORT_REPLY_DURATION: Duration = Duration::from_secs(1);
+/// How long a socket keeps answering a silent peer from the address that this peer sent to. It is
+/// short, so that a viewer or a publisher soon follows a change of its route.
+const REPLY_DURATION: Duration = Duration::from_secs(1);
+/// The same at an origin, whose peers expect one of its published addresses.
+const PUBLISHED_REPLY_DURATION: Duration = Duration::from_secs(60);
 
 /// A non-blocking UDP socket. Bound to `[::]`, it carries IPv4 and IPv6, and sends to each peer
 /// from the address at which that peer's datagrams arrive.
@@ -63,10 +63,7 @@ impl UdpSocket {
             send_threads: None,
             local_address: socket.local_addr()?,
             socket,
-            reply_addresses: ReplyAddresses::new(match address.port() {
-                0 => EPHEMERAL_PORT_REPLY_DURATION,
-                _ => FIXED_PORT_REPLY_DURATION,
-            }),
+            reply_addresses: ReplyAddresses::new(REPLY_DURATION),
             receive_buffer: vec![0; SLOT_COUNT * SLOT_BYTES],
             has_unread_datagrams: false,
         })
@@ -154,6 +151,10 @@ impl DatagramSocket for UdpSocket {
         }
     }
 
+    fn retain_reply_addresses(&mut self) {
+        self.reply_addresses = ReplyAddresses::new(PUBLISHED_REPLY_DURATION);
+    }
+
     fn start_send_threads(&mut self, thread_count: usize) -> io::Result<()> {
         let create_sender = |_| {
             let mut sender = UdpSender::new(&self.socket)?;
@@ -221,6 +222,24 @@ mod tests {
                 send_batch(&mut server, source, &[7; 2000], 1000);
                 assert!(receive_datagrams(&mut client, 2).iter().all(|reply| reply.1 == address));
             }
+        }
+    }
+
+    #[test]
+    fn silent_peer_gets_the_source_of_the_route_except_at_an_origin() {
+        for (is_origin, expected_ip) in [(false, [127, 0, 0, 1]), (true, [127, 0, 0, 2])] {
+            let bind_port = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port).into()).ok();
+            let (mut node, mut peer) =
+                ((7_500..7_600).find_map(bind_port).unwrap(), bind_loopback());
+            if is_origin {
+                node.retain_reply_addresses();
+            }
+            let address = ([127, 0, 0, 2], node.get_local_address().port()).into();
+            send_batch(&mut peer, address, &[7; 10], 10);
+            let destination = receive_datagrams(&mut node, 1)[0].1;
+            let batch = DatagramBatch { destination, contents: &[7; 10], datagram_bytes: 10 };
+            node.send(read_clock() + Duration::from_secs(2), batch);
+            assert_eq!(receive_datagrams(&mut peer, 1)[0].1.ip(), IpAddr::from(expected_ip));
         }
     }
 
