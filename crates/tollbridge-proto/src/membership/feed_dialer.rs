@@ -3,15 +3,21 @@
 use std::collections::BTreeMap;
 
 use super::origin_dialer::PROBE_INTERVAL;
-use crate::connection::Endpoint;
-use crate::session::{Contact, PublicKey};
+use crate::connection::{Connection, Endpoint};
+use crate::session::{Contact, PublicKey, SessionId};
 use crate::{Duration, Instant, Suite};
 
 /// The publisher redials an origin that has been silent for this long at an outdated address.
 const MOVED_ORIGIN_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// An origin's new address belongs to a second process if the challenges of this time, plus a round
+/// trip, have no answer.
+const CHALLENGE_DURATION: Duration = Duration::from_millis(800);
 
 /// Dials an origin's addresses in turn, and probes the others meanwhile, because a key has one
 /// handshake at a time. An overloaded origin may drop probes, but not a publisher's initiation.
+///
+/// A process at an outdated address keeps the feed beside its successor for as long as it answers,
+/// since viewers' resolvers may cache that address.
 #[derive(Debug, Default)]
 pub struct FeedDialer {
     dials: BTreeMap<PublicKey, Dial>,
@@ -24,6 +30,8 @@ struct Dial {
     /// Whether `contact` has answered a probe. No other answer replaces such a handshake.
     is_reachable: bool,
     probe_at: Instant,
+    /// The listed address that has answered since `contact` became outdated, and when it first did.
+    successor: Option<(Contact, Instant)>,
 }
 
 impl FeedDialer {
@@ -36,6 +44,8 @@ impl FeedDialer {
                 self.maintain_session(endpoint, now, &contacts);
             }
         }
+        let ids: Vec<_> = endpoint.get_connections().iter().map(Connection::get_id).collect();
+        ids.into_iter().for_each(|id| endpoint.renew_lease(now, id));
     }
 
     /// Dials `contact`, which has answered a probe, unless its origin has a better session.
@@ -45,11 +55,24 @@ impl FeedDialer {
         now: Instant,
         contact: Contact,
     ) {
-        if is_listed(endpoint, contact)
-            && self.dials.get(&contact.key).is_some_and(|dial| dial.is_replaceable(endpoint))
+        let Some(dial) = (self.dials.get_mut(&contact.key))
+            .filter(|dial| is_listed(endpoint, contact) && dial.is_replaceable(endpoint))
+        else {
+            return;
+        };
+        if let Some(id) = endpoint.find_connection(&contact.key)
+            && endpoint.get_connections()[id].is_established()
         {
-            self.dial_origin(endpoint, now, contact, true);
+            if !dial.confirm_successor(endpoint, now, id, contact) {
+                return;
+            }
+            // An origin costs the uplink at most two feeds.
+            endpoint.close_connections(now, |other| {
+                *other.get_key() == contact.key && other.get_id() != id
+            });
+            endpoint.get_sessions_mut().detach_session(id);
         }
+        self.dial_origin(endpoint, now, contact, true);
     }
 
     /// Maintains the session with the origin whose addresses are `contacts`.
@@ -66,14 +89,14 @@ impl FeedDialer {
         let index = contacts.iter().rposition(|contact| *contact == dial.contact);
         // A silent origin may only be slow, and a new handshake would add to its load. One that has
         // restarted answers with a reset, and any other session expires.
-        let Some(id) = endpoint.find_connection(&key).filter(|&id| {
+        let has_session = endpoint.find_connection(&key).is_some_and(|id| {
             endpoint.get_contact(id).is_some_and(|own| contacts.contains(&own))
                 || endpoint.get_connections()[id].get_silence(now) <= MOVED_ORIGIN_TIMEOUT
-        }) else {
+        });
+        if !has_session {
             let next_index = index.map_or(0, |index| (index + 1) % contacts.len());
             return self.dial_origin(endpoint, now, contacts[next_index], false);
-        };
-        endpoint.renew_lease(now, id);
+        }
         if now >= dial.probe_at && dial.is_replaceable(endpoint) {
             dial.probe_at = now + PROBE_INTERVAL;
             for &contact in contacts.iter().filter(|contact| **contact != dial.contact) {
@@ -93,11 +116,37 @@ impl FeedDialer {
             endpoint.remove_connection(id);
         }
         endpoint.connect(now, contact);
-        self.dials.insert(contact.key, Dial { contact, is_reachable, probe_at: now });
+        self.dials
+            .insert(contact.key, Dial { contact, is_reachable, probe_at: now, successor: None });
     }
 }
 
 impl Dial {
+    /// Challenges `contact`, and returns whether it has proved to be another process than that of
+    /// the session `id`. The same process needs no second session.
+    fn confirm_successor<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        contact: Contact,
+    ) -> bool {
+        self.successor.take_if(|(other, _)| !is_listed(endpoint, *other));
+        let timeout =
+            CHALLENGE_DURATION + endpoint.get_connections()[id].get_round_trip().get_timeout();
+        match self.successor {
+            Some(_) if !endpoint.get_sessions().has_pending_challenge(id) => {
+                (self.contact, self.successor) = (contact, None);
+            }
+            Some((_, answered_at)) if now - answered_at >= timeout => return true,
+            _ => {
+                self.successor.get_or_insert((contact, now));
+                endpoint.get_sessions_mut().send_challenge(id, contact.locator);
+            }
+        }
+        false
+    }
+
     /// Returns whether the dialled address is outdated, or has answered nothing.
     fn is_replaceable<S: Suite>(&self, endpoint: &Endpoint<S>) -> bool {
         let has_answered = endpoint

@@ -17,6 +17,7 @@ mod keys;
 mod noise;
 mod packet;
 mod probe;
+mod relocation;
 mod replay;
 mod responder;
 mod sessions;

@@ -276,7 +276,7 @@ impl<S: Suite> Sessions<S> {
                 self.answer_probe(now, source, version, nonce)?;
             }
             Packet::ProbeAnswer(reply) => self.handle_probe_reply(now, reply)?,
-            Packet::Reset { token } => self.handle_reset(token)?,
+            Packet::Reset { token } => self.handle_reset(source, token)?,
             Packet::Punch => {}
         }
         Ok(None)

@@ -55,8 +55,11 @@ pub(super) enum Phase {
 pub(super) struct SessionState<S: SessionCrypto> {
     pub phase: Phase,
     pub remote_key: PublicKey,
-    /// Tells apart the holders of a shared key: their incarnation, and 0 for any other key.
+    /// Tells apart the holders of a shared key: their incarnation. A detached session has the local
+    /// incarnation, and any other 0.
     pub instance: u64,
+    /// The value of an unanswered challenge to another address of the remote key.
+    pub pending_challenge: Option<u64>,
     pub local_incarnation: u64,
     pub local_sequence: u32,
     pub remote_incarnation: u64,
@@ -167,6 +170,7 @@ impl<S: SessionCrypto> Session<S> {
             phase: Phase::Accepting,
             remote_key: contact.key,
             instance,
+            pending_challenge: None,
             local_incarnation,
             local_sequence: 0,
             remote_incarnation: 0,

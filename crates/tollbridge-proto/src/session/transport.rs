@@ -44,7 +44,12 @@ impl<S: Suite> Sessions<S> {
         self.send_control_to(id, self.table[id].locator, control);
     }
 
-    fn send_control_to(&mut self, id: SessionId, destination: Locator, control: Control) {
+    pub(super) fn send_control_to(
+        &mut self,
+        id: SessionId,
+        destination: Locator,
+        control: Control,
+    ) {
         let mut datagram = Vec::with_capacity(CONTROL_PACKET_BYTES);
         datagram.resize(HEADER_BYTES, 0);
         datagram.extend_from_slice(&control.encode());
@@ -136,6 +141,7 @@ impl<S: Suite> Sessions<S> {
                 if is_current_epoch && now >= state.installed_at + PREVIOUS_EPOCH_RETENTION {
                     state.previous = None;
                 }
+                state.pending_challenge.take_if(|challenge| *challenge == value);
                 let probe =
                     state.path_probe.take_if(|own| own.locator == source && own.challenge == value);
                 if probe.is_some() {
@@ -175,8 +181,12 @@ impl<S: Suite> Sessions<S> {
         }
     }
 
-    pub(super) fn handle_reset(&mut self, token: u64) -> Result<(), DropReason> {
+    pub(super) fn handle_reset(&mut self, source: Locator, token: u64) -> Result<(), DropReason> {
         let id = *self.table.ids_by_reset_token.get(&token).ok_or(DropReason::UnknownSession)?;
+        // A second process with the remote key answers a challenge with a valid reset.
+        if self.has_pending_challenge(id) && source != self.table[id].locator {
+            return Err(DropReason::UnknownSession);
+        }
         self.terminate_session(SessionEvent::Closed { id, reason: CloseReason::Reset });
         Ok(())
     }

@@ -54,6 +54,37 @@ fn publisher_follows_a_changed_record_once_the_new_address_answers() {
 }
 
 #[test]
+fn viewer_with_a_cached_record_plays_while_the_record_changes_and_changes_back() {
+    let mut network = Network::new(1, 3);
+    let [publisher, viewer] = [PUBLISHER_ROLE, Role::Viewer].map(|role| network.add_node(role));
+    network.run_for(10_000);
+    let new_origin = network.add_node_with_key(Role::Origin, 0);
+    // The first duration includes a rekey.
+    for (address_index, duration_ms) in [(new_origin, 200_000), (0, 10_000)] {
+        let contacts = vec![build_contact(0, address_index)];
+        network.nodes[publisher].peer.set_origins(network.now, contacts);
+        network.run_for(duration_ms);
+        assert_eq!([0, new_origin, viewer].map(|index| network.get_phase(index)), [Phase::Live; 3]);
+        assert_eq!(network.get_status(publisher).neighbour_count, 2);
+        assert_eq!(network.get_status(viewer).counters.skipped_chunk_count, 0);
+    }
+}
+
+#[test]
+fn process_that_answers_at_its_old_and_new_address_gets_one_feed() {
+    let mut network = Network::new(1, 3);
+    let publisher = network.add_node(PUBLISHER_ROLE);
+    network.run_for(3_000);
+    network.nodes[0].locators.push(get_locator(UNUSED_INDEX));
+    network.nodes[publisher].peer.set_origins(network.now, vec![build_contact(0, UNUSED_INDEX)]);
+    network.run_for(10_000);
+    assert_eq!(network.get_status(publisher).neighbour_count, 1);
+    network.nodes[0].locators = vec![get_locator(UNUSED_INDEX)];
+    network.run_for(3_000);
+    assert_eq!(network.get_phase(0), Phase::Live);
+}
+
+#[test]
 fn viewer_leaves_an_outdated_address_that_answers_without_the_feed() {
     let mut network = Network::new(1, 3);
     let nodes = [PUBLISHER_ROLE, Role::Viewer].map(|role| network.add_node(role));
@@ -62,6 +93,8 @@ fn viewer_leaves_an_outdated_address_that_answers_without_the_feed() {
     for index in nodes {
         network.nodes[index].peer.set_origins(network.now, vec![contact]);
     }
+    network.run_for(3_000);
+    network.nodes[0].blocked_sender = Some(nodes[0]);
     network.run_for(10_000);
     let status = network.get_status(nodes[1]);
     let parent = status.stripes.first().map(|stripe| stripe.parent);
