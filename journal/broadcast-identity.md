@@ -28,3 +28,13 @@ faults above. Nodes therefore keep one end per timeline. Its number only decides
 "The earlier request counts" fails when a cut-off publisher got 504, the operator then got 202 from the standby, and the
 first returns: a viewer that started in between would outlive a confirmed end. "Whichever a node learns first" does not
 converge. The rule is that the end which reached an origin first counts, which every node can compute from the two ends.
+
+## The random schedules
+Two invariants had been narrowed. No publisher that starts after an end's request may stop, as originally. The original
+conditions for renumbering and for a timeline's survival hold again, and every schedule also runs with the original warm-up
+of 2.5 s. Survival fails there in 2 of 500 schedules: a timeline that is split before it settles loses to a younger one that
+settles. Preferring age had failed before ([Publisher handover](publisher-handover.md)), so
+`unsettled_timeline_survives_a_split` shows this as an open fault.
+
+In 5 of 3,000 schedules of consecutive broadcasts, a viewer renumbered without any cut. In each, every server was killed, a
+publisher's state was wrong, and viewers restarted. That is the known limit of renumbering, and the invariant permits it.

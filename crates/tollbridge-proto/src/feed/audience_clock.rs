@@ -78,6 +78,19 @@ mod tests {
         }
     }
 
+    /// Known issue: a reading is not verified, so most of an origin's viewer sessions can choose the
+    /// first chunk number of a new timeline.
+    #[test]
+    #[should_panic(expected = "a time that no publisher has signed was accepted")]
+    fn invented_readings_correct_nothing() {
+        let mut clock = AudienceClock::default();
+        for id in (0..32).map(SessionId::from_index) {
+            clock.record_reading(Instant::ZERO, id, Duration::from_secs(123_456));
+        }
+        let correction = clock.get_correction(Instant::ZERO, Duration::ZERO, 0..4_000);
+        assert_eq!(correction, None, "a time that no publisher has signed was accepted");
+    }
+
     #[test]
     fn minority_of_the_viewers_corrects_nothing() {
         let (mut clock, time) = (AudienceClock::default(), Duration::from_secs(900));

@@ -69,6 +69,8 @@ pub struct Rank {
     pub priority: u8,
     /// The origins that answer it.
     pub origin_count: u8,
+    /// Whether those are fewer than half of the descriptor's, which may not carry the audience.
+    pub lacks_origins: bool,
 }
 
 impl Rank {
@@ -106,7 +108,8 @@ impl Rank {
     /// Returns the first criterion in which the ranks differ, if this one is the better in it.
     fn find_superiority(&self, rival: &Self) -> Option<Preemption> {
         let get_picture = |rank: &Self| (rank.layer_count > 0, !rank.is_picture_frozen);
-        let get_quality = |rank: &Self| (!rank.is_input_faulty, rank.layer_count);
+        let get_quality =
+            |rank: &Self| (!rank.is_input_faulty, !rank.lacks_origins, rank.layer_count);
         let is_content =
             |rank: &Self, other: &Self| rank.priority > 0 || rank.selection > other.selection;
         let get_preference = |rank: &Self| (rank.selection, rank.priority);
@@ -171,6 +174,8 @@ pub enum RequestError {
 #[derive(Debug)]
 pub struct Candidacy {
     source: SourceState,
+    /// The origins in the descriptor.
+    pub total_origin_count: usize,
     started_at: Instant,
     chunk_at: Option<Instant>,
     /// The layers that the uplink last delivered, and when that was measured.
@@ -190,6 +195,7 @@ impl Candidacy {
     pub fn new(now: Instant) -> Self {
         Self {
             source: SourceState::default(),
+            total_origin_count: 0,
             started_at: now,
             chunk_at: None,
             delivery: None,
@@ -251,6 +257,7 @@ impl Candidacy {
             selection: self.selection.get_own_number(),
             priority: self.source.priority,
             origin_count: origin_count.try_into().unwrap_or(u8::MAX),
+            lacks_origins: origin_count < self.total_origin_count.div_ceil(2),
         }
     }
 
@@ -258,7 +265,8 @@ impl Candidacy {
     pub fn compare_rivals(&mut self, now: Instant, origin_count: usize, rivals: &[Rank]) {
         let is_requested = self.selection.get_own_number() > 0
             && self.requested_at.is_some_and(|at| now - at < REQUEST_LIFETIME);
-        let own = self.get_rank(now, if is_requested { usize::MAX } else { origin_count });
+        let own = self.get_rank(now, origin_count);
+        let own = if is_requested { Rank { origin_count: u8::MAX, ..own } } else { own };
         let is_steady = self.has_chunk_within(now, EPOCH_TIMEOUT);
         let advantages = rivals.iter().map(|rival| own.get_advantage(rival));
         let preemption = (advantages.min().flatten().filter(|_| is_steady))
@@ -288,6 +296,7 @@ impl Candidacy {
     pub fn select(
         &mut self,
         now: Instant,
+        origin_count: usize,
         rivals: &[Rank],
         clock: &mut HybridClock,
     ) -> Result<(), RequestError> {
@@ -300,7 +309,8 @@ impl Candidacy {
         let own = Rank {
             layer_count: LAYER_COUNT as u8,
             selection: u64::MAX,
-            ..self.get_rank(now, usize::MAX)
+            origin_count: u8::MAX,
+            ..self.get_rank(now, origin_count)
         };
         if rivals.iter().any(|rival| own.get_advantage(rival).is_none()) {
             return Err(RequestError::Unhealthy);
@@ -338,6 +348,7 @@ mod tests {
         selection: 0,
         priority: 2,
         origin_count: 2,
+        lacks_origins: false,
     };
     const BACKUP: Rank = Rank { priority: 1, ..EQUAL };
 
@@ -408,16 +419,19 @@ mod tests {
             (Candidacy::new(Instant::ZERO), Rank { selection: 7, ..EQUAL });
         let clock = &mut HybridClock::new(0);
         candidacy.selection.record_answer(Instant::ZERO, rival.selection, clock);
-        assert_eq!(candidacy.select(Instant::ZERO, &[], clock), Err(RequestError::Joining));
+        assert_eq!(candidacy.select(Instant::ZERO, 2, &[], clock), Err(RequestError::Joining));
         assert_eq!(
-            candidacy.select(Instant::ZERO + SOURCE_TIMEOUT, &[], clock),
+            candidacy.select(Instant::ZERO + SOURCE_TIMEOUT, 2, &[], clock),
             Err(RequestError::NoFeed)
         );
         candidacy.record_source(Instant::ZERO, SourceState { is_picture_frozen: true, ..SOURCE });
-        assert_eq!(candidacy.select(Instant::ZERO, &[rival], clock), Err(RequestError::Unhealthy));
+        assert_eq!(
+            candidacy.select(Instant::ZERO, 2, &[rival], clock),
+            Err(RequestError::Unhealthy)
+        );
         candidacy.record_source(Instant::ZERO, SOURCE);
         candidacy.compare_rivals(Instant::ZERO, 2, &[rival]);
-        assert_eq!(candidacy.select(Instant::ZERO, &[rival], clock), Ok(()));
+        assert_eq!(candidacy.select(Instant::ZERO, 2, &[rival], clock), Ok(()));
         assert_eq!(measure_delay_s(&mut candidacy, SOURCE, rival), Some(0));
     }
 }

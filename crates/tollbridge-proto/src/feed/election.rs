@@ -8,6 +8,7 @@ use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
     EPOCH_TIMEOUT, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError, SourceState,
 };
+use crate::clock::{ClockReport, DRIFT_BOUND, MAX_AGREEING_STEP};
 use crate::session::{Contact, SessionId};
 use crate::stream::{ChunkHeader, Epoch, Layout, Timeline};
 use crate::{Duration, FeedSummary, Instant, Phase, StreamClock};
@@ -63,7 +64,6 @@ pub struct SigningState {
 #[derive(Debug)]
 pub struct SigningElection {
     origins: OriginTable,
-    origin_count: usize,
     candidacy: Candidacy,
     signed: Option<SignedEpoch>,
     /// The last epoch of another publisher that an origin reported as live.
@@ -100,10 +100,11 @@ impl SigningElection {
     /// Creates the state of a publisher that starts at `now`. `seed` must differ between processes.
     pub fn new(now: Instant, origins: &[Contact], seed: u64) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
+        let mut candidacy = Candidacy::new(now);
+        candidacy.total_origin_count = count_origins(origins);
         Self {
             origins: OriginTable::default(),
-            origin_count: count_origins(origins),
-            candidacy: Candidacy::new(now),
+            candidacy,
             signed: None,
             rival: None,
             takeover_count: 0,
@@ -122,7 +123,7 @@ impl SigningElection {
 
     /// Replaces the origins of the descriptor.
     pub fn set_origins(&mut self, origins: &[Contact]) {
-        self.origin_count = count_origins(origins);
+        self.candidacy.total_origin_count = count_origins(origins);
     }
 
     /// Sets the wall clock, which orders selections and ends that no origin has seen together.
@@ -151,10 +152,12 @@ impl SigningElection {
         Some(FeedStatus {
             sent_at: now - Instant::ZERO,
             echo,
+            unix_time: self.hybrid_clock.get_unix_time(),
             uptime: now - self.started_at,
             start: self.end.get_start().clone(),
             clock: clock.get_report(now),
             epoch: self.get_own_epoch(now),
+            is_followed: self.is_followed(self.origins.iter_answers(now), now),
             rank: self.get_rank(now),
             max_selection: self.candidacy.selection.get_max_number(),
             is_ready: self.candidacy.is_ready(now) && now - self.answered_at < MAX_ANSWER_GAP,
@@ -178,7 +181,10 @@ impl SigningElection {
         {
             self.answered_since = now;
         }
-        if !self.origins.record_answer(now, id, answer) {
+        let is_current = self.origins.record_answer(now, id, answer);
+        // A stored end stays stored, so its confirmation does not expire.
+        self.end.update_state(now, self.origins.iter_received_answers(now));
+        if !is_current {
             return;
         }
         let asked_at = get_earliest_send_time(now, answer.echo);
@@ -287,7 +293,9 @@ impl SigningElection {
     /// Ends the broadcast for every publisher that runs now. This one may sign its buffered input.
     pub fn request_end(&mut self, now: Instant, clock: &StreamClock) -> Result<(), RequestError> {
         if self.end.is_active() {
-            self.check_origins(now)?;
+            if !self.is_followed(self.origins.iter_received_answers(now), now) {
+                self.check_origins(now)?;
+            }
             // Once the publisher that signed last has gone, the operator can ask any other.
             let has_owner = self.has_begun() && self.is_standby(now) && self.has_other_owner(now);
             if has_owner || !self.list_rivals(now).is_empty() {
@@ -305,7 +313,8 @@ impl SigningElection {
             return Err(RequestError::Ended);
         }
         self.check_origins(now)?;
-        self.candidacy.select(now, &self.list_rivals(now), &mut self.hybrid_clock)?;
+        let origin_count = self.origins.count_answering(now, Instant::ZERO);
+        self.candidacy.select(now, origin_count, &self.list_rivals(now), &mut self.hybrid_clock)?;
         self.origins.request_statuses(now);
         Ok(())
     }
@@ -386,11 +395,10 @@ impl SigningElection {
     }
 
     fn record_ends(&mut self, now: Instant, asked_at: Instant, answer: &FeedAnswer) {
-        if self.end.record_answer(now, asked_at, answer) {
+        if self.end.record_answer(now, asked_at, answer, self.hybrid_clock.get_unix_time()) {
             self.has_seen_epoch = false;
             self.origins.request_statuses(now);
         }
-        self.end.update_state(now, self.origins.iter_answers(now));
         // An origin that lacks an end may report an epoch of the previous broadcast.
         self.has_seen_epoch |=
             answer.epoch.is_some() && !answer.is_epoch_ending && self.end.is_known_to(answer);
@@ -404,7 +412,10 @@ impl SigningElection {
             || self.get_live_epoch(now).is_none()
             || Rank { selection: 0, priority: own.priority, ..rank }.is_above(&own);
         self.rival = Some(epoch);
-        let is_displaced = self.get_live_epoch(now) < Some(epoch);
+        let is_displaced = match self.get_live_epoch(now) < Some(epoch) {
+            true => !(own.is_above(&rank) && self.is_followed(self.origins.iter_answers(now), now)),
+            false => rank.is_above(&own),
+        };
         if let Some(signed) = self.signed.as_mut().filter(|signed| is_displaced && !signed.is_lost)
         {
             tracing::warn!(epoch = epoch.number, "another publisher has taken over");
@@ -415,7 +426,8 @@ impl SigningElection {
         }
     }
 
-    /// While this publisher signs, its clock changes only to another timeline, which ends the epoch.
+    /// While this publisher signs, its clock changes only to another timeline or after a pause. Both
+    /// end the epoch.
     fn update_clock(
         &mut self,
         now: Instant,
@@ -427,6 +439,16 @@ impl SigningElection {
         match answer.clock {
             Some(report) if Some(report.timeline) != clock.get_timeline() => {
                 clock.adopt_preferred_timeline(now, asked_at, asked_at, &report);
+            }
+            Some(report) if own.is_some_and(|own| self.has_clock_stopped(&own, answer)) => {
+                tracing::warn!(
+                    "the monotonic clock has missed a pause, so the stream clock advances"
+                );
+                clock.follow_report(now, asked_at, &report);
+                self.signed = self.signed.map(|signed| SignedEpoch {
+                    signed_at: signed.signed_at.min(now - EPOCH_TIMEOUT),
+                    ..signed
+                });
             }
             Some(report) if self.get_live_epoch(now).is_none() => {
                 clock.record_report(now, asked_at, &report);
@@ -449,9 +471,28 @@ impl SigningElection {
         }
     }
 
+    /// Returns whether an origin that took its clock from this publisher's is now ahead of `own`.
+    fn has_clock_stopped(&self, own: &ClockReport, answer: &FeedAnswer) -> bool {
+        answer.epoch.zip(answer.clock).is_some_and(|((epoch, _), report)| {
+            let max_lead = MAX_AGREEING_STEP + report.feed_age.scale_by(DRIFT_BOUND);
+            Some(epoch) == self.get_signed_epoch()
+                && report.stream_time > own.stream_time + max_lead
+        })
+    }
+
     fn has_ended(&self) -> bool {
         self.end.is_ended_by_other()
             || self.signed.is_some_and(|signed| signed.newest_header.is_last)
+    }
+
+    /// Returns whether one of `answers` reports the epoch that this publisher signs as live.
+    fn is_followed<'a>(
+        &self,
+        mut answers: impl Iterator<Item = &'a FeedAnswer>,
+        now: Instant,
+    ) -> bool {
+        let own = self.get_live_epoch(now).map(|epoch| (epoch, EpochState::Live));
+        own.is_some() && answers.any(|answer| answer.epoch == own)
     }
 
     fn has_begun(&self) -> bool {
@@ -540,7 +581,7 @@ impl SigningElection {
         let min_asked_at = lapsed_at.filter(|&lapsed_at| lapsed_at <= now).unwrap_or(Instant::ZERO);
         match self.origins.count_answering(now, min_asked_at) {
             0 => false,
-            count if count >= self.origin_count && self.rival.is_none() => true,
+            count if count >= self.candidacy.total_origin_count && self.rival.is_none() => true,
             _ => now - self.answered_since >= DISCOVERY_DURATION,
         }
     }

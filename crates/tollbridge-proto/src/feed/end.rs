@@ -13,6 +13,8 @@ use crate::{Duration, Instant};
 
 /// The tolerated difference between two servers' estimates of one stream clock.
 pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
+/// The same for their wall clocks.
+const WALL_CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 /// The number of timelines for which a node keeps the latest end, and its own start.
 pub(super) const MAX_TIMELINE_COUNT: usize = 4;
 
@@ -43,6 +45,13 @@ impl EndReport {
     #[must_use]
     pub fn add_elapsed_time(self, elapsed: Duration) -> Self {
         Self { age: self.age.map(|age| age + elapsed.scale_by(1.0 + DRIFT_BOUND)), ..self }
+    }
+
+    /// Returns the report with at least the age that the wall clock reading `unix_time` gives. A
+    /// monotonic clock omits the pauses of a virtual machine, and too low an age ends a later broadcast.
+    pub(super) fn raise_age(self, unix_time: Duration) -> Self {
+        let min_age = unix_time - Duration::from_micros(self.number) - WALL_CLOCK_TOLERANCE;
+        Self { age: self.age.map(|age| age.max(min_age)), ..self }
     }
 
     /// Returns whether `other` had already ended this end's broadcast when this one reached an

@@ -3,8 +3,8 @@
 use super::end::EndTable;
 use super::status::MAX_ROUND_TRIP;
 use super::{EPOCH_TIMEOUT, EndReport};
-use crate::Instant;
 use crate::stream::get_chunk_time;
+use crate::{Duration, Instant};
 
 /// The ends that an origin must write to its disk.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -27,6 +27,9 @@ pub struct EndLedger {
     polled_revision: u64,
     /// `None` without a store.
     stored_revision: Option<u64>,
+    /// The latest readings of this origin's wall clock, and of a publisher's.
+    pub(crate) own_unix_time: Duration,
+    pub(super) publisher_unix_time: Duration,
 }
 
 impl EndLedger {
@@ -50,7 +53,13 @@ impl EndLedger {
 
     /// Returns the ends with their ages at `now`.
     pub fn list_reports(&self, now: Instant) -> Vec<EndReport> {
-        self.table.list_reports(now)
+        let unix_time = self.own_unix_time.max(self.publisher_unix_time);
+        self.table.list_reports(now).into_iter().map(|end| end.raise_age(unix_time)).collect()
+    }
+
+    /// Returns whether the end `number` counts at this origin.
+    pub(super) fn has_end(&self, now: Instant, number: u64) -> bool {
+        self.list_reports(now).iter().any(|end| end.number == number)
     }
 
     /// Returns whether a restart would restore every end.
@@ -67,7 +76,7 @@ impl EndLedger {
     ) -> bool {
         let (previous_ends, previous_revision) = (self.list_reports(now), self.insertion_revision);
         self.table.merge_reports(now, made_at, reports);
-        for end in self.list_reports(now).into_iter().rev() {
+        for end in self.table.list_reports(now).into_iter().rev() {
             let is_open = match previous_ends.iter().find(|known| known.number == end.number) {
                 Some(known) if known.last_chunk == end.last_chunk => continue,
                 Some(_) => self.is_open(now, end.number),

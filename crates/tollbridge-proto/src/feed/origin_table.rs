@@ -69,6 +69,12 @@ impl OriginTable {
         self.origins.iter().filter_map(move |origin| origin.get_answer(now))
     }
 
+    /// Returns the answers that have arrived recently, however long their round trips were.
+    pub fn iter_received_answers(&self, now: Instant) -> impl Iterator<Item = &FeedAnswer> {
+        let answers = self.origins.iter().filter_map(|origin| origin.answer.as_ref());
+        answers.filter(move |(_, at)| now - *at < MAX_ROUND_TRIP).map(|(answer, _)| answer)
+    }
+
     /// Returns the number of connected origins that have answered a status sent since `asked_at`.
     pub fn count_answering(&self, now: Instant, asked_at: Instant) -> usize {
         let connected = self.origins.iter().filter(|origin| origin.id.is_some());

@@ -97,12 +97,20 @@ impl PublisherEnd {
     }
 
     /// Handles an origin's `answer` to a status sent at `asked_at`. Returns whether it has a new end.
-    pub fn record_answer(&mut self, now: Instant, asked_at: Instant, answer: &FeedAnswer) -> bool {
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        asked_at: Instant,
+        answer: &FeedAnswer,
+        unix_time: Duration,
+    ) -> bool {
         let uptime = asked_at - self.started_at;
         if let Some(report) = &answer.clock {
             self.start.record_clock(uptime, report);
         }
-        let new_ends = self.table.merge_reports(now, asked_at, &answer.ends);
+        let ends: Vec<_> =
+            answer.ends.iter().map(|end| end.raise_age(unix_time - (now - asked_at))).collect();
+        let new_ends = self.table.merge_reports(now, asked_at, &ends);
         if self.is_active() && new_ends.iter().any(|end| self.start.is_before(uptime, end)) {
             self.set_participation(now, Participation::Ended, EndState::Received);
         }

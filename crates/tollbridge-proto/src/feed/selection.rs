@@ -16,6 +16,10 @@ impl HybridClock {
         Self { unix_time: Duration::ZERO, random: fastrand::Rng::with_seed(seed) }
     }
 
+    pub fn get_unix_time(&self) -> Duration {
+        self.unix_time
+    }
+
     pub fn set_unix_time(&mut self, unix_time: Duration) {
         self.unix_time = unix_time;
     }

@@ -18,7 +18,7 @@ const CONGESTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// origin more often, and with the default playout delay none has played a chunk before.
 const SETTLING_CHUNK_COUNT: u32 = 14;
 
-/// Follows one publisher until its epoch falls silent, a greater live epoch or a senior timeline
+/// Follows one publisher until its epoch falls silent, a better live epoch or a senior timeline
 /// appears, or its broadcast ends.
 #[derive(Debug, Default)]
 pub struct PublisherSelector {
@@ -73,8 +73,14 @@ impl PublisherSelector {
     /// Returns whether the origin accepts blocks of `chunk` from the session `id`.
     pub fn is_accepted(&self, now: Instant, id: SessionId, chunk: u32) -> bool {
         self.followed.as_ref().is_some_and(|own| {
+            // The buffered input may arrive after an outage that has closed the broadcast.
+            let signed_chunk = match own.status.participation {
+                Participation::Ending(end) if self.ends.has_end(now, end.number) => end.last_chunk,
+                _ => 0,
+            };
             own.id == Some(id)
-                && (!self.is_excluded(now, &own.status, own.is_ending) || chunk <= own.newest_chunk)
+                && (!self.is_excluded(now, &own.status, own.is_ending)
+                    || chunk <= own.newest_chunk.max(signed_chunk))
         })
     }
 
@@ -83,10 +89,12 @@ impl PublisherSelector {
         self.followed.as_ref().is_some_and(|own| own.id == Some(id) && chunk > own.first_chunk)
     }
 
-    /// Returns whether the followed publisher signs, by its own word, whether or not chunks arrive.
+    /// Returns whether the followed publisher signs or has signed its buffered input, by its own
+    /// word, whether or not chunks arrive.
     pub fn is_signing(&self, now: Instant) -> bool {
         self.followed.as_ref().is_some_and(|own| {
-            own.status.epoch == Some((own.epoch, EpochState::Live))
+            (own.status.epoch == Some((own.epoch, EpochState::Live))
+                || matches!(own.status.participation, Participation::Ending(_)))
                 && now - own.status_at < MAX_ROUND_TRIP
         })
     }
@@ -99,12 +107,16 @@ impl PublisherSelector {
         status: &FeedStatus,
         clock: &mut StreamClock,
     ) -> FeedAnswer {
+        self.ends.publisher_unix_time = status.unix_time;
         let sent_at = status.echo.map(|echo| get_earliest_send_time(now, echo));
         if let Some(sent_at) = sent_at {
             self.merge_ends(now, sent_at, &status.ends);
             if let Participation::Ending(end) = status.participation {
                 let delivery_delay = end.age.unwrap_or_default() + (now - sent_at);
                 self.merge_ends(now, sent_at, &[EndReport { delivery_delay, ..end }]);
+                if let Some(followed) = self.followed.as_mut().filter(|own| own.id == Some(id)) {
+                    followed.status.participation = status.participation;
+                }
             }
             if now - sent_at < MAX_ROUND_TRIP {
                 let is_ending = self.is_end_applicable(now, status, now);
@@ -272,6 +284,8 @@ impl PublisherSelector {
             && !clock.get_report(now).is_some_and(|own| own.is_senior_to(&report));
         let first_chunk = get_chunk_at(report.stream_time);
         let previous = self.get_epoch_state(now, clock);
+        let is_preferred = previous.is_none_or(|(_, own_state)| own_state != EpochState::Live)
+            || self.is_preferred_to_followed(epoch, status);
         if let Some(followed) = self.followed.as_mut().filter(|own| own.epoch == epoch) {
             if is_ending && !followed.is_ending {
                 self.reported_broadcast = ReportedBroadcast::Unknown;
@@ -281,9 +295,7 @@ impl PublisherSelector {
             if followed.id.replace(id) != Some(id) {
                 followed.first_chunk = first_chunk;
             }
-        } else if is_eligible
-            && previous.is_none_or(|(own, own_state)| own_state != EpochState::Live || own < epoch)
-        {
+        } else if is_eligible && is_preferred {
             let is_takeover = previous.is_some_and(|(_, own_state)| own_state != EpochState::Ended);
             self.takeover_count += u64::from(is_takeover);
             self.followed = Some(FollowedEpoch {
@@ -303,6 +315,23 @@ impl PublisherSelector {
         }
         if is_eligible {
             clock.follow_report(now, sent_at, &report);
+        }
+    }
+
+    /// Returns whether the live `epoch` of the publisher with `status` replaces the followed, live one.
+    /// A publisher that returns from an outage is followed nowhere, and waits for its failback.
+    fn is_preferred_to_followed(&self, epoch: Epoch, status: &FeedStatus) -> bool {
+        let Some(own) = &self.followed else { return true };
+        let max_selection = self.candidates.get_max_selection().max(status.max_selection);
+        let [own_rank, rank] =
+            [own.status.rank, status.rank].map(|rank| rank.expire_selection(max_selection));
+        let is_own_signing = own.status.epoch == Some((own.epoch, EpochState::Live));
+        match epoch > own.epoch {
+            true => !(is_own_signing && own_rank.is_above(&rank)),
+            false => {
+                status.is_followed
+                    && (rank.is_above(&own_rank) || !(is_own_signing || own.is_ending))
+            }
         }
     }
 

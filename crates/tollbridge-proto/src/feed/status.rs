@@ -17,6 +17,8 @@ pub struct FeedStatus {
     pub sent_at: Duration,
     /// The `sent_at` of the origin's last answer, plus the time for which the publisher held it.
     pub echo: Option<Duration>,
+    /// The publisher's wall clock, or zero.
+    pub unix_time: Duration,
     /// The time since the publisher started.
     pub uptime: Duration,
     /// The stream time of that start.
@@ -25,6 +27,8 @@ pub struct FeedStatus {
     pub clock: Option<ClockReport>,
     /// The last epoch that it signed.
     pub epoch: Option<(Epoch, EpochState)>,
+    /// Whether an origin reports that epoch as live.
+    pub is_followed: bool,
     /// What a standby must exceed to take over from it.
     pub rank: Rank,
     /// The greatest number of an operator's selection that it knows.

@@ -187,11 +187,16 @@ fn standby_takes_over_on_the_origins_clock_and_keeps_the_stream() {
 }
 
 #[test]
-fn publisher_keeps_the_stream_with_one_origin() {
+fn publisher_keeps_the_stream_with_one_origin_unless_a_standby_reaches_most() {
     let mut model = Model::with_standby();
-    model.is_cut[0] = [true, true, false];
+    model.is_cut[0] = [true, false, false];
+    model.assert_only_signer(0);
+    model.is_cut = [[true, true, false]; NODE_COUNT];
     model.assert_only_signer(0);
     assert_eq!(model.get_phase(0), Phase::Live);
+    model.is_cut[1] = [false; NODE_COUNT];
+    model.run_steps(TAKEOVER_STEP_COUNT);
+    model.assert_only_signer(1);
 }
 
 #[test]

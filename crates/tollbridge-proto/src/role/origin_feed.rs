@@ -38,6 +38,7 @@ impl OriginFeed {
 
     pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
         self.unix_time = Some((now, unix_time));
+        self.get_end_ledger_mut().own_unix_time = unix_time;
     }
 
     pub fn get_end_ledger_mut(&mut self) -> &mut EndLedger {

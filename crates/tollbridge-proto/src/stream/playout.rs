@@ -109,9 +109,10 @@ impl Playout {
         self.min_start_chunk = chunk;
     }
 
-    /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk.
+    /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk. The
+    /// greatest counts, because an origin may learn of further chunks after an outage.
     pub fn set_last_chunk(&mut self, chunk: u32) {
-        self.announced_last_chunk.get_or_insert(chunk);
+        self.announced_last_chunk = self.announced_last_chunk.max(Some(chunk));
     }
 
     /// Ends the playout without a further chunk. Returns [`Event::Ended`] unless that was reported.
@@ -205,10 +206,10 @@ impl Playout {
         else {
             return Some(self.skip_chunk(reported_chunk, skip_reason));
         };
+        if !header.is_decodable_after(self.epoch) {
+            return Some(self.skip_chunk(reported_chunk, SkipReason::EpochChange));
+        }
         if self.epoch != Some(header.epoch) {
-            if !header.is_keyframe() {
-                return Some(self.skip_chunk(reported_chunk, SkipReason::EpochChange));
-            }
             (self.epoch, self.decodable_layer_count) = (Some(header.epoch), 0);
         }
         let received_count = header.layout.count_complete_layers(store.get_playable_mask(chunk));

@@ -49,12 +49,24 @@ impl Advertisement {
         Some(LAG_UNIT * u64::from(*units))
     }
 
-    /// Offers the segments of `stripe` from the age `lag` on.
+    /// Offers the segments of `stripe` from the age `lag` on, which saturates at about 5 s.
     pub fn set_lag(&mut self, stripe: usize, lag: Duration) {
         if self.lags.len() <= stripe {
             self.lags.resize(stripe + 1, UNAVAILABLE);
         }
         let units = lag.as_micros().div_ceil(LAG_UNIT.as_micros());
-        self.lags[stripe] = units.min(UNAVAILABLE.into()) as u8;
+        self.lags[stripe] = units.min((UNAVAILABLE - 1).into()) as u8;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stripe_that_has_stalled_for_seconds_is_still_offered() {
+        let mut advertisement = Advertisement::default();
+        advertisement.set_lag(0, Duration::from_secs(8));
+        assert!(advertisement.get_lag(0) >= Some(Duration::from_secs(5)));
     }
 }

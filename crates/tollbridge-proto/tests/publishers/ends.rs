@@ -1,8 +1,8 @@
 //! The end of a broadcast, under the faults that could undo it.
 
-use tollbridge_proto::{Phase, RequestError};
+use tollbridge_proto::{Bitrate, Duration, Phase, RequestError};
 
-use crate::network::{Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, VIEWERS};
+use crate::network::{Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, Shaper, VIEWERS};
 use crate::run::Run;
 use crate::schedule::{Action, Schedule};
 use crate::{RECOVERY_S, start_broadcast_with_standby};
@@ -201,6 +201,61 @@ fn origin_that_misses_the_end_learns_it_from_another() {
     network.run_for(1.0);
     network.cuts.clear();
     assert_everything_ends(&mut network);
+}
+
+#[test]
+fn buffered_input_plays_after_an_outage_around_the_last_chunk() {
+    let mut network = crate::start_broadcast();
+    let live_chunk = network.get_status(PRIMARY).stream_time_ms.unwrap() / 200;
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(0.4);
+    cut_off(&mut network, PRIMARY);
+    network.run_for(1.6);
+    network.cuts.clear();
+    assert_everything_ends(&mut network);
+    for viewer in VIEWERS {
+        let lines = &network.nodes[&viewer].lines;
+        assert_eq!(u64::from(lines.last().unwrap().chunk), live_chunk + 6);
+        assert!(lines.iter().all(|line| line.played.is_some()), "{:?}", &lines[lines.len() - 7..]);
+    }
+}
+
+#[test]
+fn live_publisher_whose_answers_are_late_ends_the_broadcast() {
+    let mut network = start_broadcast_with_standby(0);
+    VIEWERS.for_each(|viewer| _ = network.nodes.remove(&viewer));
+    for step_index in 0..1_000 {
+        let idle_at = network.now + Duration::from_secs(2);
+        let create_shaper =
+            |origin| (origin, Shaper { rate: Bitrate::MAX, max_delay: Duration::MAX, idle_at });
+        network.shapers.extend(ORIGINS.map(create_shaper));
+        network.run_for(0.01);
+        if step_index == 500 {
+            assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+        }
+    }
+    assert!(network.nodes[&PRIMARY].has_ended);
+}
+
+#[test]
+fn resumed_origin_does_not_end_a_broadcast_on_another_timeline() {
+    let mut network = crate::start_broadcast();
+    let unix_offset = Some(Duration::from_secs(1_000));
+    network.get_node(PRIMARY).unix_offset = unix_offset;
+    network.run_for(1.0);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    assert_everything_ends(&mut network);
+    let mut origin = network.nodes.remove(&ORIGINS.start).unwrap();
+    network.start_origin(ORIGINS.start + 1);
+    start_next_broadcast(&mut network, PRIMARY);
+    network.get_node(PRIMARY).unix_offset = unix_offset;
+    let stopped_s = network.get_time_s();
+    network.run_for(20.0);
+    origin.clock.1 = stopped_s / network.get_time_s() - 1.0;
+    network.nodes.insert(ORIGINS.start, origin);
+    network.run_for(10.0);
+    assert_eq!(network.get_phase(PRIMARY), Phase::Live);
+    assert!(VIEWERS.into_iter().all(|viewer| !network.nodes[&viewer].has_ended));
 }
 
 #[test]

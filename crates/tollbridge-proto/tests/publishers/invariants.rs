@@ -31,7 +31,20 @@ fn random_schedules_keep_every_invariant() {
 /// Known issue: after a split in a timeline's first 3 s, a younger one can settle first and replace it.
 #[test]
 #[should_panic(expected = "a new timeline replaced the running one")]
-fn random_schedules_on_an_unsettled_timeline_keep_every_invariant() {
+fn unsettled_timeline_survives_a_split() {
+    let actions = vec![
+        (Action::Split { side_mask: 1, is_one_way: false }, 0.0),
+        (Action::RestartApart { publisher: 1, origin: 3 }, 7.0),
+    ];
+    let schedule = Schedule { counts: [2; 3], warm_up_s: 2.0, actions, ..Schedule::generate(0) };
+    let mut run = Run::execute(&schedule);
+    run.repair_faults();
+    run.run_for(SETTLING_S);
+    check_running_timeline_survives(&run).unwrap();
+}
+
+#[test]
+fn random_schedules_on_an_unsettled_timeline_keep_the_other_invariants() {
     check_schedules(|seed| Schedule { warm_up_s: WARM_UPS_S[0], ..Schedule::generate(seed) });
 }
 
@@ -80,7 +93,10 @@ fn check_schedule(schedule: &Schedule) -> Verdict {
         check_viewers_play(run, repaired_s)
     })?;
     check_only_ends_stop(&run)?;
-    check_running_timeline_survives(&run)?;
+    // For an unsettled timeline, `unsettled_timeline_survives_a_split` shows the known failure.
+    if schedule.warm_up_s >= WARM_UPS_S[1] {
+        check_running_timeline_survives(&run)?;
+    }
     check_renumberings(&run, schedule)
 }
 
@@ -256,8 +272,8 @@ fn check_running_timeline_survives(run: &Run) -> Verdict {
     Ok(())
 }
 
-/// Whatever restarts, viewers report the signed chunk numbers. Behind a cut or a pause they may
-/// renumber, but only for an older timeline or after 5 s without a chunk.
+/// Whatever servers restart, viewers report the signed chunk numbers. Behind a cut or a pause, or
+/// beside new viewers, they may renumber, but only for an older timeline or after 5 s without a chunk.
 fn check_renumberings(run: &Run, schedule: &Schedule) -> Verdict {
     let is_restart = |(action, _): &(Action, f64)| {
         matches!(
@@ -270,7 +286,11 @@ fn check_renumberings(run: &Run, schedule: &Schedule) -> Verdict {
                 | Action::KillServers
         )
     };
-    let may_renumber = !schedule.is_connected && schedule.actions.iter().any(is_restart);
+    let has_new_viewer = schedule.actions.iter().any(|(action, _)| {
+        matches!(action, Action::Restart(index) if run.network.topology.viewers.contains(index))
+    });
+    let may_renumber =
+        (!schedule.is_connected || has_new_viewer) && schedule.actions.iter().any(is_restart);
     let get_start = |epoch: Epoch| run.network.publication_times[&epoch.timeline][0];
     for index in run.network.topology.viewers.clone() {
         for [earlier, later] in run.network.nodes[&index].list_renumberings() {

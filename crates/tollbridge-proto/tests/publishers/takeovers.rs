@@ -244,3 +244,34 @@ fn standby_adopts_the_middle_rates_of_the_live_publisher() {
         assert_eq!(controller.follow_layout(network.now, state.live_layout), None);
     }
 }
+
+#[test]
+fn healed_split_keeps_the_feed_on_air_and_not_the_slate() {
+    for seed in 0..8 {
+        let mut network = start_with_slate(seed);
+        network.cuts.extend([(PRIMARY, 4), (STANDBY, 4), (SLATE, 3), (3, 4), (4, 5)]);
+        network.run_for(5.0 + 0.03 * seed as f64);
+        assert_eq!(network.get_phase(SLATE), Phase::Live);
+        let epoch = network.get_status(PRIMARY).feed.unwrap().epoch;
+        network.cuts.clear();
+        network.run_for(3.0);
+        let epochs =
+            [PRIMARY, SLATE, 3, 4].map(|index| network.get_status(index).feed.unwrap().epoch);
+        assert_eq!(epochs, [epoch, None, epoch, epoch], "seed {seed}");
+    }
+}
+
+#[test]
+fn publisher_whose_clock_has_stood_still_does_not_rewind_the_stream() {
+    for pause_s in [3.0, 15.0] {
+        let mut network = crate::start_broadcast();
+        network
+            .nodes
+            .range_mut(ORIGINS.start..)
+            .for_each(|(_, node)| node.clock.0 += Duration::from_secs_f64(pause_s));
+        let time_ms = network.get_status(ORIGINS.start).stream_time_ms.unwrap();
+        network.run_for(3.0);
+        assert!(network.get_status(ORIGINS.start).stream_time_ms.unwrap() >= time_ms + 2_900);
+        assert_recovery(&mut network, PRIMARY);
+    }
+}

@@ -1,0 +1,14 @@
+# A short outage at the end lost the last chunks
+
+Found by a tester, which is a model, on real processes (`publisher_outage_at_end_loses_last_chunks.py`).
+
+**Symptom.** After 1.6 s without a link around the last chunk, viewers exited without the last five.
+
+**Cause.** An origin closed the broadcast after 800 ms, and then neither requested nor accepted later chunks.
+
+**Fix.** An origin requests and accepts chunks up to the last one that the end names. A viewer takes the greatest
+announced last chunk.
+
+**Cost.** If the outage outlasts the playout delay, viewers still end at the last chunk that an origin knows of.
+
+**Test.** `buffered_input_plays_after_an_outage_around_the_last_chunk`.
