@@ -1,6 +1,8 @@
 //! The parts of libav that the binding lacks. All unsafe code of this crate is here.
 #![allow(unsafe_code)]
 
+mod block_markers;
+
 use std::ffi::{CStr, CString, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -10,6 +12,8 @@ use std::slice;
 use ffmpeg_next::codec::{self, Parameters};
 use ffmpeg_next::format::context::{Input, StreamIo};
 use ffmpeg_next::{Dictionary, Error, Packet, Rational, ffi, filter, frame, log};
+
+pub(crate) use block_markers::{enable_block_markers, has_undecoded_block};
 
 /// The largest picture that is decoded. It holds 8K.
 pub(crate) const MAX_PICTURE_SIZE: (i64, i64) = (8192, 4352);
@@ -290,4 +294,10 @@ pub(crate) fn get_sound_duration(frame: &ffmpeg_next::Frame) -> Option<f64> {
     let frame = unsafe { &*frame.as_ptr() };
     (frame.sample_rate > 0)
         .then(|| 1000.0 * f64::from(frame.nb_samples) / f64::from(frame.sample_rate))
+}
+
+/// Returns whether `packet` is decoded only as a reference for the frames of an edit list.
+pub(crate) fn is_before_edit(packet: &Packet) -> bool {
+    // SAFETY: the pointer is valid while `packet` lives.
+    unsafe { (*ffmpeg_next::packet::Ref::as_ptr(packet)).flags & ffi::AV_PKT_FLAG_DISCARD != 0 }
 }

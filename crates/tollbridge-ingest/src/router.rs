@@ -14,9 +14,10 @@ use crate::output::Output;
 use crate::timeline::Timeline;
 
 /// The packets that may wait for the decoder of each track. A live decoder that is further behind
-/// blocks the input, which the publisher notices. In a file, one track may be stored seconds ahead.
+/// blocks the input, which the publisher notices. In a file, one track may be stored seconds ahead,
+/// and the end of the video shows only once the remaining sound, of up to 3 minutes, has been queued.
 const LIVE_QUEUE_LENGTHS: [usize; 2] = [64, 256];
-const FILE_QUEUE_LENGTHS: [usize; 2] = [256, 1024];
+const FILE_QUEUE_LENGTHS: [usize; 2] = [256, 8192];
 
 /// A packet of any stream of the input.
 pub(crate) struct InputPacket {
@@ -69,6 +70,9 @@ impl Router {
                     }
                 }
                 decoder.finish_track();
+                if kind == TrackKind::Video {
+                    output.send_report(&Report::VideoEnd);
+                }
             });
             Track { format: None, queue, thread }
         });
@@ -79,7 +83,14 @@ impl Router {
     /// Blocks while the track's queue is full.
     pub(crate) fn route_packet(&mut self, mut input: InputPacket) {
         let (kind, arrival_ms) = (input.format.kind, input.arrival_ms);
-        if let Some((timeline, decode_ms)) = self.timeline.as_mut().zip(input.get_decode_time()) {
+        if input.packet.dts().is_none()
+            && self.timeline.as_ref().is_some_and(Timeline::is_restart_only)
+        {
+            // The presentation times of reordered pictures would look like jumps.
+            input.packet.set_pts(input.packet.pts().map(|time_ms| time_ms + self.get_offset(kind)));
+        } else if let Some((timeline, decode_ms)) =
+            self.timeline.as_mut().zip(input.get_decode_time())
+        {
             let presentation_ms = input.packet.pts().unwrap_or(decode_ms);
             let mapped = timeline.map_timestamps(
                 kind,
@@ -105,6 +116,11 @@ impl Router {
             self.output.begin_video_packet();
         }
         track.queue.send((new_format, input.packet)).expect("a decoder thread outlives its queue");
+    }
+
+    /// Returns the timeline's time minus the input's, for the last packet of `kind`.
+    pub(crate) fn get_offset(&self, kind: TrackKind) -> i64 {
+        self.timeline.as_ref().map_or(0, |timeline| timeline.get_offset(kind))
     }
 
     /// Waits until the decoders have output all that they hold.

@@ -59,6 +59,12 @@ impl TrackState {
         self.time_ms + arrival_ms - self.arrival_ms
     }
 
+    fn shift_offset(&mut self, shift_ms: i64) {
+        self.offset_ms += shift_ms;
+        self.time_ms += shift_ms;
+        self.presentation_ms += shift_ms;
+    }
+
     /// If the step to the sender's `decode_ms` is large, returns its excess over the track's interval,
     /// and over the time that has passed.
     fn measure_discontinuity(&self, decode_ms: i64, arrival_ms: i64) -> Option<[i64; 2]> {
@@ -69,9 +75,10 @@ impl TrackState {
     }
 }
 
-/// A timeline whose first packet is at 0.
+/// The offset of each track from the sender's timestamps.
 pub(crate) struct Timeline {
     is_live: bool,
+    is_restart_only: bool,
     tracks: [Option<TrackState>; 2],
     /// The state of each track before its last packet.
     previous_tracks: [Option<TrackState>; 2],
@@ -85,15 +92,30 @@ pub(crate) struct Timeline {
 
 impl Timeline {
     /// The packets of a feed that `is_live` have arrival times. Those of a file all arrive at 0.
+    /// The first packet gets the time 0.
     pub(crate) fn new(is_live: bool) -> Self {
         Self {
             is_live,
+            is_restart_only: false,
             tracks: [None; 2],
             previous_tracks: [None; 2],
             discontinuities: Vec::new(),
             usual_skew_ms: None,
             mismatch_start_ms: None,
         }
+    }
+
+    /// Returns a timeline for a file that keeps its times and its pauses, and splices only steps back.
+    pub(crate) fn for_restarts() -> Self {
+        Self { is_restart_only: true, ..Self::new(false) }
+    }
+
+    pub(crate) fn is_restart_only(&self) -> bool {
+        self.is_restart_only
+    }
+
+    pub(crate) fn get_offset(&self, kind: TrackKind) -> i64 {
+        self.tracks[kind as usize].map_or(0, |track| track.offset_ms)
     }
 
     pub(crate) fn map_timestamps(
@@ -105,7 +127,9 @@ impl Timeline {
         let Timestamps { decode_ms, presentation_ms } = timestamps;
         let is_valid =
             (-MAX_REORDER_MS..=MAX_PRESENTATION_DELAY_MS).contains(&(presentation_ms - decode_ms));
-        let presentation_ms = if is_valid { presentation_ms } else { decode_ms };
+        let presentation_ms =
+            if is_valid || self.is_restart_only { presentation_ms } else { decode_ms };
+        self.forget_first_outlier(kind, decode_ms);
         self.forget_outlier(kind, decode_ms);
         self.restore_sync();
         let offset_ms =
@@ -127,6 +151,23 @@ impl Timeline {
             step_ms,
         });
         Timestamps { decode_ms: time_ms, presentation_ms }
+    }
+
+    /// Forgets the track's only packet if `decode_ms` is far before it, so that the track joins the other
+    /// one again.
+    fn forget_first_outlier(&mut self, kind: TrackKind, decode_ms: i64) {
+        let index = kind as usize;
+        let (Some(first), None) = (self.tracks[index], self.previous_tracks[index]) else { return };
+        let Some(other) = &mut self.tracks[1 - index] else { return };
+        let step_ms = decode_ms + first.offset_ms - first.time_ms;
+        if step_ms >= -MAX_REORDER_MS {
+            return;
+        }
+        if first.time_ms == 0 && other.offset_ms == first.offset_ms {
+            // The outlier has defined the time 0, before which nothing is published.
+            other.shift_offset(-step_ms);
+        }
+        (self.tracks[index], self.usual_skew_ms) = (None, None);
     }
 
     /// Forgets the track's last packet if `decode_ms` continues the one before, and not that one.
@@ -164,10 +205,8 @@ impl Timeline {
         if is_mismatch
             && (video.time_ms - start_ms[0]).min(audio.time_ms - start_ms[1]) > MAX_OVERLAP_MS
         {
-            audio.offset_ms += error_ms;
-            audio.time_ms += error_ms;
-            audio.presentation_ms += error_ms;
-            self.previous_tracks[TrackKind::Audio as usize] = None;
+            audio.shift_offset(error_ms);
+            self.previous_tracks[TrackKind::Audio as usize] = Some(*audio);
             self.discontinuities.clear();
         }
     }
@@ -212,12 +251,16 @@ impl Timeline {
     fn choose_offset(&self, kind: TrackKind, timestamps: Timestamps, arrival_ms: i64) -> i64 {
         let Timestamps { decode_ms, presentation_ms } = timestamps;
         let (own, other) = (self.tracks[kind as usize], self.tracks[1 - kind as usize]);
+        if self.is_restart_only && own.is_none() {
+            return other.map_or(0, |other| other.offset_ms);
+        }
         let predictions = [own, other].into_iter().flatten();
         let Some(latest_ms) = predictions.map(|track| track.predict_time(arrival_ms)).max() else {
             return -decode_ms;
         };
         let tolerance_ms = match other {
             _ if self.is_live => LIVE_TOLERANCE_MS,
+            _ if self.is_restart_only => i64::MAX / 2,
             Some(_) => FILE_TOLERANCE_MS,
             None => SINGLE_TRACK_TOLERANCE_MS,
         };
@@ -378,6 +421,32 @@ mod tests {
             }
         }
         assert!(failures.is_empty(), "{failures:?}");
+    }
+
+    #[test]
+    fn one_wrong_timestamp_keeps_lip_sync_even_in_the_first_packet() {
+        for (wrong_kind, wrong_ms) in
+            [TrackKind::Video, TrackKind::Audio].map(|kind| [(kind, 0), (kind, 3200)]).concat()
+        {
+            for error_ms in [-90_000, -1500, 600, 1500, 3000, 90_000] {
+                for (is_live, skew_ms, interval_ms) in
+                    [(true, 0, 20), (true, 1200, 320), (false, 0, 20)]
+                {
+                    let sync_error_ms =
+                        measure_sync_error(is_live, skew_ms, interval_ms, |kind, time_ms, _| {
+                            Some(
+                                time_ms
+                                    + error_ms
+                                        * i64::from((kind, time_ms) == (wrong_kind, wrong_ms)),
+                            )
+                        });
+                    assert_eq!(
+                        sync_error_ms, 0,
+                        "{wrong_kind:?} at {wrong_ms} ms by {error_ms} ms, {is_live}, {skew_ms}"
+                    );
+                }
+            }
+        }
     }
 
     #[test]

@@ -82,6 +82,8 @@ pub enum Input {
         path: OsString,
         /// The time before which packets are not decoded, or 0.
         start_ms: i64,
+        /// Whether an earlier process has sent [`Report::Splice`], so that a seek would miss `start_ms`.
+        has_splice: bool,
     },
     /// [`Request::Bytes`] of a live MPEG transport stream.
     TransportStream,
@@ -166,6 +168,10 @@ pub enum Report {
     Loss { packet_count: u64 },
     /// A frame could not be decoded, or only with errors.
     DecodeError { kind: TrackKind, cause: String },
+    /// The timestamps of a file have restarted.
+    Splice,
+    /// The last picture of the input has been sent.
+    VideoEnd,
     /// A file has ended before its end.
     Truncation { cause: String },
     /// The input cannot be played. The process exits after this message.

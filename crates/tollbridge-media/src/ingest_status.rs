@@ -60,4 +60,7 @@ pub enum FeedFault {
     /// Packet loss, decode errors or dropouts of picture or sound recur.
     #[error("the feed is damaged: it has repeated packet loss, decode errors or dropouts")]
     Damaged,
+    /// A live feed had motion, and now repeats one image.
+    #[error("the picture is frozen: the encoder repeats one still image")]
+    PictureStill,
 }

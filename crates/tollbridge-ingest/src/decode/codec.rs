@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use ffmpeg_next::codec::{Context, decoder};
+use ffmpeg_next::codec::{Context, Id, decoder};
 use ffmpeg_next::{Error, Frame, Packet};
 
 use super::StreamFormat;
@@ -38,6 +38,9 @@ impl Codec {
     fn open_with_threads(format: &StreamFormat, thread_count: u64) -> Result<Self, Error> {
         let mut decoder = Context::from_parameters(format.parameters.clone())?.decoder();
         decoder.set_packet_time_base((1, 1000));
+        if format.parameters.id() == Id::HEVC {
+            libav::enable_block_markers(&mut decoder);
+        }
         let mut options = libav::build_options(&[
             ("threads", &thread_count.to_string()),
             ("max_pixels", &MAX_PIXEL_COUNT.to_string()),

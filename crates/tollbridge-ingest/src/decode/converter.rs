@@ -10,6 +10,7 @@ use tollbridge_media::payload::AUDIO_SAMPLE_RATE;
 
 use super::change_limit::ChangeLimit;
 use super::picture_format::{Geometry, PictureFormat, Scan};
+use super::sequence_tags::SequenceTags;
 use crate::libav::{self, FilterChain};
 use crate::output::Output;
 
@@ -53,6 +54,7 @@ impl<'a> Converter<'a> {
         frame: Frame,
         codec_id: Id,
         geometry: Geometry,
+        tags: &mut SequenceTags,
     ) -> Result<(), String> {
         if self.kind == TrackKind::Audio {
             let sound = frame::Audio::from(frame);
@@ -61,7 +63,8 @@ impl<'a> Converter<'a> {
             let description = format!("{}, {rate} Hz, {count} channel{plural}", codec_id.name());
             return self.filter_frame(&sound, build_sound_filters(&sound), description);
         }
-        let picture = frame::Video::from(frame);
+        let mut picture = frame::Video::from(frame);
+        let geometry = tags.apply_tags(&mut picture, codec_id, geometry);
         let mut format = PictureFormat::from_picture(&picture, codec_id, geometry);
         self.has_interlaced_picture |= format.scan == Scan::Interlaced;
         if self.has_interlaced_picture && format.scan == Scan::Progressive {

@@ -8,6 +8,7 @@ use ffmpeg_next::codec::{Id, Parameters};
 use tollbridge_media::ingest_protocol::TrackKind;
 
 use super::StreamFormat;
+use super::nal_units::has_only_metadata_units;
 use crate::libav::Parser;
 
 /// A longer PES packet may be only the first part of a picture.
@@ -22,6 +23,8 @@ pub(super) struct Framer {
     parameters: Parameters,
     /// `None` if each packet is one frame.
     parser: Option<Parser>,
+    /// The H.264 units of packets without a slice, which the decoder accepts only with the next one.
+    pending_units: Vec<u8>,
     last_decode_ms: Option<i64>,
     /// The bytes of the packets since the last one that completed a frame.
     unframed_byte_count: usize,
@@ -33,6 +36,7 @@ impl Framer {
             kind: format.kind,
             parameters: format.parameters.clone(),
             parser: if format.is_framed { None } else { Parser::new(&format.parameters) },
+            pending_units: Vec::new(),
             last_decode_ms: None,
             unframed_byte_count: 0,
         }
@@ -53,7 +57,9 @@ impl Framer {
         if packet.size() == 0 {
             return Ok(Vec::new());
         }
-        let Some(parser) = &mut self.parser else { return Ok(vec![packet.clone()]) };
+        let Some(parser) = &mut self.parser else {
+            return Ok(Vec::from_iter(self.join_units(packet)));
+        };
         let mut frames = parser.split_packet(packet);
         let interval_ms =
             packet.dts().and_then(|now| Some(now - self.last_decode_ms.replace(now)?));
@@ -71,6 +77,25 @@ impl Framer {
             return Err(format!("no frame ends within {max_bytes} bytes"));
         }
         Ok(frames)
+    }
+
+    /// Returns `packet` after the pending units, or `None` if it is pending itself.
+    fn join_units(&mut self, packet: &Packet) -> Option<Packet> {
+        let data = packet.data().unwrap_or_default();
+        if self.pending_units.len() + data.len() <= MAX_FRAME_BYTES[self.kind as usize]
+            && has_only_metadata_units(&self.parameters, data)
+        {
+            self.pending_units.extend(data);
+            return None;
+        }
+        if self.pending_units.is_empty() {
+            return Some(packet.clone());
+        }
+        self.pending_units.extend(data);
+        let mut frame = Packet::copy(&std::mem::take(&mut self.pending_units));
+        frame.set_pts(packet.pts());
+        frame.set_dts(packet.dts());
+        Some(frame)
     }
 
     /// Returns the frame that the parser holds, and starts a new parser.

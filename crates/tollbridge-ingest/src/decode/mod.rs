@@ -4,9 +4,12 @@ mod change_limit;
 mod codec;
 mod converter;
 mod framer;
+mod join;
+mod nal_units;
 mod picture_format;
+mod sequence_tags;
 
-use ffmpeg_next::codec::Parameters;
+use ffmpeg_next::codec::{Id, Parameters};
 use ffmpeg_next::{Frame, Packet};
 use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
 
@@ -17,10 +20,9 @@ use codec::{Codec, check_picture_size};
 use converter::Converter;
 pub(crate) use converter::send_filtered_frames;
 use framer::Framer;
+use join::Join;
 pub(crate) use picture_format::{Geometry, Orientation};
-
-/// A feed can start anywhere, so a decoder's errors before its first frame are expected this long.
-const JOIN_TIMEOUT_MS: i64 = 5000;
+use sequence_tags::SequenceTags;
 
 /// What a decoder needs before the first packet. A different value requires a new decoder.
 #[derive(Clone)]
@@ -64,9 +66,10 @@ struct Stream {
     format: StreamFormat,
     framer: Framer,
     codec: Option<Codec>,
-    first_packet_ms: Option<i64>,
-    /// Whether the decoder has had no usable frame yet, and [`JOIN_TIMEOUT_MS`] has not passed.
-    is_joining: bool,
+    join: Join,
+    tags: SequenceTags,
+    /// The first in-band SPS of `codec`.
+    sequence_set: Option<Vec<u8>>,
 }
 
 pub(crate) struct TrackDecoder<'a> {
@@ -74,6 +77,7 @@ pub(crate) struct TrackDecoder<'a> {
     stream: Option<Stream>,
     converter: Converter<'a>,
     change_limit: ChangeLimit,
+    sequence_limit: ChangeLimit,
     output: &'a Output,
 }
 
@@ -85,6 +89,7 @@ impl<'a> TrackDecoder<'a> {
             stream: None,
             converter,
             change_limit: ChangeLimit::new(output.is_live()),
+            sequence_limit: ChangeLimit::new(output.is_live()),
             output,
         }
     }
@@ -94,20 +99,18 @@ impl<'a> TrackDecoder<'a> {
         if let Some(format) = new_format {
             self.finish_stream();
             self.enforce_picture_size(libav::get_declared_size(&format.parameters));
-            let framer = Framer::new(&format);
+            let (framer, join) = (Framer::new(&format), Join::new(&format, self.output.is_live()));
             self.stream = Some(Stream {
                 format,
                 framer,
                 codec: None,
-                first_packet_ms: None,
-                is_joining: true,
+                join,
+                tags: SequenceTags::default(),
+                sequence_set: None,
             });
         }
         let Some(mut stream) = self.stream.take() else { return };
-        if let Some(time_ms) = packet.dts() {
-            let elapsed_ms = time_ms - *stream.first_packet_ms.get_or_insert(time_ms);
-            stream.is_joining &= elapsed_ms < JOIN_TIMEOUT_MS;
-        }
+        stream.join.record_packet(packet);
         match stream.framer.split_packet(packet) {
             Ok(frames) => frames.iter().for_each(|frame| self.decode_frame(&mut stream, frame)),
             Err(cause) => self.report_error(cause),
@@ -132,6 +135,7 @@ impl<'a> TrackDecoder<'a> {
     }
 
     fn decode_frame(&mut self, stream: &mut Stream, packet: &Packet) {
+        self.follow_sequence_change(stream, packet);
         if stream.codec.is_none() {
             if let Some(parameters) = stream.framer.get_audio_parameters() {
                 stream.format.parameters = parameters;
@@ -150,23 +154,39 @@ impl<'a> TrackDecoder<'a> {
         results.into_iter().for_each(|result| self.handle_result(stream, result));
     }
 
+    /// Replaces the decoder at a new SPS, because libavcodec keeps the colour tags that it omits.
+    fn follow_sequence_change(&mut self, stream: &mut Stream, packet: &Packet) {
+        let data = packet.data().unwrap_or_default();
+        if let Some(set) = nal_units::find_sequence_start(&stream.format.parameters, data)
+            && stream.sequence_set.get_or_insert_with(|| set.into()) != set
+            && self.sequence_limit.admit_change().is_ok()
+            && let Ok(codec) = Codec::open(&stream.format)
+        {
+            stream.sequence_set = Some(set.into());
+            for result in stream.codec.replace(codec).into_iter().flat_map(Codec::drain_frames) {
+                self.handle_result(stream, result);
+            }
+        }
+    }
+
     fn handle_result(&mut self, stream: &mut Stream, result: Result<Frame, ffmpeg_next::Error>) {
         let codec_id = stream.framer.get_codec_id();
-        // The H.264 decoder itself waits for a recovery point, which need not be a keyframe. Others
-        // predict from gray pictures.
-        let is_usable = |frame: &Frame| {
-            self.kind == TrackKind::Audio
-                || frame.is_key()
-                || codec_id == ffmpeg_next::codec::Id::H264
-        };
-        stream.is_joining &= !result.as_ref().is_ok_and(is_usable);
+        let is_joining = stream.join.record_result(result.as_ref().ok());
         let outcome = match result {
-            _ if stream.is_joining => Ok(()),
+            _ if is_joining => Ok(()),
             Ok(frame) => {
-                if frame.is_corrupt() || frame.has_decode_errors() {
+                if frame.is_corrupt()
+                    || frame.has_decode_errors()
+                    || (codec_id == Id::HEVC && libav::has_undecoded_block(&frame))
+                {
                     self.report_error("the decoder concealed a corrupt frame".into());
                 }
-                self.converter.convert_frame(frame, codec_id, stream.format.geometry)
+                self.converter.convert_frame(
+                    frame,
+                    codec_id,
+                    stream.format.geometry,
+                    &mut stream.tags,
+                )
             }
             Err(error) => Err(error.to_string()),
         };

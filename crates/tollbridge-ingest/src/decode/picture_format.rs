@@ -72,6 +72,12 @@ impl Orientation {
         }
     }
 
+    /// Returns the orientation that the bitstream states with `frame`.
+    pub(super) fn from_frame(frame: &frame::Frame) -> Option<Self> {
+        let matrix = frame.side_data(frame::side_data::Type::DisplayMatrix)?;
+        Some(Self::from_display_matrix(matrix.data()))
+    }
+
     fn build_filters(self) -> String {
         [
             (self.is_transposed, "transpose=cclock_flip,"),
@@ -150,10 +156,7 @@ impl PictureFormat {
             transfer,
             is_full_range: picture.color_range() == color::Range::JPEG
                 || pixel_format.starts_with("yuvj"),
-            orientation: (picture.side_data(frame::side_data::Type::DisplayMatrix))
-                .map_or(geometry.orientation, |matrix| {
-                    Orientation::from_display_matrix(matrix.data())
-                }),
+            orientation: geometry.orientation,
             scan,
         }
     }

@@ -1,5 +1,6 @@
 //! Reads a file in any container but MPEG-TS.
 
+use std::mem;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub(super) fn read_container(
     job: &Job,
     path: &Path,
     start_ms: i64,
+    mut has_splice: bool,
     output: &Arc<Output>,
 ) -> Result<(), String> {
     let mut input = libav::open_file(path).map_err(|error| error.to_string())?;
@@ -33,15 +35,20 @@ pub(super) fn read_container(
             "program {program} is selected, but its container is {name}, not mpegts"
         ));
     }
+    // MP4 stores durations, so its times step back only for the frames before an edit.
+    let may_restart = !name.starts_with("mov,");
     output.send_report(&Report::Container { name, program: None });
     let timing = libav::get_container_timing(&input);
-    if start_ms > 0 && !timing.may_jump {
+    if start_ms > 0 && !timing.may_jump && !has_splice {
         let time_us = (timing.start_ms + start_ms) * 1000;
         // Without the seek, the router discards the earlier packets.
         let _ = input.seek(time_us, ..time_us);
     }
-    let mut router =
-        Router::new(job, timing.may_jump.then(|| Timeline::new(false)), start_ms, output);
+    let timeline = match timing.may_jump {
+        true => Some(Timeline::new(false)),
+        false => may_restart.then(Timeline::for_restarts),
+    };
+    let mut router = Router::new(job, timeline, start_ms, output);
     let (mut selector, mut formats) =
         (Selector::new(job.audio_track, job.selection.clone()), Vec::new());
     let (mut end_ms, mut is_last_corrupt) = (None, false);
@@ -69,7 +76,14 @@ pub(super) fn read_container(
             if input.packet.is_corrupt() {
                 output.send_report(&Report::Loss { packet_count: 1 });
             }
+            let (kind, time_ms) = (input.format.kind, input.get_decode_time());
             router.route_packet(input);
+            let offset_ms = router.get_offset(kind);
+            // The header may state the sum of the spliced parts.
+            end_ms = end_ms.max(time_ms.map(|time_ms| time_ms + offset_ms));
+            if offset_ms != 0 && !mem::replace(&mut has_splice, true) {
+                output.send_report(&Report::Splice);
+            }
         }
         report_selection(&mut selector, output);
     };

@@ -59,12 +59,13 @@ pub(crate) fn read_file(
     job: &Job,
     path: &Path,
     start_ms: i64,
+    has_splice: bool,
     output: &Arc<Output>,
 ) -> Result<(), String> {
     let (file, mut head) = (File::open(path).map_err(|error| error.to_string())?, Vec::new());
     (&file).take(PROBE_BYTES).read_to_end(&mut head).map_err(|error| error.to_string())?;
     if !matches!(libav::probe_format(&head), Some(("mpegts", _))) {
-        return container::read_container(job, path, start_ms, output);
+        return container::read_container(job, path, start_ms, has_splice, output);
     }
     let (mut file, file_output) =
         (BufReader::new(Cursor::new(head).chain(file)), Arc::clone(output));

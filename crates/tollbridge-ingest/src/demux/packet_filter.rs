@@ -287,4 +287,12 @@ mod tests {
             prop_assert!(filter_stream(&bytes, 1316).0.ends_with(&Vec::from_iter(100..110)));
         }
     }
+
+    /// Known issue: the continuity counter has 4 bits, so a gap is counted modulo 16.
+    #[test]
+    #[should_panic(expected = "the gap is counted modulo 16")]
+    fn long_gap_is_counted_exactly() {
+        let (_, loss_count) = filter_stream(&build_stream([0, 1, 2, 23, 24]), 1316);
+        assert_eq!(loss_count, 20, "the gap is counted modulo 16");
+    }
 }

@@ -28,17 +28,9 @@ pub(super) struct ActivityMeter {
 
 impl ActivityMeter {
     pub(super) fn measure_picture(&mut self, picture: &Picture) -> Activity {
-        let (width, height) = (get_width(picture.get_height()), picture.get_height());
-        let sample_grid = |offset: u32| -> Vec<u8> {
-            let rows = (0..GRID_ROW_COUNT).map(|row| row * height / GRID_ROW_COUNT + offset);
-            let columns =
-                (0..GRID_COLUMN_COUNT).map(|column| column * width / GRID_COLUMN_COUNT + offset);
-            let indexes =
-                rows.flat_map(|row| columns.clone().map(move |column| row * width + column));
-            indexes.map(|index| picture.get_data()[index as usize]).collect()
-        };
-        let samples = sample_grid(0);
-        let spatial = 1.0 + get_mean_difference(&samples, &sample_grid(height / 360));
+        let samples = sample_luma_grid(picture, 0);
+        let nearby_samples = sample_luma_grid(picture, picture.get_height() / 360);
+        let spatial = 1.0 + get_mean_difference(&samples, &nearby_samples);
         let temporal = match self.previous_samples.as_slice() {
             [] => spatial,
             previous_samples => 1.0 + get_mean_difference(&samples, previous_samples),
@@ -49,6 +41,15 @@ impl ActivityMeter {
         (self.previous_samples, self.previous_temporal) = (samples, temporal);
         Activity { spatial, temporal, expected_temporal, is_cut }
     }
+}
+
+/// Returns the luma on a sparse grid, which is moved right and down by `offset` pixels.
+pub(super) fn sample_luma_grid(picture: &Picture, offset: u32) -> Vec<u8> {
+    let (width, height) = (get_width(picture.get_height()), picture.get_height());
+    let rows = (0..GRID_ROW_COUNT).map(|row| row * height / GRID_ROW_COUNT + offset);
+    let columns = (0..GRID_COLUMN_COUNT).map(|column| column * width / GRID_COLUMN_COUNT + offset);
+    let indexes = rows.flat_map(|row| columns.clone().map(move |column| row * width + column));
+    indexes.map(|index| picture.get_data()[index as usize]).collect()
 }
 
 fn get_mean_difference(first: &[u8], second: &[u8]) -> f64 {

@@ -3,9 +3,11 @@
 use super::raw::SAMPLES_PER_MS;
 use crate::ingest_protocol::StereoSample;
 
-/// The polarity changes when the other one gives this many times the energy. The mix of a chunk
-/// therefore keeps at least a quarter of the channels' mean energy.
-const SWITCH_ENERGY_RATIO: i64 = 3;
+/// The right channel is inverted once that gives the first of these percentages of the energy, and
+/// while it gives the second. The mix of a chunk therefore keeps at least a quarter of the channels'
+/// mean energy, and uncorrelated sound ends an inversion, which would cancel the centre.
+const INVERSION_START_PERCENT: i64 = 300;
+const INVERSION_END_PERCENT: i64 = 150;
 /// The gain of 1 in fixed point. The gain moves by one unit per sample, so a change takes 20 ms.
 const UNIT_GAIN: i32 = 10 * SAMPLES_PER_MS as i32;
 
@@ -27,9 +29,12 @@ impl Downmixer {
         let get_energy = |polarity: i32| -> i64 {
             pairs.clone().map(|[left, right]| i64::from(left + polarity * right).pow(2)).sum()
         };
-        if get_energy(-self.polarity) > SWITCH_ENERGY_RATIO * get_energy(self.polarity) {
-            self.polarity = -self.polarity;
-        }
+        let percent =
+            if self.polarity < 0 { INVERSION_END_PERCENT } else { INVERSION_START_PERCENT };
+        self.polarity = match percent * get_energy(1) - 100 * get_energy(-1) {
+            0 => self.polarity,
+            difference => difference.signum() as i32,
+        };
         let mix_pair = |[left, right]: [i32; 2]| {
             self.right_gain += (self.polarity * UNIT_GAIN - self.right_gain).signum();
             ((left + right * self.right_gain / UNIT_GAIN) / 2) as i16
@@ -59,5 +64,14 @@ mod tests {
             assert!(mix[4800..].iter().max() > Some(&16_000), "{phase_degrees} degrees");
             assert!(mix.windows(2).all(|pair| pair[0].abs_diff(pair[1]) < 470));
         }
+    }
+
+    #[test]
+    fn centre_returns_after_opposite_phase_although_the_ambience_is_louder() {
+        let mut downmixer = Downmixer::default();
+        downmixer.mix_chunk(&[[4000, -4000]; 9600]);
+        let ambience = [[4000, 4000], [4000, -4000], [-4000, 4000], [-4000, -4000]];
+        let samples = ambience.map(|pair| pair.map(|value| value + 1000)).repeat(2400);
+        assert_eq!(downmixer.mix_chunk(&samples)[9596..], [5000, 1000, 1000, -3000]);
     }
 }

@@ -5,6 +5,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Instant;
 
 use super::activity::{Activity, ActivityMeter};
+use super::core_limit::CoreLimit;
 use super::rate_control::{PictureContext, RateControl, RatePolicy, WINDOW_CHUNK_COUNT};
 use super::scaler::ScaledPictures;
 use super::vpx::{Reference, VpxEncoder};
@@ -48,6 +49,7 @@ pub(super) struct EncodedLayer {
 
 pub(super) struct LayerEncoder {
     core_count: usize,
+    core_limit: Arc<CoreLimit>,
     codec: Option<VpxEncoder>,
     height: u32,
     rate_control: RateControl,
@@ -59,9 +61,10 @@ pub(super) struct LayerEncoder {
 }
 
 impl LayerEncoder {
-    pub(super) fn new(policy: RatePolicy, core_count: usize) -> Self {
+    pub(super) fn new(policy: RatePolicy, core_count: usize, core_limit: Arc<CoreLimit>) -> Self {
         Self {
             core_count,
+            core_limit,
             codec: None,
             height: u32::MAX,
             rate_control: RateControl::new(policy),
@@ -109,12 +112,10 @@ impl LayerEncoder {
         if !self.is_intact {
             return Ok(layer);
         }
+        let thread_count = ladder::get_thread_count(self.height, self.core_count);
         let mut codec = match self.codec.take().filter(|codec| codec.get_height() == self.height) {
             Some(codec) => codec,
-            None => VpxEncoder::new(
-                self.height,
-                ladder::get_thread_count(self.height, self.core_count),
-            )?,
+            None => VpxEncoder::new(self.height, thread_count)?,
         };
         for index in 0..picture_count {
             let context = self.build_context(index, plan);
@@ -132,7 +133,9 @@ impl LayerEncoder {
             let is_intra = matches!(reference, Reference::None);
             codec.set_speed(if is_intra { plan.keyframe_speed } else { plan.speed })?;
             let quantizer = self.rate_control.choose_quantizer(&context, self.height);
+            let permit = self.core_limit.acquire_cores(thread_count);
             let frame = codec.encode_picture(picture, quantizer, reference)?;
+            drop(permit);
             tracing::trace!(plan.budget_bytes, self.height, index, quantizer, bytes = frame.len());
             self.rate_control.record_frame(&context, self.height, quantizer, frame.len());
             if frame.len() > self.rate_control.get_allowance() {

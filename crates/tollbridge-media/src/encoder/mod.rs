@@ -10,6 +10,7 @@ mod allocator;
 mod audio;
 mod chunk;
 mod config;
+mod core_limit;
 mod downmix;
 mod error;
 mod ingest;

@@ -6,6 +6,7 @@ use std::{array, panic, thread};
 
 use tollbridge_proto::LAYER_COUNT;
 
+use super::core_limit::CoreLimit;
 use super::layer::{EncodedLayer, LayerEncoder, LayerPlan, ReferenceChannels};
 use super::rate_control::RatePolicy;
 use super::scaler::ScaledPictures;
@@ -17,7 +18,10 @@ impl VideoEncoder {
     pub(super) fn new(core_count: usize) -> Self {
         let get_policy =
             |layer| if layer == 0 { RatePolicy::BASE } else { RatePolicy::ENHANCEMENT };
-        Self(array::from_fn(|layer| LayerEncoder::new(get_policy(layer), core_count)))
+        let limit = Arc::new(CoreLimit::new(core_count));
+        Self(array::from_fn(|layer| {
+            LayerEncoder::new(get_policy(layer), core_count, Arc::clone(&limit))
+        }))
     }
 
     /// Returns whether the base layer can continue only with a keyframe.

@@ -1,6 +1,6 @@
 //! Relays are admitted by the nominal layer rates, so the encoder must hold them on any content.
 
-use tollbridge_media::encoder::{DEFAULT_LAYER_KBPS, EncodedChunk};
+use tollbridge_media::encoder::{ChunkEncoder, ChunkPlan, DEFAULT_LAYER_KBPS, EncodedChunk};
 use tollbridge_proto::LAYER_COUNT;
 
 use crate::support::*;
@@ -77,4 +77,22 @@ fn base_limit_holds_with_a_forced_keyframe_in_every_chunk() {
     let chunks = encode_clip(&render_clip(BUSY_GRAPH, 40), |plan| plan.is_keyframe_forced = true);
     assert_rate_limits(&chunks);
     assert!(chunks.iter().filter(|encoded| encoded.switch_mask == 0b11111).count() >= 32);
+}
+
+/// nextest runs each test in a process of its own, so the CPU time is that of this encoder.
+#[cfg(target_os = "linux")]
+#[test]
+fn encoder_uses_at_most_its_cores() {
+    let read_cpu_time_s = || {
+        let text = std::fs::read_to_string("/proc/self/stat").unwrap();
+        let fields = text.rsplit(')').next().unwrap().split_whitespace();
+        fields.skip(11).take(2).map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum::<f64>()
+    };
+    let (clip, mut encoder) = (render_clip(BUSY_GRAPH, 15), ChunkEncoder::new(1, 5).unwrap());
+    let (start_time, start_cpu_time_s) = (std::time::Instant::now(), read_cpu_time_s());
+    for (chunk, raw) in (0..).zip(&clip) {
+        encoder.encode_chunk(raw, &ChunkPlan::new(chunk, HEIGHT)).unwrap();
+    }
+    let core_count = (read_cpu_time_s() - start_cpu_time_s) / start_time.elapsed().as_secs_f64();
+    assert!(core_count < 1.2, "{core_count} cores");
 }

@@ -16,6 +16,7 @@ use crate::INGEST_PROGRAM;
 use crate::support::*;
 
 mod files;
+mod frames;
 mod pictures;
 mod selection;
 mod transport_stream;
@@ -121,7 +122,7 @@ fn run_process(job: &Job, requests: Vec<Request>) -> Decoded {
 }
 
 fn decode_path(path: &Path, start_ms: i64) -> Decoded {
-    let input = Input::File { path: path.into(), start_ms };
+    let input = Input::File { path: path.into(), start_ms, has_splice: false };
     run_job(input, None, vec![Request::SetReadLimit { time_ms: i64::MAX }])
 }
 

@@ -15,6 +15,7 @@ use crate::support::*;
 
 mod contribution;
 mod feed_changes;
+mod files;
 mod rtmp;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -127,8 +128,12 @@ fn find_decoder() -> Option<String> {
 }
 
 fn kill_decoder() {
+    signal_decoder("-KILL");
+}
+
+fn signal_decoder(signal: &str) {
     let process_id = find_decoder().unwrap();
-    assert!(Command::new("kill").args(["-KILL", &process_id]).status().unwrap().success());
+    assert!(Command::new("kill").args([signal, &process_id]).status().unwrap().success());
 }
 
 /// Checks that the feed plays, and that it resumes after the sender returns.

@@ -34,6 +34,8 @@ const FROZEN_PICTURE_MS: i64 = 2000;
 const FILE_START_LEVEL_MS: i64 = 800;
 /// Above this level, a file is not read further.
 const FILE_MAX_LEVEL_MS: i64 = 1400;
+/// The shortest pass of a looped file. The start of an ingest process takes part of that time.
+const MIN_PASS_MS: i64 = 600;
 /// A longer pause of both tracks of a file is skipped.
 const MAX_FILE_PAUSE_MS: i64 = 60_000;
 
@@ -66,6 +68,10 @@ pub(super) struct FeedBuffer {
     is_picture_frozen: bool,
     is_connected: bool,
     has_ended: bool,
+    /// Whether the last picture of a file has been pushed.
+    has_video_ended: bool,
+    /// The time beyond which a closed file is not read.
+    close_ms: i64,
 }
 
 impl FeedBuffer {
@@ -88,10 +94,12 @@ impl FeedBuffer {
             is_picture_frozen: false,
             is_connected: false,
             has_ended: false,
+            has_video_ended: false,
+            close_ms: i64::MAX,
         }
     }
 
-    /// Returns the time on the timeline at which a new sender, or a file's next pass, starts.
+    /// Returns the time on the timeline at which a new sender, or a new test pattern, starts.
     pub(super) fn start_session(&mut self, now_ms: i64) -> i64 {
         self.is_connected = true;
         if self.is_live && self.is_filling {
@@ -99,6 +107,31 @@ impl FeedBuffer {
         }
         let end_ms = self.media.get_end_time().max(self.position_ms);
         self.arrivals.get_feed_time(now_ms).map_or(end_ms, |time_ms| time_ms.max(end_ms))
+    }
+
+    /// Ends the pass of a looped file that started at `start_ms`, and returns the start of the next.
+    pub(super) fn end_pass(&mut self, start_ms: i64) -> i64 {
+        self.input_end_ms =
+            self.media.get_display_end_time().max(self.position_ms).max(start_ms + MIN_PASS_MS);
+        self.input_end_ms
+    }
+
+    pub(super) fn end_video(&mut self) {
+        self.has_video_ended = true;
+    }
+
+    /// Ends a file at the current read limit. Its decoder may have sent one picture far beyond that.
+    pub(super) fn close_file(&mut self) {
+        self.close_ms = self.close_ms.min(self.get_read_limit());
+    }
+
+    pub(super) fn is_live(&self) -> bool {
+        self.is_live
+    }
+
+    /// Returns whether the last read was an underrun.
+    pub(super) fn is_filling(&self) -> bool {
+        self.is_filling
     }
 
     pub(super) fn end_session(&mut self) {
@@ -205,7 +238,8 @@ impl FeedBuffer {
         let span_ms = match (self.has_ended, self.is_live) {
             // The frames that the decoders held since a stall are not worth a chunk after a skip.
             (true, true) if self.arrivals.get_last_arrival().is_none() => None,
-            (true, _) => (self.position_ms < self.media.get_end_time()).then_some(CHUNK_MS),
+            (true, _) => (self.position_ms < self.media.get_end_time().min(self.close_ms))
+                .then_some(CHUNK_MS),
             (false, true) => self.plan_live_read(now_ms),
             (false, false) => self.plan_file_read(),
         };
@@ -334,7 +368,9 @@ impl FeedBuffer {
 
     fn report_frozen_picture(&mut self) {
         let picture_ms = self.media.get_first_picture_time().unwrap_or(self.position_ms);
-        let is_frozen = self.position_ms - picture_ms > FROZEN_PICTURE_MS;
+        // The sound of a file may outlast its picture.
+        let is_last = self.has_video_ended && picture_ms >= self.media.get_last_picture_time();
+        let is_frozen = self.position_ms - picture_ms > FROZEN_PICTURE_MS && !is_last;
         match (mem::replace(&mut self.is_picture_frozen, is_frozen), is_frozen) {
             (false, true) => tracing::warn!("the feed has no new picture; repeating the last one"),
             (true, false) => tracing::info!("the feed has pictures again"),

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::process::IngestProcess;
 use super::{Feed, POLL_INTERVAL, RESTART_INTERVAL};
@@ -17,45 +17,92 @@ const MAX_FAILED_START_COUNT: i64 = 3;
 const REWIND_MS: i64 = 10_000;
 /// Each further crash at the same time moves the start this much later, past the cause.
 const SKIP_MS: i64 = 2000;
+/// How far beyond the read limit the next pass of a looped file may start.
+const MAX_PASS_LEAD_MS: i64 = 200;
+/// A process hangs if it reports nothing for this long while the buffer is empty. The time doubles
+/// after each hang without progress, so that a file on slow storage still opens.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a process is no longer paced.
+enum ProcessEnd {
+    Exit(ExitStatus),
+    Timeout,
+    FeedStop,
+}
 
 /// Plays `path`, or the test pattern for `None`.
-pub(super) fn play_file(
-    feed: &Arc<Feed>,
-    path: Option<&Path>,
-    is_looping: bool,
-) -> Result<(), EncoderError> {
+pub(super) fn play_file(feed: &Arc<Feed>, path: Option<&Path>) -> Result<(), EncoderError> {
+    let mut offset_ms = lock_mutex(&feed.buffer).start_session(0);
     loop {
         *lock_mutex(&feed.selection) = Selection::default();
-        play_once(feed, path)?;
-        if !is_looping || feed.is_stopping() {
+        play_once(feed, path, offset_ms)?;
+        if !feed.is_looping || feed.is_stopping() {
             return Ok(());
+        }
+        offset_ms = lock_mutex(&feed.buffer).end_pass(offset_ms);
+        // A process sends its first picture whatever its read limit is.
+        while offset_ms > lock_mutex(&feed.buffer).get_read_limit() + MAX_PASS_LEAD_MS
+            && !feed.is_stopping()
+        {
+            thread::sleep(POLL_INTERVAL);
         }
     }
 }
 
-/// Plays the source to its end, in as many processes as that takes.
-fn play_once(feed: &Arc<Feed>, path: Option<&Path>) -> Result<(), EncoderError> {
+/// Plays the source from `offset_ms` of the timeline to its end, in as many processes as that takes.
+fn play_once(
+    feed: &Arc<Feed>,
+    path: Option<&Path>,
+    mut offset_ms: i64,
+) -> Result<(), EncoderError> {
     let build_error = |cause| EncoderError::UnreadableFeed { name: feed.source.to_string(), cause };
-    let mut offset_ms = lock_mutex(&feed.buffer).start_session(0);
+    // The writer of a pipe may pause, and a new process could not read the same bytes again.
+    let base_timeout =
+        if path.is_none_or(Path::is_file) { PROGRESS_TIMEOUT } else { Duration::MAX };
+    let (mut timeout, mut has_splice) = (base_timeout, false);
     let (mut start_ms, mut progress_ms, mut failure_count, mut has_picture) = (0, 0, 0, false);
     loop {
-        let input =
-            path.map_or(Input::TestPattern, |path| Input::File { path: path.into(), start_ms });
+        let input = path.map_or(Input::TestPattern, |path| Input::File {
+            path: path.into(),
+            start_ms,
+            has_splice,
+        });
         let start_time = Instant::now();
         let mut process = IngestProcess::spawn(feed, input, Some(offset_ms))?;
-        let Some(status) = pace_process(feed, &mut process, offset_ms) else { return Ok(()) };
+        let status = match pace_process(feed, &mut process, offset_ms, timeout) {
+            ProcessEnd::Exit(status) => Some(status),
+            ProcessEnd::Timeout => None,
+            ProcessEnd::FeedStop => return Ok(()),
+        };
+        let is_success = status.is_some_and(|status| status.success());
         let outcome = process.get_outcome();
         has_picture |= outcome.has_picture;
+        has_splice |= outcome.has_splice;
         let missing_picture = outcome.explain_missing_picture().filter(|_| !has_picture);
         match (outcome.refusal, missing_picture) {
             (Some(cause), _) => return Err(build_error(process.append_messages(cause))),
-            (_, Some(cause)) if status.success() => {
+            (_, Some(cause)) if is_success => {
                 return Err(build_error(process.append_messages(cause)));
             }
-            _ if status.success() => return Ok(()),
+            _ if is_success => {
+                // A looped file ends nothing, so its readable part repeats.
+                let truncation = outcome.truncation.filter(|_| !feed.is_looping);
+                return truncation.map_or(Ok(()), |cause| {
+                    Err(build_error(format!("it is truncated or corrupt: {cause}")))
+                });
+            }
             _ => {}
         }
-        let failure = process.append_messages(format!("has ended with {status}"));
+        let failure = process.append_messages(match status {
+            Some(status) => format!("has ended with {status}"),
+            None => format!("has made no progress for {timeout:?}"),
+        });
+        drop(process);
+        timeout = if outcome.progress_ms > progress_ms {
+            base_timeout
+        } else {
+            timeout.saturating_mul(2)
+        };
         failure_count = if outcome.progress_ms > progress_ms { 1 } else { failure_count + 1 };
         if failure_count >= MAX_FAILED_START_COUNT && !has_picture {
             return Err(build_error(format!("the ingest process {failure}")));
@@ -72,15 +119,28 @@ fn play_once(feed: &Arc<Feed>, path: Option<&Path>) -> Result<(), EncoderError> 
     }
 }
 
-/// Returns the exit status of `process`, or `None` if the feed stops first.
-fn pace_process(feed: &Feed, process: &mut IngestProcess, offset_ms: i64) -> Option<ExitStatus> {
+fn pace_process(
+    feed: &Feed,
+    process: &mut IngestProcess,
+    offset_ms: i64,
+    timeout: Duration,
+) -> ProcessEnd {
+    // It is a sum of poll intervals, so that a pause of the publisher does not count.
+    let (mut idle_time, mut last_report_count) = (Duration::ZERO, 0);
     while !feed.is_stopping() {
         if let Some(status) = process.poll_exit() {
-            return Some(status);
+            return ProcessEnd::Exit(status);
+        }
+        let report_count = process.get_outcome().report_count;
+        let is_idle = report_count == last_report_count && lock_mutex(&feed.buffer).is_filling();
+        idle_time = if is_idle { idle_time + POLL_INTERVAL } else { Duration::ZERO };
+        last_report_count = report_count;
+        if idle_time > timeout {
+            return ProcessEnd::Timeout;
         }
         let time_ms = lock_mutex(&feed.buffer).get_read_limit() - offset_ms;
         process.send_request(&Request::SetReadLimit { time_ms });
         thread::sleep(POLL_INTERVAL);
     }
-    None
+    ProcessEnd::FeedStop
 }

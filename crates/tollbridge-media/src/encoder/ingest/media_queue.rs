@@ -4,13 +4,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::audio_clock::{AudioClock, interpolate_sample};
 use crate::encoder::raw::SAMPLES_PER_MS;
 use crate::encoder::{Picture, RawChunk};
 use crate::ingest_protocol::StereoSample;
 use crate::payload::CHUNK_MS;
 
-/// Audio packets that are within this time of their predecessor's end are contiguous.
-const AUDIO_TOLERANCE_MS: i64 = 25;
 /// These two bound the memory of a feed that is not read, or whose timestamps do not advance.
 const MAX_CHUNK_COUNT: usize = 18;
 const MAX_SEGMENT_COUNT: usize = 2048;
@@ -38,6 +37,9 @@ pub(super) struct MediaQueue {
     pictures: VecDeque<(i64, Arc<Picture>)>,
     /// The sound in the order of decoding. Where segments overlap, the later one counts.
     segments: VecDeque<AudioSegment>,
+    audio_clock: AudioClock,
+    /// The time between the last two pushed pictures.
+    last_interval_ms: i64,
     /// The times at which the last pushed picture and the last pushed sound end.
     picture_end_ms: i64,
     sound_end_ms: i64,
@@ -62,22 +64,21 @@ impl MediaQueue {
         if self.pictures.len() > MAX_CHUNK_COUNT * self.get_chunk_picture_count() as usize {
             self.overflow_ms = self.pictures.pop_front().map(|(time_ms, _)| time_ms);
         }
+        self.last_interval_ms = time_ms + 1 - self.picture_end_ms;
         self.picture_end_ms = time_ms + 1;
     }
 
     pub(super) fn push_audio(&mut self, time_ms: i64, samples: Vec<StereoSample>) {
-        let index = get_sample_index(time_ms);
-        self.sound_end_ms = time_ms + (samples.len() / SAMPLES_PER_MS) as i64;
-        let previous = self.segments.back_mut().filter(|previous| {
-            (previous.get_end_index() - index).abs() <= get_sample_index(AUDIO_TOLERANCE_MS)
-        });
+        let (start_index, samples) = self.audio_clock.align_samples(time_ms, samples);
+        self.sound_end_ms = (start_index + samples.len() as i64) / SAMPLES_PER_MS as i64;
+        let previous =
+            self.segments.back_mut().filter(|previous| previous.get_end_index() == start_index);
         match previous {
             // A frame of some codecs lasts less than a millisecond.
             Some(previous) if previous.samples.len() < MIN_SEGMENT_MS * SAMPLES_PER_MS => {
                 previous.samples.extend(samples);
             }
             _ => {
-                let start_index = previous.map_or(index, |previous| previous.get_end_index());
                 self.segments.push_back(AudioSegment { start_index, samples });
             }
         }
@@ -89,6 +90,16 @@ impl MediaQueue {
     /// Returns the time at which the media that was last pushed ends.
     pub(super) fn get_end_time(&self) -> i64 {
         self.picture_end_ms.max(self.sound_end_ms)
+    }
+
+    /// Returns the end time if the last picture lasts as long as its predecessor.
+    pub(super) fn get_display_end_time(&self) -> i64 {
+        self.get_end_time().max(self.picture_end_ms - 1 + self.last_interval_ms)
+    }
+
+    /// Returns the time of the last pushed picture.
+    pub(super) fn get_last_picture_time(&self) -> i64 {
+        self.picture_end_ms - 1
     }
 
     /// Returns, for the pictures and for the sound, the time up to which a reader needs nothing more.
@@ -193,17 +204,11 @@ impl MediaQueue {
             let offset = segment.start_index - first_index;
             let samples = segment.samples.iter().skip((-offset).max(0) as usize);
             for (target, &sample) in input.iter_mut().skip(offset.max(0) as usize).zip(samples) {
-                *target = sample.map(i64::from);
+                *target = sample;
             }
         }
-        let chunk_ms = i64::from(CHUNK_MS);
         Box::new(std::array::from_fn(|index| {
-            let scaled_index = index as i64 * span_ms;
-            let (whole, fraction) = ((scaled_index / chunk_ms) as usize, scaled_index % chunk_ms);
-            [0, 1].map(|channel| {
-                let (earlier, later) = (input[whole][channel], input[whole + 1][channel]);
-                (earlier + (later - earlier) * fraction / chunk_ms) as i16
-            })
+            interpolate_sample(&input, index * span_ms as usize, CHUNK_MS.into())
         }))
     }
 }
@@ -239,6 +244,38 @@ mod tests {
             }
             assert!(queue.pictures.len() <= MAX_CHUNK_COUNT * 5);
             assert!(queue.segments.len() <= MAX_SEGMENT_COUNT);
+        }
+    }
+
+    #[test]
+    fn sound_is_contiguous_and_in_sync_despite_timestamp_jitter_and_drift() {
+        for (jitter_ms, drift_ppm) in [(40, 0), (90, 0), (0, 5000), (0, -5000), (40, 4000)] {
+            let (mut queue, mut random) = (MediaQueue::default(), 1);
+            for index in 0..1900 {
+                random = random * 48_271 % 0x7fff_ffff;
+                let time_ms = index * 20 * (1_000_000 + drift_ppm) / 1_000_000;
+                queue.push_audio(time_ms + random % (jitter_ms + 1), vec![[1; 2]; 960]);
+                let error_ms = queue.sound_end_ms - (time_ms + 20 + jitter_ms / 2);
+                assert!(
+                    index < 500 || error_ms.abs() <= 20,
+                    "{jitter_ms}, {drift_ppm}: {error_ms} ms"
+                );
+            }
+            queue.discard_before(1000);
+            let mut pairs = queue.segments.make_contiguous().windows(2);
+            assert!(
+                pairs.all(|pair| pair[0].get_end_index() == pair[1].start_index),
+                "{jitter_ms}, {drift_ppm}"
+            );
+        }
+    }
+
+    #[test]
+    fn recurring_loss_of_sound_is_no_jitter() {
+        let mut queue = MediaQueue::default();
+        for time_ms in (0..5000).step_by(20).filter(|time_ms| time_ms % 200 < 160) {
+            queue.push_audio(time_ms, vec![[1; 2]; 960]);
+            assert_eq!(queue.sound_end_ms, time_ms + 20);
         }
     }
 }

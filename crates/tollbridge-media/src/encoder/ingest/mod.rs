@@ -6,6 +6,7 @@
 //! libavformat's own listeners are not used: its RTMP server accepts any stream key.
 
 mod arrivals;
+mod audio_clock;
 mod buffer;
 mod dropouts;
 mod file;
@@ -19,11 +20,13 @@ mod rtmp;
 mod rtp;
 mod sink;
 mod srt;
+mod still_image;
 mod udp;
 
 use std::fs::File;
 use std::io;
 use std::num::NonZero;
+use std::os::unix::fs::FileTypeExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -64,6 +67,7 @@ struct Feed {
     source: Source,
     /// Whether the source has a clock of its own and cannot be paused.
     is_live: bool,
+    is_looping: bool,
     start_time: Instant,
     ingest_program: PathBuf,
     /// The only MPEG-TS program to play.
@@ -133,6 +137,7 @@ impl Ingest {
         let feed = Arc::new(Feed {
             source,
             is_live,
+            is_looping: config.loop_file,
             start_time: Instant::now(),
             ingest_program: config.ingest_program.clone(),
             program: config.program,
@@ -148,9 +153,10 @@ impl Ingest {
             is_aborted: AtomicBool::new(false),
         });
         let thread_feed = Arc::clone(&feed);
-        let _thread = ScopedThread::spawn(move || match task(&thread_feed) {
-            Ok(()) => lock_mutex(&thread_feed.buffer).end_feed(),
-            Err(error) => *lock_mutex(&thread_feed.fatal_error) = Some(error),
+        let _thread = ScopedThread::spawn(move || {
+            let result = task(&thread_feed);
+            *lock_mutex(&thread_feed.fatal_error) = result.err();
+            lock_mutex(&thread_feed.buffer).end_feed();
         });
         Ok(Self { feed, _thread })
     }
@@ -190,17 +196,23 @@ impl Ingest {
     /// Ends the feed after the input that has been sent so far.
     pub(super) fn close_source(&self) {
         self.feed.close_time.get_or_init(|| Instant::now() + CLOSE_DELAY);
+        if !self.feed.is_live {
+            lock_mutex(&self.feed.buffer).close_file();
+        }
     }
 
     /// Takes the next 200 ms of the feed, without blocking. `read_time` is when this call was
     /// scheduled, so that a late reader does not look like an early feed.
     pub(super) fn read_chunk(&self, read_time: Instant) -> Result<FeedRead, EncoderError> {
-        if let Some(error) = lock_mutex(&self.feed.fatal_error).take() {
-            return Err(error);
-        }
         let now_ms = self.feed.get_arrival_time(read_time);
         let mut buffer = lock_mutex(&self.feed.buffer);
-        Ok(read_monitored_chunk(&mut buffer, &mut lock_mutex(&self.feed.monitor), now_ms))
+        match read_monitored_chunk(&mut buffer, &mut lock_mutex(&self.feed.monitor), now_ms) {
+            // An error follows the media before it, unless the caller has ended the feed meanwhile.
+            FeedRead::End if self.feed.close_time.get().is_none() => {
+                lock_mutex(&self.feed.fatal_error).take().map_or(Ok(FeedRead::End), Err)
+            }
+            read => Ok(read),
+        }
     }
 }
 
@@ -216,6 +228,10 @@ fn read_monitored_chunk(
     now_ms: i64,
 ) -> FeedRead {
     let read = buffer.read_chunk(now_ms);
+    // A still image in a file is its content.
+    if let (FeedRead::Chunk(chunk), true) = (&read, buffer.is_live()) {
+        monitor.record_picture(&chunk.pictures[0]);
+    }
     monitor.record_dropout(buffer.get_last_dropout());
     monitor.record_read(now_ms, buffer.get_last_sound());
     read
@@ -224,15 +240,15 @@ fn read_monitored_chunk(
 /// Returns the source with its bound address, and the task that reads it.
 fn open_source(config: &EncoderConfig) -> io::Result<(Source, IngestTask)> {
     let secret = config.secret.clone();
-    let is_looping = config.loop_file;
     Ok(match config.source.clone() {
-        Source::TestPattern => {
-            (Source::TestPattern, Box::new(|feed| file::play_file(feed, None, false)))
-        }
+        Source::TestPattern => (Source::TestPattern, Box::new(|feed| file::play_file(feed, None))),
         Source::File(path) => {
-            File::open(&path)?;
+            // Closing a pipe would end its writer.
+            if !path.metadata()?.file_type().is_fifo() {
+                File::open(&path)?;
+            }
             let source = Source::File(path.clone());
-            (source, Box::new(move |feed| file::play_file(feed, Some(&path), is_looping)))
+            (source, Box::new(move |feed| file::play_file(feed, Some(&path))))
         }
         Source::Srt { address, latency_ms } => {
             let listener = SrtSocket::new(secret.as_ref(), latency_ms)?;
@@ -256,7 +272,7 @@ fn open_source(config: &EncoderConfig) -> io::Result<(Source, IngestTask)> {
             let source = DatagramSource { address: socket.local_addr()?, ..source };
             (
                 Source::Udp(source),
-                box_live_task(move |feed| udp::receive_datagrams(feed, &socket, &source)),
+                box_live_task(move |feed| udp::receive_datagrams(feed, socket, &source)),
             )
         }
     })

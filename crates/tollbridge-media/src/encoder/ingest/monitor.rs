@@ -7,6 +7,8 @@ use std::mem;
 use std::num::NonZero;
 
 use super::dropouts::{Dropout, DropoutWindow};
+use super::still_image::StillImageDetector;
+use crate::encoder::Picture;
 use crate::ingest_protocol::TrackKind;
 use crate::payload::CHUNK_MS;
 use crate::{FeedFault, IngestStatus};
@@ -47,6 +49,7 @@ struct Session {
     silent_chunk_count: u32,
     /// The seconds of the arrival clock that had loss or errors.
     damaged_seconds: VecDeque<i64>,
+    still_image: StillImageDetector,
 }
 
 #[derive(Default)]
@@ -140,6 +143,11 @@ impl FeedMonitor {
         }
     }
 
+    /// Records one picture of the chunk of the next [`Self::record_read`].
+    pub(super) fn record_picture(&mut self, picture: &Picture) {
+        self.session.still_image.record_picture(picture);
+    }
+
     /// Updates the rate, the level and the fault after a read, which is `None` for an underrun.
     pub(super) fn record_read(&mut self, now_ms: i64, sound: Option<ChunkSound>) {
         let second = now_ms / 1000;
@@ -208,6 +216,8 @@ impl FeedMonitor {
             Some(FeedFault::SoundLost)
         } else if session.silent_chunk_count >= SILENT_CHUNK_COUNT && session.has_been_audible {
             Some(FeedFault::SoundSilent)
+        } else if session.still_image.has_motion_stopped() {
+            Some(FeedFault::PictureStill)
         } else {
             (session.damaged_seconds.len() >= MIN_DAMAGED_SECOND_COUNT
                 || self.dropouts.as_ref().is_some_and(DropoutWindow::is_recurring))
@@ -312,5 +322,44 @@ mod tests {
         monitor.record_read(7000, None);
         let status = monitor.get_status();
         assert_eq!((status.rate_kbps, status.audio_level_dbfs), (0, None));
+    }
+
+    /// Returns the faults of a noisy picture that moves at the times that `is_moving` accepts.
+    fn list_picture_faults(is_moving: impl Fn(i64) -> bool) -> Vec<(i64, Option<FeedFault>)> {
+        list_faults(|monitor, time_ms| {
+            let level = time_ms / 200 % 2 * if is_moving(time_ms) { 100 } else { 5 };
+            monitor.record_picture(
+                &Picture::new(18, vec![level as u8; Picture::get_byte_count(18)]).unwrap(),
+            );
+            AUDIBLE
+        })
+    }
+
+    #[test]
+    fn still_image_after_motion_is_a_fault() {
+        let faults = list_picture_faults(|time_ms| !(4000..20_000).contains(&time_ms));
+        assert_eq!(faults, [(14_000, Some(FeedFault::PictureStill)), (20_200, None)]);
+    }
+
+    /// Known issue: a feed that has had no motion since its encoder connected is healthy.
+    #[test]
+    #[should_panic(expected = "the still image is no fault")]
+    fn still_image_from_the_start_is_a_fault() {
+        assert_ne!(list_picture_faults(|_| false), [], "the still image is no fault");
+    }
+
+    /// Known issue: a feed that has had no audible sound since its encoder connected is healthy.
+    #[test]
+    #[should_panic(expected = "the reconnect has cleared the fault")]
+    fn lost_sound_is_still_a_fault_after_a_reconnect() {
+        let faults = list_faults(|monitor, time_ms| {
+            match time_ms {
+                0 => monitor.expect_sound(0),
+                10_000 => monitor.start_session(),
+                _ => {}
+            }
+            AUDIBLE.filter(|_| time_ms < 5000)
+        });
+        assert!(faults.last().unwrap().1.is_some(), "the reconnect has cleared the fault");
     }
 }

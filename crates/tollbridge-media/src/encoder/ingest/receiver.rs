@@ -22,6 +22,10 @@ pub(super) struct Outcome {
     pub(super) has_video_packet: bool,
     /// Why the input must not be played further.
     pub(super) refusal: Option<String>,
+    /// Why a file has ended before its end.
+    pub(super) truncation: Option<String>,
+    pub(super) has_splice: bool,
+    pub(super) report_count: u64,
 }
 
 impl Outcome {
@@ -62,6 +66,7 @@ impl ReportReceiver {
         let mut pipe = BufReader::new(pipe);
         while let Ok(report) = read_message(&mut pipe) {
             self.handle_report(report);
+            lock_mutex(&self.outcome).report_count += 1;
         }
     }
 
@@ -101,7 +106,11 @@ impl ReportReceiver {
             }
             Report::Truncation { cause } => {
                 tracing::error!("the source file {} is truncated or corrupt: {cause}", feed.source);
+                lock_mutex(&self.outcome).truncation = Some(cause);
             }
+            Report::Splice => lock_mutex(&self.outcome).has_splice = true,
+            Report::VideoEnd if feed.is_live || feed.is_looping => {}
+            Report::VideoEnd => lock_mutex(&feed.buffer).end_video(),
             Report::Refusal { cause } => lock_mutex(&self.outcome).refusal = Some(cause),
         }
     }

@@ -85,12 +85,23 @@ impl Session {
     }
 }
 
-pub(super) fn receive_datagrams(feed: &Arc<Feed>, socket: &UdpSocket, source: &DatagramSource) {
+pub(super) fn receive_datagrams(feed: &Arc<Feed>, mut socket: UdpSocket, source: &DatagramSource) {
     let mut buffer = vec![0; usize::from(u16::MAX)];
     let mut session: Option<Session> = None;
     let (mut warning_time, mut resume_time) = (Instant::now(), Instant::now());
+    let mut rejoin_time = Instant::now() + IDLE_TIMEOUT;
     while !feed.is_stopping() {
         let received = socket.recv_from(&mut buffer);
+        if received.is_ok() {
+            rejoin_time = Instant::now() + IDLE_TIMEOUT;
+        } else if source.address.ip().is_multicast() && Instant::now() >= rejoin_time {
+            // A membership ends with its interface, and the socket is not told.
+            rejoin_time = Instant::now() + IDLE_TIMEOUT;
+            match bind_socket(source) {
+                Ok(new_socket) => socket = new_socket,
+                Err(error) => tracing::warn!("cannot join {} again: {error}", source.address),
+            }
+        }
         session.take_if(|session| session.last_receive_time.elapsed() > IDLE_TIMEOUT);
         let mut result = Ok(());
         if let Some((length, sender)) = received.ok().filter(|_| Instant::now() >= resume_time) {

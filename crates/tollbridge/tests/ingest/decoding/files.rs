@@ -85,3 +85,46 @@ fn oversized_picture_is_refused_by_its_size() {
         assert!(decode_file(&bytes).get_refusal().contains("8400x4400"), "{format}");
     }
 }
+
+#[test]
+fn edit_list_between_keyframes_loses_no_picture() {
+    for codec in ["libx265 -x265-params log-level=none", "mpeg4"] {
+        let file = NamedTempFile::new().unwrap();
+        fs::write(&file, encode_feed(2, &format!("-c:v {codec} -g 250 -f mp4"))).unwrap();
+        let trimmed = encode_file(&format!("-ss 0.4 -i {} -c copy -f mp4", file.path().display()));
+        let decoded = decode_file(&trimmed);
+        assert_eq!(
+            (decoded.list_problems(), decoded.list_pictures().len()),
+            (vec![], 40),
+            "{codec}"
+        );
+    }
+}
+
+#[test]
+fn timestamp_restart_of_a_recording_is_spliced() {
+    const FLV_HEADER_BYTES: usize = 13;
+    let part = encode_feed(3, "-f flv -flvflags no_metadata+no_sequence_end+no_duration_filesize");
+    let decoded = decode_file(&[&part, &part[FLV_HEADER_BYTES..]].concat());
+    let times_ms: Vec<_> = decoded.list_pictures().iter().map(|picture| picture.0).collect();
+    assert_eq!((decoded.list_problems(), times_ms.len()), (vec![], 150));
+    assert!(
+        times_ms.windows(2).all(|pair| (30..100).contains(&(pair[1] - pair[0]))),
+        "{times_ms:?}"
+    );
+    assert!(decoded.0.contains(&Report::Splice));
+}
+
+#[test]
+fn reordered_pictures_at_a_low_rate_are_no_timestamp_restart() {
+    for format in ["matroska", "flv", "nut"] {
+        let decoded = decode_file(&encode_feed(12, &format!("-vf fps=1 -bf 3 -f {format}")));
+        let times_ms: Vec<_> = decoded.list_pictures().iter().map(|picture| picture.0).collect();
+        assert!(
+            times_ms.windows(2).all(|pair| pair[1] - pair[0] == 1000),
+            "{format}: {times_ms:?}"
+        );
+        assert_eq!((decoded.list_problems(), times_ms.len()), (vec![], 12), "{format}");
+        assert!(!decoded.0.contains(&Report::Splice), "{format}");
+    }
+}

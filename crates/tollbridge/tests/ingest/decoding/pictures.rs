@@ -92,3 +92,47 @@ fn feed_that_alternates_between_interlaced_and_progressive_loses_no_picture() {
     ));
     decode_datagrams(&feed, 2, None).assert_complete(2, "alternating scan");
 }
+
+#[test]
+fn orientation_in_the_bitstream_applies_until_the_next_keyframe() {
+    let decoded = decode_file(&encode_file(&format!(
+        "-f lavfi -i color=gray:320x180,drawbox=0:0:90:90:white:fill -t 2 {FEED_OPTIONS} \
+         -bsf:v h264_metadata=display_orientation=insert:rotate=180 -f mpegts"
+    )));
+    let is_rotated: Vec<_> =
+        decoded.list_pictures().iter().map(|picture| picture.2[0] < 200).collect();
+    assert_eq!(is_rotated, [true; 50]);
+}
+
+/// Returns each reported format of the video.
+fn list_video_formats(decoded: &Decoded) -> Vec<&str> {
+    let formats = decoded.0.iter().filter_map(|report| match report {
+        Report::Track { kind: TrackKind::Video, description } => Some(&description[..]),
+        _ => None,
+    });
+    formats.collect()
+}
+
+#[test]
+fn colour_tags_end_with_their_sequence() {
+    let hevc = "-c:v libx265 -x265-params log-level=none";
+    for (options, tags) in [
+        ("", "-color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc"),
+        ("", "-color_range pc"),
+        (hevc, ":atc-sei=18 -color_trc bt2020-10 -color_primaries bt2020 -colorspace bt2020nc"),
+    ] {
+        let parts = [tags, ""].map(|tags| encode_feed(1, &format!("{options}{tags} -f mpegts")));
+        let [changed, plain] = [decode_file(&parts.concat()), decode_file(&parts[1])];
+        assert_eq!(list_video_formats(&changed)[1..], list_video_formats(&plain), "{tags}");
+        assert_eq!(changed.list_pictures().len(), 50, "{tags}");
+    }
+}
+
+#[test]
+fn alternative_transfer_message_applies_on_every_decoder_thread() {
+    let options = "-s 1920x1080 -frames:v 8 -color_trc bt2020-10 -color_primaries bt2020 -colorspace bt2020nc \
+                   -x264-params alternative-transfer=arib-std-b67 -f mpegts";
+    let decoded = decode_file(&encode_feed(1, options));
+    let formats = list_video_formats(&decoded);
+    assert!(matches!(formats[..], [format] if format.contains("hlg")), "{formats:?}");
+}

@@ -186,3 +186,29 @@ fn wrong_presentation_time_drops_no_other_picture() {
     headers.nth(5).unwrap()[11] |= 0x20;
     assert_eq!(decode_packets(&packets, 2).list_pictures().len(), 50);
 }
+
+#[test]
+fn long_wait_for_the_first_keyframe_is_no_problem() {
+    let bytes = encode_packets(9, "-g 200").concat();
+    let decoded = decode_datagrams(&bytes[bytes.len() / 18..], 9, None);
+    assert_eq!((decoded.list_problems(), decoded.list_pictures().len()), (vec![], 25));
+}
+
+#[test]
+fn corrupt_hevc_is_reported_and_intact_hevc_is_not() {
+    for options in ["-s 322x182", "-s 1920x1080", "-pix_fmt yuv420p10le"] {
+        let mut packets = encode_packets(
+            2,
+            &format!("{options} -c:v libx265 -b:v 600k -x265-params log-level=none"),
+        );
+        decode_packets(&packets, 2).assert_complete(2, options);
+        let is_plain_payload = |packet: &&mut Vec<u8>| {
+            packet[1..3] == VIDEO_PID.to_be_bytes() && packet[3] & 0x20 == 0
+        };
+        for packet in packets.iter_mut().filter(is_plain_payload).skip(40).step_by(20) {
+            packet[4..].reverse();
+        }
+        let error_count = decode_packets(&packets, 2).list_problems().len();
+        assert!(error_count >= 4, "{options}: {error_count} errors");
+    }
+}

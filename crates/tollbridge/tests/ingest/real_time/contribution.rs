@@ -241,3 +241,39 @@ fn srt_latency_buffer_is_played_after_a_disconnect_and_after_the_end() {
         assert!(delay_ms >= 3000, "the delay of {delay_ms} ms omits the sender's latency");
     });
 }
+
+/// A membership ends with its interface, which only a privileged test could delete.
+#[cfg(target_os = "linux")]
+#[test]
+fn idle_multicast_source_joins_again_with_a_new_socket() {
+    let mut encoder = start_encoder("udp://239.255.0.2:0?sender=127.0.0.1", None).unwrap();
+    let Source::Udp(source) = *encoder.get_source() else { unreachable!() };
+    let find_inode = || {
+        let address =
+            format!("{:08X}:{:04X}", u32::from_ne_bytes([239, 255, 0, 2]), source.address.port());
+        let table = fs::read_to_string("/proc/net/udp").unwrap();
+        let row = table.lines().find(|row| row.contains(&address))?;
+        row.split_whitespace().nth(9).map(str::to_owned)
+    };
+    let (mut inodes, deadline) = (std::collections::BTreeSet::new(), Instant::now() + TIMEOUT);
+    while inodes.len() < 2 {
+        assert!(Instant::now() < deadline, "the source keeps its first socket");
+        inodes.extend(find_inode());
+        encoder.wait_for_output().unwrap();
+    }
+}
+
+/// Known issue: libsrt answers from the primary address, and the caller ignores that answer.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the call to the second address has failed")]
+fn wildcard_srt_listener_accepts_a_call_to_a_second_address() {
+    let encoder = start_encoder("srt://0.0.0.0:0", Some(SECRET)).unwrap();
+    let Source::Srt { address, .. } = *encoder.get_source() else { unreachable!() };
+    let can_connect = |host| {
+        let url = format!("srt://{host}:{}?passphrase={SECRET}", address.port());
+        Sender::start(&format!("-t 0.5 -f mpegts {url}")).0.wait().unwrap().success()
+    };
+    assert!(can_connect("127.0.0.1"));
+    assert!(can_connect("127.0.0.2"), "the call to the second address has failed");
+}

@@ -407,3 +407,32 @@ fn late_picture_within_a_batch_of_sound_is_no_backlog() {
     buffer.record_input(TrackKind::Video, 40, 0);
     assert!(buffer.backlog_start.is_none());
 }
+
+/// Known issue: the default jitter buffer grows only after a stall has exceeded it.
+#[test]
+#[should_panic(expected = "the first stall repeats a picture")]
+fn first_short_stall_repeats_no_picture() {
+    let (output, _) = play_feed(8000, |_, time_ms| {
+        Some(if time_ms < 3000 { time_ms } else { time_ms.max(3400) })
+    });
+    assert_eq!(list_picture_steps(&output), [1], "the first stall repeats a picture");
+}
+
+/// Known issue: a backlog waits as decoded pictures, which take 150 MiB per second at 1080p50.
+#[test]
+#[should_panic(expected = "decoded pictures wait")]
+fn paused_reader_holds_no_more_pictures_than_the_largest_level() {
+    let mut buffer = FeedBuffer::new(true, JITTER_MS);
+    (0..75).for_each(|index| push_frame(&mut buffer, TrackKind::Video, index, index * FRAME_MS));
+    let level_ms = buffer.media.get_end_time() - buffer.media.get_first_picture_time().unwrap();
+    assert!(level_ms <= CHUNK_MS + MAX_LATENESS_MS, "{level_ms} ms of decoded pictures wait");
+}
+
+#[test]
+fn pause_of_late_sound_neither_omits_nor_repeats_a_picture() {
+    let (output, underrun_count) = play_feed(25_000, |kind, time_ms| match kind {
+        TrackKind::Video => Some(time_ms),
+        TrackKind::Audio => (!(8000..14_000).contains(&time_ms)).then_some(time_ms + 1500),
+    });
+    assert_eq!((underrun_count, list_picture_steps(&output[125..])), (0, vec![1]));
+}

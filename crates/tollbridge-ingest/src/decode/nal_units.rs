@@ -1,0 +1,61 @@
+//! Finds the NAL units of an H.264 or HEVC frame.
+
+use ffmpeg_next::codec::{Id, Parameters};
+
+use crate::libav;
+
+const START_CODE: [u8; 3] = [0, 0, 1];
+
+/// Returns whether `data` is whole H.264 units, none of which is a slice.
+pub(super) fn has_only_metadata_units(parameters: &Parameters, data: &[u8]) -> bool {
+    parameters.id() == Id::H264
+        && split_units(parameters, data)
+            .all(|unit| matches!(unit, [header, ..] if header & 0x1f > 5))
+}
+
+/// Returns the SPS of a frame at which a new decoder could start without losing a picture.
+pub(super) fn find_sequence_start<'a>(parameters: &Parameters, data: &'a [u8]) -> Option<&'a [u8]> {
+    let id = Some(parameters.id()).filter(|id| matches!(id, Id::H264 | Id::HEVC))?;
+    let (mut sequence_set, mut has_picture_set) = (None, false);
+    for unit in split_units(parameters, data) {
+        let header = unit.first()?;
+        match (id, if id == Id::H264 { header & 0x1f } else { (header >> 1) & 0x3f }) {
+            (Id::H264, 7) | (Id::HEVC, 33) => sequence_set = Some(unit),
+            (Id::H264, 8) | (Id::HEVC, 34) => has_picture_set = true,
+            // The slices of an IDR or BLA picture, and then all other slices.
+            (Id::H264, 5) | (Id::HEVC, 16..=20) => return sequence_set.filter(|_| has_picture_set),
+            (Id::H264, ..5) | (Id::HEVC, ..=31) => return None,
+            _ => {}
+        }
+    }
+    None
+}
+
+/// Returns the units of `data`. An empty one stands for bytes that are no unit.
+fn split_units<'a>(parameters: &Parameters, mut data: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+    // With a configuration record, each unit follows its length, and otherwise a start code.
+    let prefix_bytes = match (parameters.id(), libav::get_configuration(parameters)) {
+        (id, record @ [1, ..]) => record.get(if id == Id::H264 { 4 } else { 21 }),
+        _ => None,
+    }
+    .map(|flags| usize::from(flags & 3) + 1);
+    std::iter::from_fn(move || {
+        let rest = Some(std::mem::take(&mut data)).filter(|rest| !rest.is_empty())?;
+        let unit;
+        (unit, data) = split_first_unit(rest, prefix_bytes).unwrap_or_default();
+        Some(unit)
+    })
+}
+
+fn split_first_unit(data: &[u8], prefix_bytes: Option<usize>) -> Option<(&[u8], &[u8])> {
+    if let Some(prefix_bytes) = prefix_bytes {
+        let (prefix, rest) = data.split_at_checked(prefix_bytes)?;
+        return rest.split_at_checked(
+            prefix.iter().fold(0, |length, &byte| (length << 8) | usize::from(byte)),
+        );
+    }
+    let find_start_code =
+        |bytes: &[u8]| bytes.windows(START_CODE.len()).position(|window| window == START_CODE);
+    let rest = &data[find_start_code(data)? + START_CODE.len()..];
+    Some(rest.split_at(find_start_code(rest).unwrap_or(rest.len())))
+}

@@ -1,0 +1,80 @@
+//! How a source file ends, loops and recovers.
+
+use tempfile::NamedTempFile;
+
+use super::*;
+
+fn create_file(arguments: &str) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    assert!(build_ffmpeg(arguments).arg("-y").arg(file.path()).status().unwrap().success());
+    file
+}
+
+fn create_clip(frame_rate: f64, picture_s: u32, sound_s: u32) -> NamedTempFile {
+    create_file(&format!(
+        "-f lavfi -i testsrc2=320x180:{frame_rate}:d={picture_s} -f lavfi -i sine=d={sound_s} \
+         {H264_OPTIONS} -movflags faststart -f mp4"
+    ))
+}
+
+fn start_file_encoder(file: &NamedTempFile, loop_file: bool) -> Encoder {
+    let config = build_config(file.path().to_str().unwrap()).unwrap();
+    Encoder::start(EncoderConfig { loop_file, ..config }, 0, Instant::now()).unwrap()
+}
+
+#[test]
+fn truncated_file_plays_and_then_fails() {
+    let file = create_clip(25.0, 8, 8);
+    file.as_file().set_len(file.as_file().metadata().unwrap().len() / 4).unwrap();
+    let mut encoder = start_file_encoder(&file, false);
+    assert_eq!(read_chunks(&mut encoder, 8).len(), 8);
+    let error = iter::repeat_with(|| encoder.wait_for_output()).find_map(Result::err).unwrap();
+    assert!(error.to_string().contains("is truncated"), "{error}");
+}
+
+#[test]
+fn last_picture_is_not_frozen_while_the_sound_finishes() {
+    let file = create_clip(25.0, 1, 4);
+    let (mut encoder, mut chunk_count) = (start_file_encoder(&file, false), 0);
+    while !read_chunks(&mut encoder, 1).is_empty() {
+        assert!(!encoder.get_status().is_picture_frozen);
+        chunk_count += 1;
+    }
+    assert!(chunk_count >= 20, "{chunk_count} chunks");
+}
+
+#[test]
+fn end_does_not_wait_for_a_distant_picture() {
+    let file = create_clip(0.05, 60, 60);
+    let mut encoder = start_file_encoder(&file, false);
+    read_chunks(&mut encoder, 1);
+    encoder.end_feed();
+    assert!(read_chunks(&mut encoder, 15).len() < 15);
+}
+
+#[test]
+fn looped_still_image_plays() {
+    let file = create_file("-f lavfi -i testsrc2=320x180 -frames 1 -c:v png -f image2pipe");
+    let mut encoder = start_file_encoder(&file, true);
+    assert_eq!(read_chunks(&mut encoder, 15).len(), 15);
+    assert!(!encoder.get_status().is_picture_frozen);
+}
+
+#[test]
+fn file_continues_after_its_decoder_hangs() {
+    let file = create_clip(25.0, 5, 5);
+    let mut encoder = start_file_encoder(&file, false);
+    read_chunks(&mut encoder, 1);
+    signal_decoder("-STOP");
+    assert!(read_chunks(&mut encoder, usize::MAX).len() >= 24);
+    assert!(encoder.get_status().ingest.restart_count >= 1);
+}
+
+#[test]
+fn transport_stream_in_a_named_pipe_plays() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let _sender = Sender::start(&format!("-y -f mpegts {}", path.display()));
+    assert_eq!(read_chunks(&mut start_encoder(path.to_str().unwrap(), None).unwrap(), 3).len(), 3);
+}
