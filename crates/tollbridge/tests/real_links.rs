@@ -32,10 +32,14 @@ fn real_links_keep_promises_1_and_2_and_most_of_the_quality() {
     assert!(efficiency >= Some(MIN_MEAN_EFFICIENCY), "{efficiency:?}");
 }
 
+/// Known issue: cross traffic fills some buffers beyond the playout delay.
 #[test]
-#[ignore = "the gate is not met: cross traffic fills some buffers beyond the playout delay"]
+#[should_panic(expected = "promise 3:")]
 fn real_links_keep_the_gates() {
-    assert_eq!(evaluate_audiences()["failed_run_count"], 0);
+    let report = evaluate_audiences();
+    let gates: Value =
+        report["runs"].as_array().unwrap().iter().map(|run| run["broken_gates"].clone()).collect();
+    assert_eq!(report["failed_run_count"], 0, "{gates}");
 }
 
 #[test]

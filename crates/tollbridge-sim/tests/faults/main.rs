@@ -9,6 +9,7 @@ mod feed_loss;
 mod handover;
 mod harness;
 mod ingress;
+mod known_issues;
 mod large_subtree;
 mod logged_peer;
 mod lossy_downlink;

@@ -15,10 +15,17 @@ const MAX_REPORT_DELAY_MS: u64 = 4_000;
 
 #[test]
 fn most_viewers_that_fit_play_steadily_and_the_others_report_no_capacity() {
-    check_seeds(&SEEDS, check_shortage);
+    check_seeds(&SEEDS, |seed, checks| check_shortage(seed, 0.8, checks));
 }
 
-fn check_shortage(seed: u64, checks: &mut Checks) {
+/// Known issue: some slots serve no viewer steadily, rarely over a fifth of them.
+#[test]
+#[should_panic(expected = " x viewers without a skip per slot")]
+fn nearly_all_viewers_that_fit_play_steadily() {
+    check_seeds(&SEEDS, |seed, checks| check_shortage(seed, 0.95, checks));
+}
+
+fn check_shortage(seed: u64, min_served_share: f64, checks: &mut Checks) {
     let text = include_str!("../../../../scenarios/base-shortage.toml");
     let mut scenario = load_audience(text, seed, 400, 50.0);
     scenario.origins.count = 2;
@@ -36,7 +43,7 @@ fn check_shortage(seed: u64, checks: &mut Checks) {
         .partition(|&link| run.get_log(link).count_unplayed_chunks(&interval_s) == 0);
     checks.check_value("precondition: slots", slot_count, ..u64::from(scenario.viewers) * 3 / 4);
     let served_share = served.len() as f64 / slot_count as f64;
-    checks.check_value("viewers without a skip per slot", served_share, 0.8..);
+    checks.check_value("viewers without a skip per slot", served_share, min_served_share..);
     check_links(checks, "has a recent base segment, or reports NoCapacity", &others, |link| {
         let status = run.get_status(link);
         let is_recent = status.base_age_ms.is_some_and(|age_ms| age_ms < MAX_REPORT_DELAY_MS);

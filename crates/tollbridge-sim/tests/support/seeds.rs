@@ -1,13 +1,19 @@
 //! Runs one test on a fixed list of seeds, on all cores, and reports every violation of every seed.
 //!
 //! `--show-output` prints each measured value beside its limits. `TOLLBRIDGE_SEEDS=101,102` replaces
-//! the list, to debug one seed or to confirm a change on new ones.
+//! the list, to debug one seed or to confirm a change on new ones. [`failures`] describes how to mark
+//! one seed as expected to fail.
+
+#[path = "failures.rs"]
+mod failures;
 
 use std::fmt::{Debug, Display};
 use std::ops::RangeBounds;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
+
+use self::failures::{Failure, assert_no_failure};
 
 /// The seeds of a test that has no others.
 pub const SEEDS: [u64; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
@@ -20,7 +26,7 @@ const MAX_LISTED_VIOLATOR_COUNT: usize = 12;
 pub struct Checks {
     /// Each check's name with its limits, and the range of its values.
     measurements: Vec<(String, String)>,
-    failures: Vec<String>,
+    failures: Vec<Failure>,
 }
 
 impl Checks {
@@ -50,12 +56,15 @@ impl Checks {
             }
         }
         let Some((min, max)) = extremes else {
-            return self.failures.push(format!("{title}: no value was measured"));
+            return self.failures.push(Failure { summary: "no value".into(), details: title });
         };
         if !violators.is_empty() {
             let violator_count = violators.len();
             violators.truncate(MAX_LISTED_VIOLATOR_COUNT);
-            self.failures.push(format!("{title}: {violator_count} fail: {}", violators.join("; ")));
+            self.failures.push(Failure {
+                summary: format!("{violator_count} x {name}"),
+                details: format!("expected {limits:?}: {}", violators.join("; ")),
+            });
         }
         let range = if min == max { format!("{min:.4?}") } else { format!("{min:.2?}..{max:.2?}") };
         self.measurements.push((title, range));
@@ -71,7 +80,8 @@ pub fn check_seeds(seeds: &[u64], check_seed: impl Fn(u64, &mut Checks) + Sync) 
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| check_seed(seed, &mut checks))) {
             let message = panic.downcast_ref::<String>().map(String::as_str);
             let message = message.or(panic.downcast_ref::<&str>().copied());
-            checks.failures.push(format!("panic: {}", message.unwrap_or("no message")));
+            let details = message.unwrap_or("no message").into();
+            checks.failures.push(Failure { summary: "panic".into(), details });
         }
         checks
     };
@@ -88,16 +98,11 @@ pub fn check_seeds(seeds: &[u64], check_seed: impl Fn(u64, &mut Checks) + Sync) 
     println!("seeds {seeds:?}");
     rows.iter().for_each(|(title, ranges)| println!("{title}:  {ranges}"));
 
-    let failures: Vec<_> = (seeds.iter().zip(&results))
-        .flat_map(|(seed, checks)| checks.failures.iter().map(move |f| format!("seed {seed}: {f}")))
-        .collect();
-    let failed_count = results.iter().filter(|checks| !checks.failures.is_empty()).count();
-    let seed_count = seeds.len();
-    assert!(
-        failures.is_empty(),
-        "{failed_count} of {seed_count} seeds fail\n{}",
-        failures.join("\n")
-    );
+    let failures = seeds.iter().zip(results).flat_map(|(seed, checks)| {
+        let failures = checks.failures.into_iter();
+        failures.map(move |f| Failure { summary: format!("seed {seed}: {}", f.summary), ..f })
+    });
+    assert_no_failure(&failures.collect::<Vec<_>>());
 }
 
 fn read_seed_override() -> Option<Vec<u64>> {

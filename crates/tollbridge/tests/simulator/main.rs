@@ -2,6 +2,10 @@
 
 mod audiences;
 mod evaluate;
+#[path = "../../../tollbridge-sim/tests/support/failures.rs"]
+mod failures;
+mod gates;
+mod known_issues;
 mod regression;
 mod simulate;
 mod support;

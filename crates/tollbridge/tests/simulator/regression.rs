@@ -5,9 +5,11 @@
 
 use serde_json::Value;
 
+use crate::gates::{evaluate_gates, list_metric_values};
 use crate::support::{run_to_text, run_tollbridge};
 
 const VIEWER_COUNT: u32 = 200;
+const MAX_STEADY_PARENT_CHANGES_PER_MINUTE: f64 = 1.0;
 
 /// Requires the promises and the bounds, except those of the metrics in `unmet_keys`.
 fn assert_scenario(
@@ -38,7 +40,7 @@ fn assert_scenario(
         ("first_picture_p95_s", 0.0..=3.0),
         ("wire_overhead", 0.0..=0.18),
         ("parent_changes_per_minute", 0.0..=20.0),
-        ("steady_parent_changes_per_minute", 0.0..=1.0),
+        ("steady_parent_changes_per_minute", 0.0..=MAX_STEADY_PARENT_CHANGES_PER_MINUTE),
         ("control_share", 0.0..=0.015),
         ("probe_share", 0.0..=0.003),
     ] {
@@ -54,12 +56,10 @@ fn assert_scenario(
 
 macro_rules! define_scenario_tests {
     ($(
-        $(#[$attribute:meta])*
         $test:ident: $name:literal, $efficiency:literal, $steady_efficiency:literal
         $(, except $($unmet_key:literal),+)?;
     )*) => {$(
         #[test]
-        $(#[$attribute])*
         fn $test() {
             assert_scenario($name, $efficiency, $steady_efficiency, &[$($($unmet_key),+)?]);
         }
@@ -69,8 +69,6 @@ macro_rules! define_scenario_tests {
 define_scenario_tests! {
     matchday_keeps_its_metrics: "matchday", 0.98, 0.99;
     tight_keeps_its_metrics: "tight", 0.96, 0.98;
-    #[ignore = "unmet gate: 0.8 to 1.6 parent changes a minute in the steady period"]
-    scarce_keeps_its_metrics: "scarce", 0.88, 0.91;
     scarce_keeps_its_other_metrics: "scarce", 0.88, 0.91, except "steady_parent_changes_per_minute";
     herd_keeps_its_metrics: "herd", 0.88, 0.98;
     flash_crowd_keeps_its_metrics: "flash-crowd", 0.98, 0.99;
@@ -78,4 +76,17 @@ define_scenario_tests! {
     partition_keeps_its_metrics: "partition", 0.96, 0.99;
     home_networks_keeps_its_metrics: "home-networks", 0.97, 0.99;
     misbehave_keeps_its_metrics: "misbehave", 0.98, 0.99;
+}
+
+/// Known issue: viewers change parents 0.8 to 1.6 times a minute in the steady period.
+#[test]
+#[should_panic(expected = "steady_parent_changes_per_minute is")]
+fn scarce_keeps_its_metrics() {
+    let (report, _) = evaluate_gates(&format!("scenarios/scarce.toml --viewers {VIEWER_COUNT}"));
+    let (key, maximum) = ("steady_parent_changes_per_minute", MAX_STEADY_PARENT_CHANGES_PER_MINUTE);
+    let values = list_metric_values(&report, key);
+    assert!(
+        values.iter().all(|&value| value <= maximum),
+        "{key} is {values:?}, expected at most {maximum}"
+    );
 }

@@ -67,7 +67,8 @@ fn create_stream(hosts: &[&str]) -> Option<Stream> {
     let stream = Stream::create(hosts, "");
     fs::write(stream.get_path("hosts"), "").unwrap();
     fs::write(stream.get_path("nsswitch.conf"), "hosts: files\n").unwrap();
-    let output = build_command(&stream, "--version").output().unwrap();
+    // The probe does not run the program, so that a fault of the program cannot skip a test.
+    let output = build_namespace_command(&stream).arg("true").output().unwrap();
     if !output.status.success() {
         eprintln!("skipped: {}", String::from_utf8_lossy(&output.stderr));
     }
@@ -78,11 +79,18 @@ fn start_node(stream: &Stream, arguments: &str) -> NodeProcess {
     NodeProcess::start(build_command(stream, arguments))
 }
 
-fn build_command(stream: &Stream, arguments: &str) -> Command {
-    let inner = stream.build_command(arguments);
+/// Returns a command that runs its further arguments with the stream's hosts file.
+fn build_namespace_command(stream: &Stream) -> Command {
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT, "sh"]);
-    command.arg(inner.get_program()).args(inner.get_args()).current_dir(stream.get_path(""));
+    command.current_dir(stream.get_path(""));
+    command
+}
+
+fn build_command(stream: &Stream, arguments: &str) -> Command {
+    let inner = stream.build_command(arguments);
+    let mut command = build_namespace_command(stream);
+    command.arg(inner.get_program()).args(inner.get_args());
     command.envs(inner.get_envs().filter_map(|(name, value)| Some((name, value?))));
     command.env("RESOLV_MULTI", "on");
     command
