@@ -111,9 +111,18 @@ tests:
         values: 0x24
       - series: tollbridge_alarm{instance="e",stream="stalled",kind="no_feed"}
         values: 1x24
+      - series: tollbridge_end_known{instance="e",stream="stalled"}
+        values: 1x24
+      - series: up{job="tollbridge",instance="f",stream="stalled"}
+        values: 0x24
+      - series: tollbridge_end_known{instance="g",stream="restarted"}
+        values: 1x24
+      - series: up{job="tollbridge",instance="h",stream="restarted"}
+        values: 0x24
     promql_expr_test:
       - expr: count by (alertname, stream) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples:
           - { labels: '{alertname="TollbridgeAlarm",stream="stalled"}', value: 1 }
           - { labels: '{alertname="TollbridgeNodeDown",stream="partitioned"}', value: 1 }
+          - { labels: '{alertname="TollbridgeNodeDown",stream="stalled"}', value: 1 }

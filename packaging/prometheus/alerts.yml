@@ -30,8 +30,9 @@ groups:
       - alert: TollbridgeNodeDown
         expr: >-
           up{job="tollbridge"} == 0 unless on (stream) (
-            tollbridge_phase{phase="ended"}
+            (tollbridge_phase{phase="ended"} or tollbridge_end_known == 1)
             unless on (stream) tollbridge_phase{phase=~"waiting|live|standby|stalled"}
+            unless on (stream) tollbridge_alarm{kind="no_feed"}
           )
         for: 15s
         labels: { severity: critical }

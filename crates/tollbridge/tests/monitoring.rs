@@ -86,6 +86,28 @@ fn origin_traffic_agrees_with_the_byte_counters_and_a_lost_origin_is_missing() {
 }
 
 #[test]
+fn restarted_origin_exports_that_it_knows_an_end() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let mut origin = stream.start_origin(0, "");
+    assert_eq!(get_metric(&origin, "end_known"), 0.0);
+    assert!(stream.start_publisher("--duration 2s").wait_for_exit().success());
+    origin.send_signal(Signal::TERM);
+    origin.wait_for_exit();
+    let origin = stream.start_origin(0, "");
+    wait_until("the stored end is exported", || get_metric(&origin, "end_known") == 1.0);
+}
+
+/// Such skips would raise `no_feed` at an origin that starts later.
+#[test]
+fn viewer_that_has_never_reached_an_origin_reports_no_skips() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let viewer = stream.start_viewer("");
+    // Longer than the window of the skips.
+    std::thread::sleep(Duration::from_secs(12));
+    assert_eq!(viewer.get_status().audience.recent_skip_count, 0);
+}
+
+#[test]
 fn alert_rules_pass_promtool_and_their_unit_tests() {
     for arguments in [["check", "rules", "alerts.yml"], ["test", "rules", "alerts.test.yml"]] {
         let output = Command::new("promtool").args(arguments).current_dir(RULES_DIRECTORY).output();

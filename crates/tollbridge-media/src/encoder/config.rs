@@ -56,7 +56,7 @@ impl EncoderConfig {
             audio_track: None,
             jitter_buffer_ms: DEFAULT_JITTER_BUFFER_MS,
             max_frame_rate: None,
-            ingest_program: ingest::get_default_program(),
+            ingest_program: ingest::get_default_program().into(),
             loop_file: false,
             max_height: None,
             max_cores: None,

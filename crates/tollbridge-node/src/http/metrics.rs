@@ -206,6 +206,8 @@ fn add_audience_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
 
 #[rustfmt::skip]
 fn add_overview_metrics(metrics: &Metrics, overview: &Overview) -> Result<()> {
+    let help = "1 at an origin that knows the end of a broadcast, also after its restart.";
+    metrics.add_sample("end_known", help, &[], overview.is_end_known.into())?;
     for (role, servers) in [("origin", &overview.origins), ("publisher", &overview.publishers)] {
         for state in [ServerState::Up, ServerState::Down, ServerState::Unknown] {
             let count = servers.iter().filter(|server| server.state == state).count();

@@ -75,9 +75,17 @@ async fn exchange_reports(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let (status, viewer_counts, payloads) = node
+        let (status, viewer_counts, payloads, is_end_known) = node
             .access_peer(|peer, now| {
-                (peer.get_status(now), peer.count_viewers(now), peer.take_server_reports())
+                let is_end_known = peer
+                    .get_end_ledger_mut()
+                    .is_some_and(|ends| !ends.list_reports(now).is_empty());
+                (
+                    peer.get_status(now),
+                    peer.count_viewers(now),
+                    peer.take_server_reports(),
+                    is_end_known,
+                )
             })
             .await?;
         let (now, unix_ms) = (read_clock(), read_unix_time().as_millis());
@@ -86,7 +94,10 @@ async fn exchange_reports(
         }
         table.set_own_report(now, builder.build_report(now, &node, &status, viewer_counts));
         table.remove_stale_publishers(now, status.phase == Phase::Ended);
-        monitor.send_modify(|monitor| monitor.update_overview(now, unix_ms, &status, &table));
+        monitor.send_modify(|monitor| {
+            monitor.update_overview(now, unix_ms, &status, &table);
+            monitor.overview.is_end_known = is_end_known;
+        });
         for payload in table.build_payloads(now) {
             node.send_server_reports(payload).await?;
             sleep(PAYLOAD_INTERVAL.into()).await;

@@ -24,6 +24,9 @@ pub(crate) struct Overview {
     pub figures: Option<Figures>,
     pub audience: AudienceSummary,
     pub layer_kbps: [u32; LAYER_COUNT],
+    /// Whether this origin knows the end of any broadcast.
+    #[serde(skip)]
+    pub is_end_known: bool,
 }
 
 /// Sums over the origins that are up.
@@ -76,7 +79,18 @@ impl Overview {
         let figures =
             (audience.origin_count > 0).then(|| compute_figures(&audience, viewers.hls, hls_kbps));
         let alarms = Vec::new();
-        Self { unix_ms, phase, alarms, origins, publishers, viewers, figures, audience, layer_kbps }
+        Self {
+            unix_ms,
+            phase,
+            alarms,
+            origins,
+            publishers,
+            viewers,
+            figures,
+            audience,
+            layer_kbps,
+            is_end_known: false,
+        }
     }
 
     /// Returns the live publisher, if there is exactly one.

@@ -18,3 +18,5 @@ mod publishers;
 mod records;
 mod swarm;
 mod tokens;
+#[cfg(all(feature = "encoder", feature = "public", target_os = "linux"))]
+mod upgrade;

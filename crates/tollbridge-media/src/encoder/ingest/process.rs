@@ -2,8 +2,8 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::path::Path;
+use std::process::{Child, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -12,15 +12,12 @@ use std::time::{Duration, Instant};
 use super::Feed;
 use super::receiver::{Outcome, ReportReceiver};
 use crate::encoder::{EncoderError, ladder, lock_mutex};
+use crate::ingest_program::create_command;
+pub(in crate::encoder) use crate::ingest_program::get_default_program;
 use crate::ingest_protocol::{Input, Job, PROGRAM_NAME, Request, VERSION_ARGUMENT, encode_message};
 
 /// Number of the last lines on the process's standard error that explain a failure.
 const KEPT_MESSAGE_COUNT: usize = 3;
-
-/// Returns the path of the ingest executable beside the running one.
-pub(in crate::encoder) fn get_default_program() -> PathBuf {
-    std::env::current_exe().unwrap_or_default().with_file_name(PROGRAM_NAME)
-}
 
 /// Runs `program` without a job. A listener would otherwise fail only when its feed arrives.
 pub(super) fn check_program(program: &Path) -> Result<(), EncoderError> {
@@ -28,7 +25,7 @@ pub(super) fn check_program(program: &Path) -> Result<(), EncoderError> {
         let message = String::from_utf8_lossy(&output.stderr);
         output.status.success().then_some(()).ok_or_else(|| io::Error::other(message.trim()))
     };
-    (Command::new(program).arg(VERSION_ARGUMENT).output().and_then(check_output))
+    (create_command(program).arg(VERSION_ARGUMENT).output().and_then(check_output))
         .map_err(|source| EncoderError::StartIngest { path: program.into(), source })
 }
 
@@ -57,7 +54,7 @@ impl IngestProcess {
         input: Input,
         offset_ms: Option<i64>,
     ) -> Result<Self, EncoderError> {
-        let mut command = Command::new(&feed.ingest_program);
+        let mut command = create_command(&feed.ingest_program);
         command.arg(VERSION_ARGUMENT);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         // The terminal's interrupt is for the publisher, which then ends this process itself.
