@@ -25,6 +25,8 @@ pub struct SchedulingContext<'a> {
     pub downlink_capacity: Bitrate,
     /// The rate to which an upgrade may raise the subscriptions.
     pub downlink_limit: Bitrate,
+    /// Whether a recent overload caps the subscriptions, so that each upgrade is a trial.
+    pub is_capped: bool,
     /// The uplink that is not granted.
     pub spare: Bitrate,
     pub is_behind_symmetric_nat: bool,

@@ -257,7 +257,11 @@ impl Subscriptions {
         let needs: SmallVec<[Need; 8]> = stripes.clone().map(compute_need).collect();
         let lacks_parent = |stripe: &usize| context.mechanisms.push && self.needs_parent(*stripe);
         if self.layers.is_reserving() || !(0..stripes.start).any(|stripe| lacks_parent(&stripe)) {
-            let min_chunk = self.evaluator.get_min_upgrade_chunk(now, &context.deadlines);
+            // A backlog would fill the downlink's queue before a failed trial can be noticed.
+            let min_chunk = match context.is_capped {
+                true => context.deadlines.get_live_chunk(),
+                false => self.evaluator.get_min_upgrade_chunk(now, &context.deadlines),
+            };
             let missing_count = stripes.filter(lacks_parent).count();
             self.layers.update_upgrade(now, min_chunk, (&needs, missing_count), &context.suppliers);
         }

@@ -71,6 +71,11 @@ impl Baseline {
         self.window_count < 2
     }
 
+    /// Returns the ticks by which a packet's delay is below the baseline.
+    pub fn measure_fall(&self, one_way_ticks: u16) -> u16 {
+        (self.minimum_ticks.wrapping_sub(one_way_ticks) as i16).max(0) as u16
+    }
+
     /// Returns the queueing delay of a packet in ticks, and updates the baseline.
     pub fn measure_delay(&mut self, now: Instant, one_way_ticks: u16, sender_ticks: u16) -> u16 {
         if let Some(step_ticks) = self.step_detector.detect_step(now) {

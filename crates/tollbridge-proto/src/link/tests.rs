@@ -244,3 +244,39 @@ fn reordered_packets_are_not_reported_as_lost() {
     }
     assert!(lost_count * 200 < received_count, "{lost_count} lost, {received_count} received");
 }
+
+/// Exchanges packets every 20 ms for 16 s. `get_lag_ms` maps a time in ms to the lag of the parent's
+/// clock, and `get_route_ms` to the one-way delay. Returns the largest queueing delay in ms that
+/// either peer measures from 10.1 s on, and the parent's final correction.
+fn measure_false_queue_ms(
+    get_lag_ms: impl Fn(u64) -> u64,
+    get_route_ms: impl Fn(u64) -> u64,
+) -> (u64, u64) {
+    let mut peers =
+        [(); 2].map(|()| (Link::new(Instant::from_test_millis(0)), LinkPath::default()));
+    let mut max_delay = Duration::ZERO;
+    for (time_ms, sender) in (0..16_000).step_by(20).zip([0, 1].into_iter().cycle()) {
+        let read_clock = |index, time_ms| {
+            Instant::from_test_millis(time_ms - if index == 0 { get_lag_ms(time_ms) } else { 0 })
+        };
+        let (now, (link, path)) = (read_clock(sender, time_ms), &mut peers[sender]);
+        let report = link.take_report(now, path);
+        let stamp = link.stamp_packet(now, path, 50, PacketKind::Control);
+        let now = read_clock(1 - sender, time_ms + get_route_ms(time_ms));
+        let (link, path) = &mut peers[1 - sender];
+        let delay = link.handle_packet(now, path, stamp, 50, false);
+        report.iter().for_each(|report| link.handle_report(now, path, report));
+        max_delay = if time_ms < 10_100 { Duration::ZERO } else { max_delay.max(delay) };
+    }
+    let correction = peers[0].1.clock_offset.get_send_time(Instant::ZERO) - Instant::ZERO;
+    (max_delay.as_millis(), correction.as_millis())
+}
+
+#[test]
+fn slew_of_a_clock_is_no_queue_and_a_shorter_route_is_no_slew() {
+    let get_lag_ms = |time_ms: u64| (time_ms.clamp(10_000, 13_000) - 10_000) / 12;
+    let (delay_ms, correction_ms) = measure_false_queue_ms(get_lag_ms, |_| 10);
+    assert!(delay_ms < 20 && correction_ms > 240, "{delay_ms} ms, corrected by {correction_ms} ms");
+    let get_route_ms = |time_ms| if time_ms < 10_000 { 19 } else { 1 };
+    assert_eq!(measure_false_queue_ms(|_| 0, get_route_ms), (0, 0));
+}

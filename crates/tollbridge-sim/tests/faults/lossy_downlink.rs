@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
+use tollbridge_netem::scenario::LinkClass;
 use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT};
 
 use crate::harness::{AllLayersRun, build_fiber_audience, build_join, build_options};
@@ -92,5 +93,49 @@ fn upgrade_trial_behind_a_queue_of_200_ms_costs_no_chunk() {
         viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, 1_450, 3_000, 200));
         run.play_until(STEADY_S.end);
         run.check_no_skip(checks, &viewers, JOIN_S + 2.0..STEADY_S.end);
+    });
+}
+
+#[test]
+fn two_viewers_that_share_a_deep_queue_skip_nothing() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let (mut run, viewers) = join_viewers(seed, 0.0);
+        viewers.chunks(2).for_each(|household| add_shaper(&run, household, 1_000, 0, 1_500));
+        run.play_until(STEADY_S.end);
+        run.check_no_skip(checks, &viewers, STEADY_S);
+    });
+}
+
+/// Known issue: a segment leaves as one burst, so each one overflows the queue and needs repairs.
+#[test]
+#[should_panic(expected = "unplayed chunks")]
+fn viewer_at_400_kbps_behind_a_short_queue_skips_nothing() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let (mut run, viewers) = join_viewers(seed, 0.0);
+        viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, 400, 1_200, 60));
+        run.play_until(STEADY_S.end);
+        run.check_no_skip(checks, &viewers, STEADY_S);
+    });
+}
+
+#[test]
+fn random_loss_at_most_viewers_leaves_the_origin_budget_for_the_others() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let mut scenario = build_fiber_audience(seed, 10, STEADY_S.end + 4.0);
+        (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 200_000.0);
+        let healthy = LinkClass { share: 0.3, relay: false, ..scenario.classes[0].clone() };
+        let lossy = LinkClass {
+            name: "lossy".into(),
+            share: 0.7,
+            loss: 0.15,
+            downlink_kbps: [99_000.0; 2].into(),
+            ..healthy.clone()
+        };
+        scenario.classes = vec![healthy, lossy];
+        let mut run = AllLayersRun::new(&scenario, build_options());
+        run.play_until(STEADY_S.end);
+        let mut viewers = run.list_links(PeerRole::Viewer);
+        viewers.retain(|&link| run.simulation.get_state(link).unwrap().downlink.as_kbps() > 99_000);
+        run.check_layers(checks, &viewers, STEADY_S, LAYER_COUNT - 1);
     });
 }

@@ -49,6 +49,7 @@ pub fn create_context<'a>(
         max_layer_count: LAYER_COUNT,
         downlink_capacity: downlink,
         downlink_limit: downlink,
+        is_capped: false,
         spare: Bitrate::ZERO,
         is_behind_symmetric_nat: false,
         is_refused: false,

@@ -77,16 +77,17 @@ impl Reception {
     ) -> Option<SchedulingContext<'a>> {
         self.schedule_at = Instant::NEVER;
         let link = endpoint.get_link();
-        let policed_count = (link.get_policed_rate())
+        let capped_count = (link.get_subscription_cap())
             .map_or(LAYER_COUNT, |rate| count_fitting_layers(&stream.get_layout(), rate));
         let mut context = SchedulingContext {
             now,
             deadlines: stream.get_deadlines(now)?,
             layout: stream.get_layout(),
             mechanisms: self.mechanisms,
-            max_layer_count: self.max_layer_count.min(policed_count),
+            max_layer_count: self.max_layer_count.min(capped_count),
             downlink_capacity: link.get_downlink_capacity(),
             downlink_limit: link.get_downlink_limit(),
+            is_capped: link.get_subscription_cap().is_some(),
             spare: relay.get_spare(),
             is_behind_symmetric_nat: relay.advertisement.reachability == Reachability::Symmetric,
             is_refused: self.recovery.is_refused(),
