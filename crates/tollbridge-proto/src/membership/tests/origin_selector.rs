@@ -140,6 +140,33 @@ fn long_stall_costs_a_transport_with_a_setup_one_connection_in_about_4_s() {
     assert!(viewer.probes.len() <= ORIGIN_COUNT + 20, "{:?}", viewer.probes);
 }
 
+/// Requires that a viewer finds, within 3 s, the one origin at which the feed returns after 20 s.
+fn check_partial_feed_return(setup_ms: u64) {
+    for live_index in 0..ORIGIN_COUNT {
+        let mut viewer = Viewer::new(1);
+        viewer.selector.allow_setup(viewer.now, Duration::from_millis(setup_ms));
+        (viewer.origins, viewer.is_base_silent) = ([OriginState::Stalled; ORIGIN_COUNT], true);
+        viewer.run_for(20_000);
+        viewer.origins[live_index] = OriginState::Live;
+        viewer.run_for(3_000);
+        assert_eq!(viewer.get_primary_index(), Some(live_index), "the search takes over 3 s");
+    }
+}
+
+/// Known issue: after its first round, a search for the feed probes one origin per 400 ms.
+#[test]
+#[should_panic(expected = "the search takes over 3 s")]
+fn feed_that_returns_at_one_origin_is_found_within_3_s() {
+    check_partial_feed_return(0);
+}
+
+/// Known issue: after 4 s of a stall, a transport with a set-up tries one origin in about 4 s.
+#[test]
+#[should_panic(expected = "the search takes over 3 s")]
+fn feed_that_returns_at_one_origin_is_found_within_3_s_by_a_browser() {
+    check_partial_feed_return(900);
+}
+
 #[test]
 fn rotation_dials_no_origin_without_the_feed() {
     let mut viewer = Viewer::new(1);
