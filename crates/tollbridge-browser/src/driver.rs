@@ -78,7 +78,7 @@ impl<H: Host> Driver<H> {
     }
 
     pub fn add_listener(&mut self, now: Instant, listener: &Listener) {
-        self.directory.add_listener(listener);
+        self.directory.add_listener(now, listener);
         self.update_origins(now);
     }
 
@@ -181,6 +181,7 @@ impl<H: Host> Driver<H> {
     fn dial_locator(&mut self, now: Instant, locator: Locator) {
         if self.connections.needs_dial(now, locator)
             && let Some(route) = self.directory.find_route(locator)
+            && !(matches!(route, Route::WebSocket(_)) && self.directory.is_silent(now))
         {
             if matches!(route, Route::Origin(_)) {
                 self.selector.record_dial(now);

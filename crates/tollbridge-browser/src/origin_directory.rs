@@ -20,6 +20,9 @@ const UNANSWERED_FETCH_INTERVAL: Duration = Duration::from_secs(3);
 const UNKNOWN_FETCH_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval between requests for the manifests while only a WebSocket reaches an origin.
 const FALLBACK_FETCH_INTERVAL: Duration = Duration::from_secs(30);
+/// No WebSocket is opened once neither an origin nor a listener has answered for this long. Firefox
+/// delays each attempt after a failure by a time that grows to 60 s, which a request does not add to.
+const MAX_SILENCE: Duration = Duration::from_secs(4);
 /// A second STUN server covers a lost answer and a failed origin.
 const STUN_SERVER_COUNT: usize = 2;
 
@@ -38,6 +41,8 @@ pub struct OriginDirectory {
     refreshed_at: Instant,
     /// The last request for those of the listeners without a key.
     fetched_at: Instant,
+    /// The last arrival of a manifest.
+    answered_at: Instant,
     /// The first dial of an origin since the last datagram from one.
     unanswered_since: Option<Instant>,
     /// The origins' addresses, the one that has answered last at the front.
@@ -53,20 +58,22 @@ impl OriginDirectory {
             listeners: urls.map(|url| (normalize_url(url), None)).collect(),
             refreshed_at: now,
             fetched_at: Instant::ZERO,
+            answered_at: now,
             unanswered_since: None,
             addresses: Vec::new(),
             manifest,
         };
-        directory.add_listener(listener);
+        directory.add_listener(now, listener);
         directory
     }
 
     /// Records which origin is behind `listener`, and the addresses that it has resolved, unless it
     /// serves another stream.
-    pub fn add_listener(&mut self, Listener { url, manifest }: &Listener) {
+    pub fn add_listener(&mut self, now: Instant, Listener { url, manifest }: &Listener) {
         if manifest.verifying_key != self.manifest.verifying_key {
             return;
         }
+        self.answered_at = now;
         self.listeners.insert(normalize_url(url), Some(manifest.websocket_key));
         let mut resolved = manifest.origins.clone();
         resolved.retain(|origin| !origin.address.ip().is_unspecified());
@@ -102,6 +109,11 @@ impl OriginDirectory {
         self.fetched_at = now;
         let due = self.listeners.iter().filter(|(_, key)| is_refresh_due || key.is_none());
         due.map(|(url, _)| url.clone()).collect()
+    }
+
+    /// Returns whether the origins and their listeners have been silent for [`MAX_SILENCE`].
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since.max(self.answered_at) >= MAX_SILENCE)
     }
 
     /// Records that a connection to an origin is being opened.

@@ -99,3 +99,25 @@ fn udp_test_dials_every_address_of_an_origin() {
         assert!(!driver.connections.needs_dial(get_time(1_000), locator), "{address}");
     }
 }
+
+#[test]
+fn websocket_waits_for_a_manifest_during_a_long_outage() {
+    let (host, origins) = (RecordingHost::default(), [(1, "192.0.2.1:7400")]);
+    let mut driver = create_driver(&host, create_listener(&origins), false);
+    let mut dial_steps = Vec::new();
+    for step in 0..480 {
+        let now = get_time(100 * step);
+        if step == 450 {
+            driver.add_listener(now, &create_listener(&origins));
+        }
+        driver.handle_timeout(now);
+        while driver.send_datagram(now) {}
+        let dialled_id = host.unclosed.borrow().first().copied();
+        if let Some(id) = dialled_id {
+            driver.handle_close(now, id);
+            dial_steps.push(step);
+        }
+    }
+    assert!(dial_steps.iter().all(|step| !(50..450).contains(step)), "{dial_steps:?}");
+    assert!(dial_steps.last() >= Some(&450), "{dial_steps:?}");
+}
