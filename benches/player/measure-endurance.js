@@ -7,7 +7,11 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { startPublicOrigin } from "../../web/peer/test/pages.js";
-import { launchUndrivenBrowser, readMemoryMib, startReportingSite } from "../../web/peer/test/reporting-site.js";
+import {
+  launchUndrivenBrowser,
+  readMemoryMib,
+  startReportingSite,
+} from "../../web/peer/test/reporting-site.js";
 import { Broadcast, killNode } from "../../web/player/test/broadcast.js";
 
 const [MINUTES] = process.argv.slice(2);

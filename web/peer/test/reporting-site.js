@@ -118,4 +118,3 @@ export function readMemoryMib(pid) {
     return 0;
   }
 }
-

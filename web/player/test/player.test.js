@@ -98,10 +98,21 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
     await waitForState(page, "live");
   });
 
+  // A frozen page requests no status.
+  const { page: frozenPage } = await openPage(browser);
+  await frozenPage.goto(viewer.url);
+  await waitForState(frozenPage, "live");
+  await frozenPage.route("**/status", (route) => route.abort());
+
   await context.test("it shows the end", async () => {
     await fetch(`${publisher.url}end`, { method: "POST" });
     await waitForState(page, "ended");
     await page.waitForFunction((video) => video?.ended, await page.$("video"));
+  });
+
+  const options = { todo: "known issue: only /status reports the end, until the viewer exits" };
+  await context.test("a page that was frozen at the end shows it", options, async () => {
+    await frozenPage.waitForSelector('tollbridge-player[state="ended"]', { timeout: 3000 });
   });
 
   assert.deepEqual(errors, []);

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use str0m::config::Fingerprint;
 use str0m::{Candidate, IceCreds, Rtc};
 use tollbridge_proto::transport::Ticket;
-use tollbridge_proto::{Duration, PeerConfig, Phase, Role};
+use tollbridge_proto::{Bitrate, Duration, PeerConfig, Phase, Role};
 
 use super::data_channel::{ChannelOutput, DataChannel, get_local_address};
 use super::*;
@@ -13,10 +13,15 @@ use crate::test_config::{ORIGIN_KEY, STREAM_KEY, build_config};
 use crate::{Node, PublicConfig, PublicListener, UdpSocket, read_clock};
 
 fn create_origin() -> (Node, SocketAddr) {
+    create_limited_origin(None)
+}
+
+fn create_limited_origin(max_upload: Option<Bitrate>) -> (Node, SocketAddr) {
     let socket = UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = socket.get_local_address();
-    let config =
+    let mut config =
         PeerConfig { role: Role::Origin, secret_key: ORIGIN_KEY, ..build_config(address.into()) };
+    config.limits.max_upload = max_upload;
     (Node::new(config, socket).unwrap(), address)
 }
 
@@ -168,4 +173,49 @@ fn connectivity_check_is_accepted_by_the_remote_agent_only() {
         let check = stun::encode_check(&local.ufrag, &credentials).unwrap();
         assert_eq!(channel.handle_packet(source, &check), expected);
     }
+}
+
+/// Known issue: the packets of ICE, DTLS and SCTP that carry no datagram bypass the peer's limit.
+#[test]
+#[should_panic(expected = "WebRTC's own packets exceed the upload limit")]
+fn answers_to_connectivity_checks_stay_within_the_upload_limit() {
+    let max_upload = Bitrate::from_kbps(10);
+    let (mut origin, address) = create_limited_origin(Some(max_upload));
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let (started_at, mut received_bytes) = (read_clock(), 0);
+    while read_clock() - started_at < Duration::from_secs(20) {
+        for _ in 0..10 {
+            let check = stun::encode_check("local", &get_origin_credentials()).unwrap();
+            socket.send_to(&check, address).unwrap();
+        }
+        origin.run_once().unwrap();
+        while let Ok(length) = socket.recv(&mut [0; 2_000]) {
+            received_bytes += length as u64;
+        }
+        let duration = read_clock() - started_at + Duration::from_secs(5);
+        let max_bytes = max_upload.get_transfer_bytes(duration);
+        assert!(received_bytes <= max_bytes, "WebRTC's own packets exceed the upload limit");
+    }
+}
+
+/// Known issue: the manifest has the addresses that the origin's own host resolves.
+#[test]
+#[should_panic(expected = "a remote client gets a loopback address")]
+fn manifest_has_only_addresses_that_its_client_can_reach() {
+    use std::io::Write;
+
+    let (mut origin, _) = create_origin();
+    let config = PublicConfig::new("127.0.0.1:0".parse().unwrap());
+    let address = PublicListener::start(&mut origin, config).unwrap().get_address();
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    stream.write_all(b"GET /stream.json HTTP/1.0\r\nx-forwarded-for: 192.0.2.1\r\n\r\n").unwrap();
+    let reader = std::thread::spawn(|| std::io::read_to_string(stream).unwrap());
+    while !reader.is_finished() {
+        origin.run_once().unwrap();
+    }
+    assert!(
+        !reader.join().unwrap().contains("127.0.0.1"),
+        "a remote client gets a loopback address"
+    );
 }

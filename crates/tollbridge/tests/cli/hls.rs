@@ -3,13 +3,14 @@
 use std::io::{BufRead, Read};
 use std::process::Command;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tollbridge_proto::Phase;
 
 use crate::harness::{NodeProcess, Stream, send_request, wait_until};
 
 /// An origin with a public listener.
 struct HlsOrigin {
-    _node: NodeProcess,
+    node: NodeProcess,
     /// It ends with `/hls/`.
     url: String,
 }
@@ -19,7 +20,7 @@ impl HlsOrigin {
         let mut node = stream.start_origin(index, &format!("--public 127.0.0.1:0 {flags}"));
         let mut line = String::new();
         node.stdout.read_line(&mut line).unwrap();
-        Self { _node: node, url: line.trim().replace("watch", "hls/") }
+        Self { node, url: line.trim().replace("watch", "hls/") }
     }
 
     /// Returns the status code, `Cache-Control` and the body.
@@ -91,8 +92,8 @@ fn segments_of_two_origins_join_seamlessly_and_ffmpeg_plays_to_the_end() {
         String::from_utf8(body).unwrap().contains("no uplink")
     });
     assert_eq!(publisher.send_request("POST", "/end", &[], "").status(), 202);
-    wait_until("the playlist ends", || {
-        origins[1].fetch_file(&renditions[0]).2.ends_with(b"ENDLIST\n")
+    wait_until("both playlists end", || {
+        origins.iter().all(|origin| origin.fetch_file(&renditions[0]).2.ends_with(b"ENDLIST\n"))
     });
 
     for rendition in ["720p", "360p"] {
@@ -174,4 +175,109 @@ fn token_admits_one_player_and_segments_stay_cacheable() {
     assert_eq!(publisher.send_request("POST", "/tokens/revoke", &[], &token).status(), 200);
     wait_for_refusal(&third, 403);
     origins[1].wait_for_uris(&other, "no-store", 1);
+}
+
+#[test]
+fn origin_without_the_feed_refuses_playlists_unless_all_origins_lack_it() {
+    let stream = Stream::create(&["127.0.0.1"; 2], "");
+    let origins = [0, 1].map(|index| HlsOrigin::start(&stream, index, "--max-upload 100Mbit"));
+    let publisher = start_publisher(&stream);
+    let path = "360p/index.m3u8";
+    origins[0].wait_for_uris(path, "public", 3);
+    drop(publisher);
+    wait_until("the playlist has three gaps", || {
+        let playlist = origins[0].fetch_file(path).2;
+        String::from_utf8(playlist).unwrap().matches("#EXT-X-GAP").count() >= 3
+    });
+
+    // The next publisher's descriptor has a silent socket in place of origin 0.
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let descriptor = std::fs::read_to_string(stream.get_path("stream.toml")).unwrap();
+    let address = descriptor.split('"').find(|text| text.starts_with("127.0.0.1:")).unwrap();
+    let descriptor = descriptor.replacen(address, &socket.local_addr().unwrap().to_string(), 1);
+    std::fs::write(stream.get_path("partitioned.toml"), descriptor).unwrap();
+    let _publisher = stream
+        .start_node("publish partitioned.toml --source clip.mkv --max-height 360 --max-cores 2");
+    wait_until("origin 0 refuses", || {
+        let (status, _, body) = origins[0].fetch_file(path);
+        status == 503 && body.starts_with(b"this origin has no feed")
+    });
+    origins[1].wait_for_uris(path, "public", 6);
+}
+
+#[test]
+fn refused_playlist_request_displaces_no_device() {
+    let stream = Stream::create(&["127.0.0.1"; 2], "--require-token");
+    let origin = HlsOrigin::start(&stream, 0, "--max-upload 100Mbit");
+    let full_origin = HlsOrigin::start(&stream, 1, "--max-upload 5Mbit");
+    let _publisher = start_publisher(&stream);
+    let path = format!("live.m3u8?token={}", stream.issue_token());
+    let playlist = origin.wait_for_uris(&path, "no-store", 2).remove(1);
+    let segment_count = origin.wait_for_uris(&playlist, "no-store", 1).len();
+    let refused_playlist = full_origin.wait_for_uris(&path, "no-store", 2).remove(1);
+    assert_eq!(full_origin.fetch_file(&refused_playlist).0, 503);
+    origin.wait_for_uris(&playlist, "no-store", segment_count + 3);
+}
+
+/// Known issue: the URL alone names the device, so everybody who has a copy of it plays.
+#[test]
+#[should_panic(expected = "5 clients play with one token")]
+fn media_playlist_url_admits_one_client() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let origin = HlsOrigin::start(&stream, 0, "--max-upload 100Mbit");
+    let _publisher = start_publisher(&stream);
+    let path = format!("live.m3u8?token={}", stream.issue_token());
+    let url = origin.url.clone() + &origin.wait_for_uris(&path, "no-store", 2)[1];
+    let is_admitted = |client: &u8| {
+        let (address, mut status) = (format!("198.51.100.{client}"), 0);
+        wait_until("the playlist is available", || {
+            status =
+                send_request("GET", &url, &[("x-forwarded-for", &address)], "").status().as_u16();
+            status != 503
+        });
+        status == 200
+    };
+    let [_, client_count] = [(); 2].map(|()| (1..=5).filter(is_admitted).count());
+    assert!(client_count <= 1, "{client_count} clients play with one token");
+}
+
+/// Known issue: the files of `/watch` are sent outside every pacer.
+#[test]
+#[should_panic(expected = "page downloads exceed --max-upload")]
+fn page_downloads_stay_within_the_upload_limit() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = HlsOrigin::start(&stream, 0, "--max-upload 100kbit");
+    let url = origin.url.replace("hls/", "player/limits-form.js");
+    let (started_at, mut byte_count) = (std::time::Instant::now(), 0);
+    while started_at.elapsed().as_secs() < 20 {
+        byte_count += send_request("GET", &url, &[], "").body_mut().read_to_vec().unwrap().len();
+        let max_bytes = (started_at.elapsed().as_secs() + 5) * 100_000 / 8;
+        assert!(byte_count as u64 <= max_bytes, "page downloads exceed --max-upload");
+    }
+}
+
+#[test]
+fn hung_encoder_is_replaced() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = HlsOrigin::start(&stream, 0, "--max-upload 100Mbit");
+    let _publisher = start_publisher(&stream);
+    let playlist = "720p/index.m3u8";
+    let origin_id = origin.node.get_process_id().as_raw_nonzero().get();
+    // Before its `exec`, a child has the origin's name, and stopping it would block the origin.
+    let is_running_encoder = |stat: &procfs::process::Stat| {
+        stat.ppid == origin_id && stat.comm == "tollbridge-inge" && stat.state != 'Z'
+    };
+    let mut segment_count = 0;
+    wait_until("an encoder is stopped", || {
+        segment_count = origin.wait_for_uris(playlist, "public", 3).len();
+        let processes = procfs::process::all_processes().unwrap().flatten();
+        let encoder = processes.flat_map(|process| process.stat()).find(is_running_encoder);
+        encoder
+            .is_some_and(|own| kill_process(Pid::from_raw(own.pid).unwrap(), Signal::STOP).is_ok())
+    });
+    let stopped_at = std::time::Instant::now();
+    for name in origin.wait_for_uris(playlist, "public", segment_count + 2) {
+        origin.wait_for_file(&format!("720p/{name}"), "immutable");
+    }
+    assert!(stopped_at.elapsed().as_secs() < 50);
 }
