@@ -91,7 +91,9 @@ impl ViewerEnd {
         for known in known_ends {
             let announced = pong.ends.iter().find(|(end, _)| end.number == known.number);
             if self.applicable_numbers.contains(&known.number) {
-                let closed = announced.filter(|(_, is_final)| *is_final);
+                // Of two simultaneous ends, the origin may have kept the other one.
+                let other = pong.ends.iter().find(|(end, _)| self.start.is_before(uptime, end));
+                let closed = announced.or(other).filter(|(_, is_final)| *is_final);
                 let last_chunk = closed.map(|(end, _)| convert_last_chunk(end, clock));
                 bounds.last_chunk = bounds.last_chunk.into_iter().chain(last_chunk).min();
             } else if clock.is_some_and(|clock| Some(clock.timeline) == known.timeline) {

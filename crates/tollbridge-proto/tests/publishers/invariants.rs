@@ -259,14 +259,12 @@ fn check_running_timeline_survives(run: &Run) -> Verdict {
     let has_gap =
         first.array_windows().any(|[earlier, later]| *later - *earlier > Duration::from_secs(4));
     // A publisher that is cut off signs on, and may be killed before any origin hears of it.
-    let is_signer_alive =
-        run.network.publishers_by_epoch.iter().any(|(epoch, (index, started_at))| {
-            run.network.publication_times[&epoch.timeline] == *first
-                && run.network.nodes[index].started_at == *started_at
-        });
+    let ran_until_repair = run
+        .timelines_at_repair
+        .iter()
+        .any(|timeline| run.network.publication_times[timeline] == *first);
     let is_replaced = timelines().any(|times| last_at(times) > last_at(first));
-    let ran_until_repair = last_at(first) + Duration::from_secs(1) > run.repaired_at;
-    if !has_gap && is_signer_alive && ran_until_repair && run.ends.is_empty() && is_replaced {
+    if !has_gap && ran_until_repair && run.ends.is_empty() && is_replaced {
         return Err("a new timeline replaced the running one".into());
     }
     Ok(())

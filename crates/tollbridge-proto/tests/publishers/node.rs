@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tollbridge_proto::stream::{
-    ALL_SWITCH_POINTS, ChunkHeader, Epoch, Layout, Segment, SigningKey, SyntheticSource,
+    ALL_SWITCH_POINTS, ChunkHeader, Epoch, Layout, Segment, SigningKey, SyntheticSource, Timeline,
     get_chunk_at,
 };
 use tollbridge_proto::{
@@ -24,6 +24,8 @@ pub struct Node<S: Suite> {
     pub source: SourceState,
     /// Whether the source's next chunk is its last.
     pub is_ending: bool,
+    /// The timeline of the last chunk that a publisher has signed, and when by its own clock.
+    pub signed: Option<(Timeline, Instant)>,
     pub lines: Vec<Line>,
     /// Whether a viewer has played to the end, or an origin has confirmed a publisher's end.
     pub has_ended: bool,
@@ -56,6 +58,7 @@ impl<S: Suite> Node<S> {
             socket_buffer: None,
             source: SourceState { has_chunk: true, ..SourceState::default() },
             is_ending: false,
+            signed: None,
             lines: Vec::new(),
             has_ended: false,
             buffered_count: None,
@@ -100,7 +103,9 @@ impl<S: Suite> Node<S> {
         self.update_wall_clock(now);
         let chunk = get_chunk_at(self.peer.get_stream_time(now)?);
         self.due_chunk.replace(chunk).filter(|&previous| previous != chunk)?;
-        self.peer.record_source(now, self.source);
+        // A standby whose source has ended exits, so nobody waits for it.
+        let has_chunk = self.source.has_chunk && !self.is_ending;
+        self.peer.record_source(now, SourceState { has_chunk, ..self.source });
         let state = self.peer.get_signing_state(now)?;
         self.has_ended = state.end == EndState::Confirmed;
         if let Some(count) = &mut self.buffered_count {
@@ -121,7 +126,10 @@ impl<S: Suite> Node<S> {
         }
         let segments: Vec<Arc<Segment>> =
             source.generate_segments(&SIGNING_KEY, &header).expect("the chunk fits");
-        self.peer.publish_chunk(now, segments).then_some(epoch)
+        self.peer.publish_chunk(now, segments).then(|| {
+            self.signed = Some((epoch.timeline, now));
+            epoch
+        })
     }
 
     fn update_wall_clock(&mut self, now: Instant) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tollbridge_proto::stream::Layout;
+use tollbridge_proto::stream::{Layout, Timeline};
 use tollbridge_proto::{Duration, EndReport, Instant, Phase};
 use tollbridge_sim::SimulatedSuite;
 
@@ -57,7 +57,8 @@ pub struct Run {
     pub network: Network<SimulatedSuite>,
     pub ends: Vec<End>,
     pub selections: Vec<Selection>,
-    pub repaired_at: Instant,
+    /// The timelines on which a surviving process signed in the second before the repair.
+    pub timelines_at_repair: Vec<Timeline>,
     /// The publishers whose sources have ended or were asked to.
     ending_processes: Vec<Process>,
     disks: BTreeMap<usize, Disk>,
@@ -84,7 +85,7 @@ impl Run {
             ends: Vec::new(),
             ending_processes: Vec::new(),
             selections: Vec::new(),
-            repaired_at: Instant::NEVER,
+            timelines_at_repair: Vec::new(),
             disks: (publisher_count..server_count)
                 .filter(|_| schedule.has_disks)
                 .map(|index| (index, Disk::default()))
@@ -114,7 +115,12 @@ impl Run {
     /// Ends every cut and pause, restarts what was killed, and gives every publisher a feed.
     pub fn repair_faults(&mut self) {
         self.apply_action(&Action::Heal);
-        (self.network.noise.0, self.repaired_at) = (0.0, self.network.now);
+        self.network.noise.0 = 0.0;
+        self.timelines_at_repair.extend(self.network.nodes.values().filter_map(|node| {
+            let (timeline, signed_at) = node.signed?;
+            (read_clock(node.clock, self.network.now) - signed_at < Duration::from_secs(1))
+                .then_some(timeline)
+        }));
         self.disks.values_mut().for_each(|disk| disk.is_failing = false);
         for index in 0..self.network.topology.viewers.end {
             match self.network.nodes.get_mut(&index) {
