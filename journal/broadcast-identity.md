@@ -31,10 +31,20 @@ converge. The rule is that the end which reached an origin first counts, which e
 
 ## The random schedules
 Two invariants had been narrowed. No publisher that starts after an end's request may stop, as originally. The original
-conditions for renumbering and for a timeline's survival hold again, and every schedule also runs with the original warm-up
+conditions for renumbering hold again, a timeline must survive if a surviving process signed in the last second, and every
+schedule also runs with the original warm-up
 of 2.5 s. Survival fails there in 2 of 500 schedules: a timeline that is split before it settles loses to a younger one that
 settles. Preferring age had failed before ([Publisher handover](publisher-handover.md)), so
 `unsettled_timeline_survives_a_split` shows this as an open fault.
 
 In 5 of 3,000 schedules of consecutive broadcasts, a viewer renumbered without any cut. In each, every server was killed, a
 publisher's state was wrong, and viewers restarted. That is the known limit of renumbering, and the invariant permits it.
+
+Of 100,000 new schedules of consecutive broadcasts (seeds from 200,000), 25 failed.
+
+| Count | Kind | State |
+|---|---|---|
+| 21 | Wall clocks up to a day apart, and an end on a timeline that a process had never met. Classified from the schedules, not traced. | Open: the price of raising an age by wall clocks. |
+| 2 | A viewer renumbered after a publisher and an origin restarted in a split. | Open, as above. |
+| 1 | An older selection outlasted one whose publisher had since ended. | Origins now also take selections from such a publisher. |
+| 1 | An origin returned with a second end of one broadcast after the next had ended, and that replaced the next end. | Open. Comparing `previous_number` would repair it, but would let such an end stop a live match after origins have lost their disks. |

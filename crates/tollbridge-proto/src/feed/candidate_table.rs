@@ -33,7 +33,6 @@ impl CandidateTable {
         status: &FeedStatus,
         is_ready: bool,
     ) {
-        self.max_selection = self.max_selection.max(status.max_selection);
         self.candidates.retain(|other| other.id != id && now - other.status_at < MAX_ROUND_TRIP);
         self.candidates.push(Candidate {
             id,
@@ -44,6 +43,10 @@ impl CandidateTable {
 
     pub fn remove_session(&mut self, id: SessionId) {
         self.candidates.retain(|other| other.id != id);
+    }
+
+    pub fn record_selection(&mut self, number: u64) {
+        self.max_selection = self.max_selection.max(number);
     }
 
     pub fn get_max_selection(&self) -> u64 {

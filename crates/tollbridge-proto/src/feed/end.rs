@@ -188,6 +188,15 @@ mod tests {
         assert_merged_numbers(vec![delayed, create_end(2, 1, 5, 20)], &[2]);
     }
 
+    /// Known issue: once the next end has replaced a broadcast's first end, a second end of that
+    /// broadcast from a returning origin counts as the earlier of two ends of the next one.
+    #[test]
+    #[should_panic(expected = "left: [2]")]
+    fn second_end_of_an_earlier_broadcast_does_not_replace_the_next_end() {
+        let next = EndReport { previous_number: 1, ..create_end(3, 1, 11, 30) };
+        assert_merged_numbers(vec![create_end(1, 1, 0, 10), next, create_end(2, 1, 5, 20)], &[3]);
+    }
+
     #[test]
     fn understated_age_of_a_known_end_does_not_discard_the_next_one() {
         let paused = EndReport { age: Some(Duration::from_secs(985)), ..create_end(1, 1, 0, 10) };

@@ -108,6 +108,7 @@ impl PublisherSelector {
         clock: &mut StreamClock,
     ) -> FeedAnswer {
         self.ends.publisher_unix_time = status.unix_time;
+        self.candidates.record_selection(status.max_selection);
         let sent_at = status.echo.map(|echo| get_earliest_send_time(now, echo));
         if let Some(sent_at) = sent_at {
             self.merge_ends(now, sent_at, &status.ends);
@@ -322,7 +323,7 @@ impl PublisherSelector {
     /// A publisher that returns from an outage is followed nowhere, and waits for its failback.
     fn is_preferred_to_followed(&self, epoch: Epoch, status: &FeedStatus) -> bool {
         let Some(own) = &self.followed else { return true };
-        let max_selection = self.candidates.get_max_selection().max(status.max_selection);
+        let max_selection = self.candidates.get_max_selection();
         let [own_rank, rank] =
             [own.status.rank, status.rank].map(|rank| rank.expire_selection(max_selection));
         let is_own_signing = own.status.epoch == Some((own.epoch, EpochState::Live));

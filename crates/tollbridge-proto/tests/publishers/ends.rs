@@ -336,3 +336,22 @@ fn confirmed_end_outlasts_a_lost_disk_and_a_reboot_and_spares_the_next_broadcast
         assert!(!has_next_broadcast || network.get_phase(PRIMARY) == Phase::Live, "seed {seed}");
     }
 }
+
+/// Known issue: after a reboot, an end has no age for a process that has never met its timeline.
+#[test]
+#[should_panic(expected = "the viewer has outlived the end")]
+fn end_on_another_timeline_outlasts_a_reboot() {
+    let actions = [
+        (STANDBY_AND_VIEWER_SPLIT, 0.0),
+        (Action::KillServers, 1.0),
+        (Action::Restart(2), 0.0),
+        (Action::Restart(PRIMARY), 5.0),
+        (END_REQUEST, 3.0),
+        (Action::Kill(PRIMARY), 0.0),
+        (Action::Reboot(2), 0.0),
+        (Action::Heal, 15.0),
+    ];
+    let Run { network, ends, .. } = execute_with_disks(0, &actions);
+    assert!(ends[0].is_confirmed);
+    assert!(network.nodes[&VIEWERS.start].has_ended, "the viewer has outlived the end");
+}
