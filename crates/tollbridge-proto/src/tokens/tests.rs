@@ -175,6 +175,19 @@ fn synchronization_waits_for_each_first_server_for_a_bounded_time() {
     assert!(!synchronization.is_pending(get_time(2)));
 }
 
+/// Known issue: the transfer of a long list outlasts the wait of an origin that lacks it.
+#[test]
+#[should_panic(expected = "the oldest revoked token is admitted")]
+fn origin_has_40_000_revocations_after_2_s_of_60_ms_round_trips() {
+    let mut servers = Servers::default();
+    (1..=40_000).for_each(|token| servers.publisher.revoke_token(create_use(token, 0).0));
+    let create_pair = |origin| [origin, &servers.publisher].map(Replicator::new);
+    servers.replicators = servers.origins.iter().map(create_pair).collect();
+    (0..2_000 / 60).for_each(|_| _ = servers.run_round(0));
+    let result = servers.origins[0].check_revocation(create_use(1, 0).0);
+    assert!(result.is_err(), "the oldest revoked token is admitted");
+}
+
 #[test]
 fn origin_with_a_slow_clock_does_not_displace_the_holder() {
     let mut servers = Servers::default();
