@@ -152,9 +152,7 @@ fn remaining_regression_scenarios_keep_the_gates() {
     assert_no_failure(&evaluate_regressions(true));
 }
 
-/// Known issue: about one schedule in 25 breaks promise 3 after a link collapse.
 #[test]
-#[should_panic(expected = "failures: [seed 40: promise 3]")]
 fn fault_schedules_with_minimum_links_keep_the_promises() {
     let directory = tempfile::tempdir().unwrap();
     let command =
