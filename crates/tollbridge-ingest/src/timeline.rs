@@ -29,7 +29,7 @@ const MAX_DISCONTINUITY_COUNT: usize = 16;
 struct Discontinuity {
     kind: TrackKind,
     /// The result of [`TrackState::measure_discontinuity`].
-    sizes_ms: [i64; 2],
+    size_ms: i64,
     /// The change of the track's offset.
     shift_ms: i64,
     /// The decode time of the packet after it.
@@ -48,6 +48,8 @@ struct TrackState {
     /// The latest presentation time since `splice_ms`.
     presentation_ms: i64,
     arrival_ms: i64,
+    /// The decode time that the other track had reached.
+    other_time_ms: Option<i64>,
     /// The shorter of the last two steps, which is not a gap.
     interval_ms: i64,
     step_ms: i64,
@@ -65,13 +67,13 @@ impl TrackState {
         self.presentation_ms += shift_ms;
     }
 
-    /// If the step to the sender's `decode_ms` is large, returns its excess over the track's interval,
-    /// and over the time that has passed.
-    fn measure_discontinuity(&self, decode_ms: i64, arrival_ms: i64) -> Option<[i64; 2]> {
+    /// If the step to the sender's `decode_ms` is large, returns its excess over the track's interval
+    /// or over `elapsed_ms`, whichever is longer.
+    fn measure_discontinuity(&self, decode_ms: i64, elapsed_ms: i64) -> Option<i64> {
         let step_ms = decode_ms + self.offset_ms - self.time_ms;
         let excess_ms = step_ms - self.interval_ms;
         (step_ms < -MAX_REORDER_MS || excess_ms.abs() > LIVE_TOLERANCE_MS)
-            .then(|| [excess_ms, excess_ms.min(step_ms - (arrival_ms - self.arrival_ms))])
+            .then(|| excess_ms.min(step_ms - elapsed_ms))
     }
 }
 
@@ -136,6 +138,7 @@ impl Timeline {
             self.choose_shared_offset(kind, Timestamps { decode_ms, presentation_ms }, arrival_ms);
         let (time_ms, presentation_ms) = (decode_ms + offset_ms, presentation_ms + offset_ms);
 
+        let other_time_ms = self.tracks[1 - kind as usize].map(|other| other.time_ms);
         let track = &mut self.tracks[kind as usize];
         self.previous_tracks[kind as usize] = *track;
         let unspliced = track.filter(|track| track.offset_ms == offset_ms);
@@ -147,6 +150,7 @@ impl Timeline {
             presentation_ms: unspliced
                 .map_or(presentation_ms, |track| track.presentation_ms.max(presentation_ms)),
             arrival_ms,
+            other_time_ms,
             interval_ms: track.map_or(0, |track| track.step_ms.min(step_ms)),
             step_ms,
         });
@@ -221,7 +225,10 @@ impl Timeline {
     ) -> i64 {
         let offset_ms = self.choose_offset(kind, timestamps, arrival_ms);
         let Some(own) = self.tracks[kind as usize] else { return offset_ms };
-        let Some(sizes_ms) = own.measure_discontinuity(timestamps.decode_ms, arrival_ms) else {
+        let progress_ms = (self.tracks[1 - kind as usize].zip(own.other_time_ms))
+            .map_or(0, |(other, earlier_ms)| other.time_ms - earlier_ms);
+        let elapsed_ms = progress_ms.max(arrival_ms - own.arrival_ms);
+        let Some(size_ms) = own.measure_discontinuity(timestamps.decode_ms, elapsed_ms) else {
             return offset_ms;
         };
         self.discontinuities.retain(|step| {
@@ -229,13 +236,11 @@ impl Timeline {
                 .is_some_and(|track| track.time_ms - step.time_ms <= MAX_SKEW_MS + MAX_OVERLAP_MS)
         });
         let is_same_step = |step: &Discontinuity| {
-            let is_near = |(own_ms, other_ms): (i64, i64)| {
-                (own_ms - other_ms).abs() < MAX_OVERLAP_MS.min(own_ms.abs().min(other_ms.abs()))
-            };
+            let tolerance_ms = MAX_OVERLAP_MS.min(size_ms.abs()).min(step.size_ms.abs());
             let time_ms = timestamps.decode_ms + own.offset_ms + step.shift_ms;
             step.kind != kind
                 && own.time_ms - time_ms <= MAX_OVERLAP_MS
-                && sizes_ms.into_iter().zip(step.sizes_ms).any(is_near)
+                && (size_ms - step.size_ms).abs() < tolerance_ms
         };
         if let Some(index) = self.discontinuities.iter().position(is_same_step) {
             return own.offset_ms + self.discontinuities.remove(index).shift_ms;
@@ -244,7 +249,7 @@ impl Timeline {
             self.discontinuities.remove(0);
         }
         let (shift_ms, time_ms) = (offset_ms - own.offset_ms, timestamps.decode_ms + offset_ms);
-        self.discontinuities.push(Discontinuity { kind, sizes_ms, shift_ms, time_ms });
+        self.discontinuities.push(Discontinuity { kind, size_ms, shift_ms, time_ms });
         offset_ms
     }
 
@@ -447,6 +452,14 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn jump_of_one_track_is_removed_after_a_gap_of_the_other() {
+        assert_true_times(0, |kind, time_ms| match kind {
+            TrackKind::Video => (!(5000..7000).contains(&time_ms)).then_some(time_ms),
+            TrackKind::Audio => Some(time_ms + if time_ms < 8000 { 0 } else { 2500 }),
+        });
     }
 
     #[test]

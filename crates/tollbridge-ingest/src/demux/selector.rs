@@ -59,6 +59,8 @@ pub(super) struct Selector {
     /// The selected program, while it is declared.
     program: Option<u16>,
     selection: Selection,
+    /// Whether one change has both removed and added streams since the known ones were recorded.
+    is_renumbered: bool,
     reported_selection: Selection,
     /// The duration of the video that has played since the declarations changed.
     stable_ms: i64,
@@ -75,6 +77,16 @@ impl Selector {
     pub(super) fn set_candidates(&mut self, programs: Vec<u16>, streams: Vec<Candidate>) {
         if (&programs, &streams) != (&self.declared_programs, &self.declared_streams) {
             self.stable_ms = 0;
+        }
+        if self.selection.known_streams.is_empty() && self.selection.known_programs != programs {
+            // A new connection has another multiplex, in which the same number means something else.
+            self.selection = Selection::default();
+        }
+        if let Some(program) = self.selection.program {
+            let [old, new] =
+                [&self.declared_streams, &streams].map(|all| list_program_streams(all, program));
+            self.is_renumbered |= old.iter().any(|stream| !new.contains(stream))
+                && new.iter().any(|stream| !old.contains(stream));
         }
         self.program = self.selection.program.filter(|program| programs.contains(program));
         (self.declared_programs, self.declared_streams) = (programs, streams);
@@ -124,8 +136,12 @@ impl Selector {
             |rival: &&Candidate| rival.id == Some(id) && self.declared_streams.contains(rival);
         let Some(rank) = rivals.iter().position(is_own) else { return VecDeque::new() };
         let selected_rank = self.get_selected_id(kind).and_then(find_rank);
-        if selected_rank.is_some_and(|selected_rank| rank > selected_rank)
-            && self.selection.known_streams.contains(&(id, kind))
+        // A new stream after a concurrent one is a further track, and no successor.
+        let is_known = |rival: &&Candidate| {
+            rival.id.is_some_and(|id| self.selection.known_streams.contains(&(id, kind)))
+        };
+        if selected_rank
+            .is_some_and(|selected| rivals[..=rank].iter().skip(selected + 1).any(is_known))
         {
             return VecDeque::new();
         }
@@ -189,14 +205,15 @@ impl Selector {
         if known_streams.is_empty() {
             // A new connection has only the program and the ids of the previous one.
             *known_streams = list_program_streams(&declared, program);
-            known_programs.clone_from(&self.declared_programs);
         }
         let known =
             known_streams.iter().map(|&(id, kind)| Candidate { program, id: Some(id), kind });
-        // If streams have only been removed, they keep their ranks.
-        let mut remaining = known.clone();
-        let is_subsequence = declared.iter().all(|stream| remaining.any(|other| other == *stream));
-        if is_subsequence { known.collect() } else { declared }
+        let known: Vec<_> = known.collect();
+        let mut remaining = known.iter();
+        let is_in_order =
+            (declared.iter().filter(|stream| self.is_renumbered || known.contains(stream)))
+                .all(|stream| remaining.any(|other| other == stream));
+        if is_in_order { merge_streams(&known, &declared) } else { declared }
     }
 
     /// Records that the packet of `stream` at `time_ms` plays.
@@ -219,6 +236,7 @@ impl Selector {
             if self.program.is_some() {
                 self.selection.known_programs.clone_from(&self.declared_programs);
             }
+            self.is_renumbered = false;
             self.selection.known_streams = list_program_streams(&self.ranked_streams, program);
         }
     }
@@ -232,6 +250,21 @@ impl Selector {
         let program = self.candidates.first()?.program;
         self.candidates.iter().all(|other| other.program == program).then_some(program)
     }
+}
+
+/// Returns `declared`, with each of `known` that it lacks at its old rank, unless a new stream of the
+/// same kind has taken that rank. The streams of both lists must have the same order.
+fn merge_streams(known: &[Candidate], declared: &[Candidate]) -> Vec<Candidate> {
+    let removed_runs = known.split(|stream| declared.contains(stream));
+    let added_runs = declared.split(|stream| known.contains(stream));
+    let mut common = declared.iter().filter(|stream| known.contains(stream));
+    let mut merged = Vec::new();
+    for (removed, added) in removed_runs.zip(added_runs) {
+        merged.extend(added);
+        merged.extend(removed.iter().filter(|old| added.iter().all(|new| new.kind != old.kind)));
+        merged.extend(common.next());
+    }
+    merged
 }
 
 fn list_program_streams(streams: &[Candidate], program: u16) -> Vec<(u32, TrackKind)> {

@@ -24,6 +24,9 @@ const MISS_TOLERANCE_MS: i64 = 20;
 /// The position skips ahead if all recent packets, or any one, put its target this much later.
 const MAX_STEADY_LAG_MS: i64 = 600;
 const MAX_LAG_MS: i64 = 2000;
+/// A backlog is played whole if that adds at most this much to the delay. The margin keeps a later
+/// read from skipping that time.
+const MAX_BACKLOG_DELAY_MS: i64 = MAX_STEADY_LAG_MS - CHUNK_MS;
 /// A connected sender has stalled after this long without a packet. It allows 1 frame per second.
 const STALL_TIMEOUT_MS: i64 = 1200;
 /// A feed has also stalled if this much of it has given neither picture nor sound.
@@ -55,6 +58,10 @@ pub(super) struct FeedBuffer {
     /// Whether, since the last read, media has arrived that an earlier chunk lacked.
     has_missed_media: bool,
     backlog_start: Option<BacklogStart>,
+    /// For each track, whether it has had no packet since a stall of the whole feed.
+    is_resuming: [bool; 2],
+    /// Whether the current underrun only marks an omission, so that the measured lateness still holds.
+    is_skipping: bool,
     position_ms: i64,
     /// The time up to which input has reached the decoders.
     input_end_ms: i64,
@@ -85,6 +92,8 @@ impl FeedBuffer {
             min_jitter_ms: min_jitter_ms.min(MAX_LATENESS_MS),
             has_missed_media: false,
             backlog_start: None,
+            is_resuming: [false; 2],
+            is_skipping: false,
             last_dropout: Dropout::default(),
             position_ms: 0,
             input_end_ms: 0,
@@ -147,8 +156,20 @@ impl FeedBuffer {
         // One packet of sound can cover the time of later packets of the other track.
         let covered_ms = self.input_end_ms.max(self.media.get_end_time() - MISS_TOLERANCE_MS);
         let unplayed_ms = covered_ms + 1..self.position_ms - MISS_TOLERANCE_MS;
-        if self.is_live && !self.is_filling && unplayed_ms.contains(&decode_ms) {
-            self.backlog_start.get_or_insert(BacklogStart { decode_ms, arrival_ms });
+        if self
+            .arrivals
+            .get_last_arrival()
+            .is_some_and(|last_ms| arrival_ms - last_ms > MAX_LATENESS_MS)
+        {
+            self.is_resuming = [true; 2];
+        }
+        // A track that is sent late has a backlog too, although the other one covers the position.
+        let is_resuming = mem::take(&mut self.is_resuming[kind as usize]);
+        let is_missed =
+            unplayed_ms.contains(&decode_ms) || (is_resuming && decode_ms < unplayed_ms.end);
+        let is_first = self.backlog_start.is_none_or(|start| decode_ms < start.decode_ms);
+        if self.is_live && !self.is_filling && is_missed && is_first {
+            self.backlog_start = Some(BacklogStart { decode_ms, arrival_ms });
         }
         self.input_end_ms = self.input_end_ms.max(decode_ms);
         if self.is_live {
@@ -184,19 +205,21 @@ impl FeedBuffer {
     fn record_lateness(&mut self, kind: TrackKind, time_ms: i64, now_ms: i64) {
         let Some(clock) = self.arrivals.read_clock(now_ms) else { return };
         self.has_missed_media |= time_ms + MISS_TOLERANCE_MS < self.position_ms;
-        if self.is_filling {
+        if self.is_filling && !self.is_skipping {
             // The first media has also waited for the decoder to start.
             self.lateness.clear_earlier_batches(kind, now_ms);
         }
         self.lateness.record_sample(kind, clock.latest_ms - time_ms, now_ms);
     }
 
-    /// Returns whether a track of a live feed has not paused, but lacks part of the next chunk.
+    /// Returns whether a track of a live feed has not paused, but lacks part of the next chunk, or
+    /// the whole feed has stalled and its backlog may be about to arrive.
     pub(super) fn is_media_pending(&self) -> bool {
         let pending_ms = (self.position_ms - CHUNK_MS).max(CHUNK_MS)..=self.position_ms + CHUNK_MS;
         self.is_live
             && !self.is_filling
-            && self.media.get_complete_times().iter().any(|time_ms| pending_ms.contains(time_ms))
+            && (self.media.get_complete_times().iter().any(|time_ms| pending_ms.contains(time_ms))
+                || (self.is_connected && self.media.get_end_time() < self.position_ms))
     }
 
     /// Returns the time up to which a file may be decoded.
@@ -247,6 +270,7 @@ impl FeedBuffer {
             Some((span_ms, self.media.build_chunk(self.position_ms, span_ms)?))
         });
         self.is_filling = read.is_none();
+        self.is_skipping &= self.is_filling;
         self.last_sound = read.as_ref().map(|(span_ms, chunk)| {
             let peak = chunk.samples.iter().flatten().map(|sample| sample.unsigned_abs()).max();
             let has_sound = self.media.measure_sound(self.position_ms, *span_ms) > 0;
@@ -289,7 +313,7 @@ impl FeedBuffer {
         if is_silent && self.position_ms + CHUNK_MS / 2 > self.input_end_ms {
             // A sender that resumes may continue where it stopped.
             self.position_ms = self.position_ms.min(end_ms);
-            (self.arrivals, self.lateness) = Default::default();
+            (self.arrivals, self.lateness, self.is_skipping) = Default::default();
             return None;
         }
         if !self.lateness.has_track(TrackKind::Audio) {
@@ -315,6 +339,7 @@ impl FeedBuffer {
             self.position_ms = target_ms;
             if next_ms.is_none_or(|next_ms| next_ms < target_ms) {
                 // The underrun shows viewers the omission as a skip.
+                self.is_skipping = true;
                 return None;
             }
         } else if has_missed_media && lag_ms < -DRIFT_TOLERANCE_MS {
@@ -325,9 +350,10 @@ impl FeedBuffer {
         if let Some(start) = backlog_start.filter(|start| start.decode_ms < self.input_end_ms) {
             let missed_ms = self.position_ms - start.decode_ms;
             self.position_ms = self.position_ms.min(start.decode_ms);
-            if missed_ms > CHUNK_MS {
+            if missed_ms > MAX_BACKLOG_DELAY_MS {
                 tracing::warn!("{missed_ms} ms of the feed are too late for the jitter buffer");
                 self.arrivals.discard_before(start.arrival_ms);
+                self.is_skipping = true;
                 return None;
             }
         }

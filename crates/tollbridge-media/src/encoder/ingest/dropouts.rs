@@ -42,18 +42,29 @@ impl DropoutWindow {
         if self.durations_ms.len() > WINDOW_CHUNK_COUNT {
             self.durations_ms.pop_front();
         }
-        let durations_ms = self.durations_ms.make_contiguous();
-        // A read spans 1 ms less than a chunk while it corrects drift.
-        let is_same_dropout = |first: &i64, second: &i64| {
-            *first.min(second) > 0 && *first.max(second) >= CHUNK_MS - 1
-        };
-        let dropouts_ms = durations_ms.chunk_by(is_same_dropout).map(|run| run.iter().sum::<i64>());
-        let excess_ms = dropouts_ms.clone().sum::<i64>() - dropouts_ms.max().unwrap_or(0);
+        let dropouts_ms = self.list_dropouts();
+        let excess_ms = dropouts_ms.iter().sum::<i64>() - dropouts_ms.iter().max().unwrap_or(&0);
         self.is_recurring =
             excess_ms >= if self.is_recurring { FAULT_END_MS } else { FAULT_START_MS };
     }
 
     pub(super) fn is_recurring(&self) -> bool {
         self.is_recurring
+    }
+
+    /// Returns the duration of each dropout. Only its first and its last interval can be partial.
+    fn list_dropouts(&self) -> Vec<i64> {
+        let (mut dropouts_ms, mut open_ms) = (Vec::new(), 0);
+        // A read spans 1 ms less than a chunk while it corrects drift.
+        let is_partial = |duration_ms| duration_ms < CHUNK_MS - 1;
+        for &duration_ms in &self.durations_ms {
+            let has_started = open_ms > 0;
+            open_ms += duration_ms;
+            if has_started && is_partial(duration_ms) {
+                dropouts_ms.push(std::mem::take(&mut open_ms));
+            }
+        }
+        dropouts_ms.push(open_ms);
+        dropouts_ms
     }
 }

@@ -137,7 +137,11 @@ impl FeedMonitor {
     }
 
     /// Records what the chunk interval of the next [`Self::record_read`] lacked.
-    pub(super) fn record_dropout(&mut self, dropout: Dropout) {
+    pub(super) fn record_dropout(&mut self, mut dropout: Dropout) {
+        if self.session.sound_start_ms.is_some() {
+            // The first wait for sound that is sent late only sets the delay of an intact feed.
+            dropout.delay_ms = 0;
+        }
         if let Some(dropouts) = &mut self.dropouts {
             dropouts.record_interval(dropout, self.session.has_had_sound);
         }
@@ -361,5 +365,19 @@ mod tests {
             AUDIBLE.filter(|_| time_ms < 5000)
         });
         assert!(faults.last().unwrap().1.is_some(), "the reconnect has cleared the fault");
+    }
+
+    #[test]
+    fn first_wait_for_late_sound_is_no_dropout() {
+        let faults = list_faults(|monitor, time_ms| {
+            monitor.expect_sound(0);
+            monitor.record_dropout(match time_ms {
+                1000 => Dropout { delay_ms: 1100, ..Dropout::default() },
+                5000..6000 => Dropout::WHOLE_CHUNK,
+                _ => Dropout::default(),
+            });
+            AUDIBLE.filter(|_| time_ms >= 1000)
+        });
+        assert_eq!(faults, []);
     }
 }

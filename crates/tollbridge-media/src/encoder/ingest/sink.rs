@@ -39,12 +39,8 @@ impl FeedSink {
     pub(super) fn new(feed: &Arc<Feed>, sender: SocketAddr, input: Input) -> Self {
         tracing::info!(%sender, "an encoder has connected");
         lock_mutex(&feed.monitor).start_session();
-        {
-            // The selection outlasts a connection only if the next one declares it.
-            let mut selection = lock_mutex(&feed.selection);
-            selection.known_programs.clear();
-            selection.known_streams.clear();
-        }
+        // The ingest process then checks whether the new connection has the same programs.
+        lock_mutex(&feed.selection).known_streams.clear();
         Self {
             feed: Arc::clone(feed),
             sender,

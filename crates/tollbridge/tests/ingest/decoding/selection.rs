@@ -178,3 +178,38 @@ fn audio_track_in_an_unknown_codec_has_its_number() {
     let tables: Tables = &[(1, &[SMALL, (9, MPEG_H), AUDIO[1], AUDIO[2]])];
     assert_played(&decode_multiplex(&job, &encode_streams(), &[(0, tables)], &[]), &[360], &[2]);
 }
+
+#[test]
+fn new_connection_keeps_the_selection_only_with_the_same_programs() {
+    let streams = encode_streams();
+    let both: Tables = &[(10, &[SMALL, AUDIO[0]]), (1, &[LARGE, AUDIO[1]])];
+    for (known_programs, height, quarters) in [(vec![1], 360, 1), (vec![10, 1], 540, 2)] {
+        let selection = Selection { program: Some(1), known_programs, ..Selection::default() };
+        let job = Job { selection, ..build_job(Input::TransportStream) };
+        assert_played(&decode_multiplex(&job, &streams, &[(0, both)], &[]), &[height], &[quarters]);
+    }
+}
+
+#[test]
+fn removed_track_keeps_its_number_when_another_is_appended() {
+    let job = Job { audio_track: NonZero::new(2), ..build_job(Input::TransportStream) };
+    let versions: [(_, Tables); 3] = [
+        (0, &[(1, &[SMALL, AUDIO[0], AUDIO[1], AUDIO[2]])]),
+        (3, &[(1, &[SMALL, AUDIO[1], AUDIO[2]])]),
+        (6, &[(1, &[SMALL, AUDIO[1], AUDIO[2], (9, MP2)])]),
+    ];
+    assert_played(&decode_multiplex(&job, &encode_streams(), &versions, &[]), &[360], &[2]);
+}
+
+#[test]
+fn appended_track_does_not_succeed_one_that_had_a_concurrent_track() {
+    let first: Tables = &[(1, &[SMALL, AUDIO[0], AUDIO[1]])];
+    let versions = [
+        (0, first),
+        (2, &[(1, &[SMALL, AUDIO[1]])]),
+        (4, &[(1, &[SMALL, AUDIO[1], AUDIO[2]])]),
+        (9, first),
+    ];
+    let job = build_job(Input::TransportStream);
+    assert_played(&decode_multiplex(&job, &encode_streams(), &versions, &[]), &[360], &[1]);
+}

@@ -100,7 +100,8 @@ impl TrackSet {
         }
         match content {
             Content::Frame { .. } if is_selected => {
-                self.concurrent_ids.append(&mut self.recent_ids)
+                self.recent_ids.remove(&track_id);
+                self.concurrent_ids.append(&mut self.recent_ids);
             }
             Content::Frame { .. } => self.recent_ids.extend([track_id]),
             _ => {}

@@ -164,3 +164,12 @@ fn empty_sequence_header_keeps_the_configuration() {
         assert_eq!(packets[0].format.configuration, b"config");
     }
 }
+
+#[test]
+fn tracks_that_are_sent_in_turn_replace_each_other_every_time() {
+    let [first, second]: [&[u8]; 2] = [b"\x91Opusa", b"\x95\x01Opus\x01b"];
+    let tags =
+        [(0, first), (20, second), (1020, second), (1040, first), (1060, second), (2060, second)];
+    let data: Vec<_> = read_packets(Audio, &tags).into_iter().flat_map(|p| p.data).collect();
+    assert_eq!(data, b"abab");
+}
