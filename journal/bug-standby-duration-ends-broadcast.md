@@ -9,7 +9,6 @@ Found by a tester, which is a model, on real processes (`standby_duration_ends_b
 **Fix.** The end of a source ends the broadcast only at the publisher that signed last, or at the only publisher before
 the first chunk. `POST /end` at another is refused while that one still runs.
 
-**Cost.** The `--duration` of a restarted publisher that never had a feed no longer ends the broadcast. `POST /end`
-does.
+**Cost.** See [the restarted publisher](bug-restarted-publisher-duration-never-ends.md).
 
 **Test.** `standby_does_not_end_the_broadcast_in_an_outage`.

@@ -39,6 +39,8 @@ pub struct StreamClock {
     start_time: Option<Duration>,
     is_settled: bool,
     has_jumped: bool,
+    /// Whether a clock was discarded, so that the next one is a jump.
+    is_discarded: bool,
 }
 
 /// A reading of a peer's stream clock.
@@ -160,6 +162,11 @@ impl StreamClock {
         }
     }
 
+    /// Forgets a clock that is known to be wrong.
+    pub fn discard_timeline(&mut self) {
+        *self = Self { is_discarded: true, ..Self::default() };
+    }
+
     /// Records that the timeline is final.
     pub fn settle_timeline(&mut self) {
         self.is_settled = true;
@@ -185,8 +192,11 @@ impl StreamClock {
         let is_other = self.timeline.replace(report.timeline) != Some(report.timeline);
         let previous = self.get_time(now).filter(|_| is_other);
         if is_other {
-            *self =
-                Self { timeline: self.timeline, has_jumped: self.has_jumped, ..Self::default() };
+            *self = Self {
+                timeline: self.timeline,
+                has_jumped: self.has_jumped || self.is_discarded,
+                ..Self::default()
+            };
         }
         self.is_settled |= report.is_settled;
         self.record_sample(now, sent_at, report.stream_time);

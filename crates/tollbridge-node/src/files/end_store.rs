@@ -245,7 +245,9 @@ mod tests {
             assert_eq!(store.read_ends(&HostTime::read_clocks()).unwrap_err().path, path);
             assert_eq!(store.load_ends(), []);
         }
-        store.save_ends(read_clock(), &[END]).unwrap();
-        assert_eq!(store.load_ends()[0].number, END.number);
+        for number in [7, 8] {
+            store.save_ends(read_clock(), &[EndReport { number, ..END }]).unwrap();
+            assert_eq!(store.load_ends()[0].number, number);
+        }
     }
 }

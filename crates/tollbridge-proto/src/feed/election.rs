@@ -72,6 +72,8 @@ pub struct SigningElection {
     end: PublisherEnd,
     /// Whether an origin has reported an epoch of this publisher's broadcast.
     has_seen_epoch: bool,
+    /// Whether another publisher that signed this broadcast has run beside this one.
+    has_stood_by: bool,
     /// Since when only a standby of a higher rank has kept this publisher from starting.
     deferred_since: Option<Instant>,
     hybrid_clock: HybridClock,
@@ -110,6 +112,7 @@ impl SigningElection {
             takeover_count: 0,
             end: PublisherEnd::new(now),
             has_seen_epoch: false,
+            has_stood_by: false,
             deferred_since: None,
             hybrid_clock: HybridClock::new(!seed),
             max_number: 0,
@@ -260,14 +263,10 @@ impl SigningElection {
         let state = self.get_signing_state(now, clock);
         let started_at = match (state.permission, self.signed) {
             _ if is_repeated => return false,
+            // A standby whose source has ended only stops.
+            _ if header.is_last && (state.is_rival_live || state.is_standby) => return false,
             (SigningPermission::Continue(epoch), Some(signed)) if epoch == header.epoch => {
                 signed.started_at
-            }
-            // A standby whose source has ended only stops.
-            (SigningPermission::Start(_), _)
-                if header.is_last && (state.is_rival_live || state.is_standby) =>
-            {
-                return false;
             }
             (SigningPermission::Start(epoch), _)
                 if epoch == header.epoch && (header.is_keyframe() || header.is_last) =>
@@ -297,7 +296,9 @@ impl SigningElection {
                 self.check_origins(now)?;
             }
             // Once the publisher that signed last has gone, the operator can ask any other.
-            let has_owner = self.has_begun() && self.is_standby(now) && self.has_other_owner(now);
+            let has_owner = self.get_live_epoch(now).is_none()
+                && self.is_standby(now)
+                && self.has_other_owner(now);
             if has_owner || !self.list_rivals(now).is_empty() {
                 return Err(RequestError::Standby);
             }
@@ -399,6 +400,8 @@ impl SigningElection {
             self.has_seen_epoch = false;
             self.origins.request_statuses(now);
         }
+        // Just after a restart, the other publisher may be this one's previous process.
+        self.has_stood_by |= answer.has_other_owner && asked_at - self.started_at >= MAX_ROUND_TRIP;
         // An origin that lacks an end may report an epoch of the previous broadcast.
         self.has_seen_epoch |=
             answer.epoch.is_some() && !answer.is_epoch_ending && self.end.is_known_to(answer);
@@ -504,6 +507,8 @@ impl SigningElection {
     fn is_standby(&self, now: Instant) -> bool {
         match self.signed {
             _ if !self.end.is_active() => self.end.is_ended_by_other(),
+            // The other publisher may still feed the origins that this one does not reach.
+            _ if self.has_stood_by && !self.has_majority(now) => true,
             _ if self.get_live_epoch(now).is_some() => false,
             Some(signed) => {
                 let own = signed.newest_header.epoch;
@@ -512,8 +517,15 @@ impl SigningElection {
                     || (epochs().any(|(epoch, _)| epoch > own)
                         && epochs().all(|(epoch, _)| epoch != own))
             }
-            None => self.has_seen_epoch || self.has_other_owner(now),
+            None => {
+                self.has_stood_by
+                    || self.origins.iter_answers(now).any(|answer| answer.has_other_publisher)
+            }
         }
+    }
+
+    fn has_majority(&self, now: Instant) -> bool {
+        2 * self.origins.iter_received_answers(now).count() > self.candidacy.total_origin_count
     }
 
     fn has_other_owner(&self, now: Instant) -> bool {

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::clock::DRIFT_BOUND;
+use crate::clock::{ClockReport, DRIFT_BOUND, MAX_AGREEING_STEP};
 use crate::stream::Timeline;
 use crate::{Duration, Instant};
 
@@ -52,6 +52,12 @@ impl EndReport {
     pub(super) fn raise_age(self, unix_time: Duration) -> Self {
         let min_age = unix_time - Duration::from_micros(self.number) - WALL_CLOCK_TOLERANCE;
         Self { age: self.age.map(|age| age.max(min_age)), ..self }
+    }
+
+    /// Returns whether the end is in the future of `clock`, which must then be wrong.
+    pub(super) fn is_ahead_of(&self, clock: &ClockReport) -> bool {
+        self.timeline == Some(clock.timeline)
+            && self.stream_time > clock.stream_time + MAX_AGREEING_STEP
     }
 
     /// Returns whether `other` had already ended this end's broadcast when this one reached an
@@ -195,6 +201,17 @@ mod tests {
     fn second_end_of_an_earlier_broadcast_does_not_replace_the_next_end() {
         let next = EndReport { previous_number: 1, ..create_end(3, 1, 11, 30) };
         assert_merged_numbers(vec![create_end(1, 1, 0, 10), next, create_end(2, 1, 5, 20)], &[3]);
+    }
+
+    #[test]
+    fn age_includes_the_transit_time_and_keeps_its_least_bound() {
+        let (mut table, now) = (EndTable::default(), Instant::ZERO + Duration::from_secs(10));
+        for (age_s, transit_s, expected) in [(5, 2, (1, 7)), (5, 4, (0, 7)), (5, 1, (0, 6))] {
+            let end = EndReport { age: Some(Duration::from_secs(age_s)), ..create_end(1, 1, 0, 1) };
+            let new_ends = table.merge_reports(now, now - Duration::from_secs(transit_s), &[end]);
+            let age_s = table.list_reports(now)[0].age.unwrap().as_millis() / 1_000;
+            assert_eq!((new_ends.len(), age_s), expected);
+        }
     }
 
     #[test]

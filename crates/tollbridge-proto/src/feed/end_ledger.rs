@@ -110,3 +110,19 @@ impl EndLedger {
         self.open_end = number.map(|number| (number, now + EPOCH_TIMEOUT));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_end_is_written_once() {
+        let (mut ledger, now) = (EndLedger::default(), Instant::ZERO);
+        let create_end = |number| EndReport { number, ..EndReport::default() };
+        ledger.restore_ends(now, &[create_end(1)]);
+        for (number, expected) in [(1, false), (2, true), (2, false)] {
+            ledger.merge_reports(now, now, &[create_end(number)]);
+            assert_eq!(ledger.poll_snapshot(now).is_some(), expected, "end {number}");
+        }
+    }
+}

@@ -11,6 +11,8 @@ use crate::{Duration, Instant};
 const REPLICA_COUNT: usize = 2;
 /// After this long, one origin's disk suffices although others answer.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The tolerated error between two publishers' wall clocks, for an end whose age a reboot has lost.
+const ESTIMATE_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// The ends that a publisher knows, whether one applies to it, and whether that is confirmed.
 #[derive(Debug)]
@@ -23,6 +25,8 @@ pub(super) struct PublisherEnd {
     /// When `participation` ceased to be active.
     ended_at: Instant,
     state: EndState,
+    /// When the first answer arrived.
+    connected_at: Instant,
 }
 
 impl PublisherEnd {
@@ -33,6 +37,7 @@ impl PublisherEnd {
             table: EndTable::default(),
             participation: Participation::Active,
             ended_at: now,
+            connected_at: Instant::NEVER,
             state: EndState::None,
         }
     }
@@ -108,8 +113,18 @@ impl PublisherEnd {
         if let Some(report) = &answer.clock {
             self.start.record_clock(uptime, report);
         }
-        let ends: Vec<_> =
-            answer.ends.iter().map(|end| end.raise_age(unix_time - (now - asked_at))).collect();
+        self.connected_at = self.connected_at.min(now);
+        let unix_time = unix_time - (now - asked_at);
+        // A wall clock counts only if it dates the end within this publisher's first outage, so a
+        // wrong one never stops a publisher that has had an origin from its start.
+        let outage_ages = asked_at - self.connected_at + ESTIMATE_TOLERANCE..uptime;
+        let complete_age = |end: &EndReport| {
+            let elapsed_us = unix_time.as_micros().checked_sub(end.number);
+            let estimate = elapsed_us.map(|us| Duration::from_micros(us) + ESTIMATE_TOLERANCE);
+            let age = end.age.or(estimate.filter(|age| outage_ages.contains(age)));
+            EndReport { age, ..*end }.raise_age(unix_time)
+        };
+        let ends: Vec<_> = answer.ends.iter().map(complete_age).collect();
         let new_ends = self.table.merge_reports(now, asked_at, &ends);
         if self.is_active() && new_ends.iter().any(|end| self.start.is_before(uptime, end)) {
             self.set_participation(now, Participation::Ended, EndState::Received);

@@ -111,10 +111,10 @@ impl PublisherSelector {
         self.candidates.record_selection(status.max_selection);
         let sent_at = status.echo.map(|echo| get_earliest_send_time(now, echo));
         if let Some(sent_at) = sent_at {
-            self.merge_ends(now, sent_at, &status.ends);
+            self.merge_ends(now, sent_at, &status.ends, clock);
             if let Participation::Ending(end) = status.participation {
                 let delivery_delay = end.age.unwrap_or_default() + (now - sent_at);
-                self.merge_ends(now, sent_at, &[EndReport { delivery_delay, ..end }]);
+                self.merge_ends(now, sent_at, &[EndReport { delivery_delay, ..end }], clock);
                 if let Some(followed) = self.followed.as_mut().filter(|own| own.id == Some(id)) {
                     followed.status.participation = status.participation;
                 }
@@ -126,7 +126,7 @@ impl PublisherSelector {
             }
         }
         let followed = self.followed.as_ref();
-        let owner = followed.filter(|own| !own.is_ending).map(|own| own.id);
+        let owner = followed.filter(|own| !own.is_ending).and_then(|own| own.id);
         FeedAnswer {
             sent_at: now - Instant::ZERO,
             echo: status.sent_at,
@@ -138,7 +138,8 @@ impl PublisherSelector {
             layer_kbps: None,
             standby_rank: self.candidates.find_best_rank(now, id),
             has_other_owner: (self.candidates.iter_others(now, id))
-                .any(|other| owner.is_none_or(|owner| owner == Some(other))),
+                .any(|other| owner == Some(other)),
+            has_other_publisher: self.candidates.iter_others(now, id).next().is_some(),
             max_selection: self.candidates.get_max_selection(),
             ends: self.ends.list_reports(now),
             end_state: match status.participation {
@@ -152,8 +153,25 @@ impl PublisherSelector {
     }
 
     /// Merges the `ends` that a publisher or another origin reported no earlier than `sent_at`.
-    pub fn merge_ends(&mut self, now: Instant, sent_at: Instant, ends: &[EndReport]) {
+    pub fn merge_ends(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        ends: &[EndReport],
+        clock: &mut StreamClock,
+    ) {
         if self.ends.merge_reports(now, sent_at, ends) {
+            // A clock that is before an end has missed a pause. It would date the processes of the
+            // next broadcast before that end.
+            let own = clock.get_report(now);
+            if self
+                .ends
+                .list_reports(now)
+                .iter()
+                .any(|end| own.is_some_and(|own| end.is_ahead_of(&own)))
+            {
+                clock.discard_timeline();
+            }
             self.reported_broadcast = ReportedBroadcast::Unknown;
             self.followed = self.followed.take().map(|own| FollowedEpoch {
                 is_ending: self.is_end_applicable(now, &own.status, own.status_at),

@@ -66,9 +66,10 @@ pub struct FeedAnswer {
     pub layer_kbps: Option<[u32; LAYER_COUNT]>,
     /// The best rank of another publisher that could start an epoch.
     pub standby_rank: Option<Rank>,
-    /// Whether that epoch belongs to another publisher that still reports to the origin. Before a
-    /// broadcast's first epoch, whether any other publisher does.
+    /// Whether that epoch belongs to another publisher that still reports to the origin.
     pub has_other_owner: bool,
+    /// Whether any other publisher reports to the origin.
+    pub has_other_publisher: bool,
     /// The greatest number of an operator's selection that the origin knows.
     pub max_selection: u64,
     /// The ends that the origin knows, after it has merged those of the status.

@@ -96,7 +96,7 @@ impl OriginFeed {
     pub fn exchange_ends<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
-        stream: &StreamState<S>,
+        stream: &mut StreamState<S>,
         now: Instant,
         id: SessionId,
         message: Message<'_>,
@@ -112,7 +112,12 @@ impl OriginFeed {
             }
             Message::Pong(pong) => {
                 let ends: Vec<_> = pong.ends.into_iter().map(|(end, _)| end).collect();
-                self.selector.merge_ends(now, now.min(Instant::ZERO + pong.ping_sent_at), &ends);
+                self.selector.merge_ends(
+                    now,
+                    now.min(Instant::ZERO + pong.ping_sent_at),
+                    &ends,
+                    stream.get_clock_mut(),
+                );
             }
             _ => {}
         }

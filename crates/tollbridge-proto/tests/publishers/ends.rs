@@ -355,3 +355,140 @@ fn end_on_another_timeline_outlasts_a_reboot() {
     assert!(ends[0].is_confirmed);
     assert!(network.nodes[&VIEWERS.start].has_ended, "the viewer has outlived the end");
 }
+
+#[test]
+fn restarted_origin_does_not_make_every_publisher_refuse_the_end() {
+    let mut network = start_broadcast_with_standby(0);
+    network.start_publisher(PRIMARY, 0);
+    [PRIMARY, STANDBY].into_iter().for_each(|i| network.get_node(i).source.has_chunk = false);
+    network.start_origin(ORIGINS.start);
+    network.run_for(8.0);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    assert_everything_ends(&mut network);
+}
+
+#[test]
+fn source_of_the_only_publisher_ends_the_broadcast_after_a_restart_without_a_feed() {
+    let mut network = crate::start_broadcast();
+    network.start_publisher(PRIMARY, 0);
+    network.get_node(PRIMARY).source.has_chunk = false;
+    network.run_for(8.0);
+    network.get_node(PRIMARY).is_ending = true;
+    assert_everything_ends(&mut network);
+}
+
+#[test]
+fn source_of_a_standby_that_signs_in_a_split_does_not_end_the_broadcast() {
+    let mut network = start_broadcast_with_standby(0);
+    network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
+    network.run_for(5.0);
+    assert_eq!(network.get_phase(STANDBY), Phase::Live);
+    network.get_node(STANDBY).is_ending = true;
+    network.run_for(3.0);
+    network.cuts.clear();
+    crate::assert_recovery(&mut network, PRIMARY);
+}
+
+#[test]
+fn origin_that_was_paused_across_an_end_does_not_rewind_the_next_broadcast() {
+    let mut network = crate::start_broadcast();
+    let origin = network.nodes.remove(&ORIGINS.start).unwrap();
+    let stopped_at = network.now;
+    network.run_for(20.0);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    assert_everything_ends(&mut network);
+    network.nodes.remove(&PRIMARY);
+    // The network's time returns to the pause, and every other clock keeps its reading.
+    let pause = std::mem::replace(&mut network.now, stopped_at) - stopped_at;
+    network.nodes.values_mut().for_each(|node| node.clock.0 += pause);
+    network.nodes.insert(ORIGINS.start, origin);
+    network.run_for(5.0);
+    network.start_publisher(PRIMARY, 0);
+    network.run_for(3.0);
+    start_next_broadcast(&mut network, STANDBY);
+    crate::assert_recovery(&mut network, PRIMARY);
+    assert_eq!(network.get_phase(STANDBY), Phase::Standby);
+}
+
+/// Ends the broadcast while a standby, whose wall clock is `clock_error_s` fast, has reached no
+/// origin yet. Then it applies `restart` to every origin, and heals the partition.
+fn assert_unconnected_standby_ends(restart: fn(usize) -> Action, clock_error_s: u64) {
+    let actions = [
+        (STANDBY_AND_VIEWER_SPLIT, 0.0),
+        (Action::Restart(STANDBY), 15.0),
+        (END_REQUEST, 3.0),
+        (Action::Kill(PRIMARY), 0.0),
+        (restart(2), 0.0),
+        (restart(3), 0.0),
+    ];
+    // Only the schedules with partitions have correct wall clocks.
+    let seed = (0..).find(|&seed| !Schedule::generate(seed).is_connected).unwrap_or_default();
+    let mut run = execute_with_disks(seed, &actions);
+    let offset = &mut run.network.get_node(STANDBY).unix_offset;
+    *offset = offset.map(|offset| offset + Duration::from_secs(clock_error_s));
+    run.apply_action(&Action::Heal);
+    run.run_for(10.0);
+    assert!(run.network.nodes[&STANDBY].has_ended, "the standby has outlived the end");
+}
+
+#[test]
+fn unconnected_standby_ends_after_every_origin_reboots() {
+    assert_unconnected_standby_ends(Action::Reboot, 0);
+}
+
+/// Known issue: a fast wall clock looks like a pause of the origins, and raises the age of the end.
+#[test]
+#[should_panic(expected = "the standby has outlived the end")]
+fn unconnected_standby_with_a_fast_wall_clock_ends() {
+    assert_unconnected_standby_ends(Action::Restart, 120);
+}
+
+/// Known issue: an end dates from its first request, also if only a later one is confirmed.
+#[test]
+#[should_panic(expected = "the viewer has outlived the end")]
+fn repeated_request_ends_a_viewer_that_started_after_the_first() {
+    let mut network = start_broadcast_with_standby(0);
+    cut_off(&mut network, PRIMARY);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(5.0);
+    network.start_viewer(VIEWERS.start);
+    network.run_for(5.0);
+    network.cuts.clear();
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(10.0);
+    assert!(network.nodes[&VIEWERS.start].has_ended, "the viewer has outlived the end");
+}
+
+/// Known issue: origins keep only the latest end of a timeline.
+#[test]
+#[should_panic(expected = "the viewer has reported chunks after its end")]
+fn viewer_that_is_suspended_across_two_ends_stops_at_the_first() {
+    let mut network = crate::start_broadcast();
+    network.get_node(VIEWERS.start).socket_buffer = Some(Vec::new());
+    for _ in 0..2 {
+        assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+        network.run_for(6.0);
+        network.start_publisher(PRIMARY, 0);
+        network.run_for(4.0);
+    }
+    network.resume_node(VIEWERS.start);
+    network.run_for(6.0);
+    let [own, expected] =
+        [0, 1].map(|i| network.nodes[&(VIEWERS.start + i)].lines.last().unwrap().chunk);
+    assert!(own <= expected, "the viewer has reported chunks after its end");
+}
+
+/// Known issue: only a majority of an origin's viewers can restore a clock that the servers have lost.
+#[test]
+#[should_panic(expected = "the viewer has renumbered")]
+fn viewer_among_new_viewers_keeps_the_signed_numbers_after_every_server_restarts() {
+    let mut network = crate::start_broadcast();
+    network.nodes.retain(|index, _| *index == VIEWERS.start);
+    network.start_origin(ORIGINS.start);
+    VIEWERS.skip(1).for_each(|viewer| network.start_viewer(viewer));
+    network.run_for(5.0);
+    network.start_publisher(PRIMARY, 0);
+    network.run_for(15.0);
+    let renumberings = network.nodes[&VIEWERS.start].list_renumberings();
+    assert!(renumberings.is_empty(), "the viewer has renumbered");
+}

@@ -159,21 +159,21 @@ fn split_publishers_converge_after_the_heal() {
 fn priority_fails_back_and_the_operator_overrides_it() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let origin = stream.start_origin(0, "");
-    let slate = stream.start_publisher("--seed 1 --priority 0");
+    let backup = stream.start_publisher("--seed 1 --priority 1");
     let viewer = stream.start_viewer("--max-layer 0");
     let mut player = Player::read_digests(&viewer);
     let mut line = player.read_until("a chunk plays", |line| line.skip.is_none());
     let main = stream.start_publisher("--seed 2");
-    line = read_takeover(&mut player, line, 2);
-
-    assert_eq!(slate.send_request("POST", "/takeover", &[], "").status(), 200);
-    assert_eq!(slate.get_status().phase, Phase::Live);
-    read_takeover(&mut player, line, 1);
     wait_for_phase(&main, Phase::Standby);
     assert_eq!(main.send_request("POST", "/end", &[], "").status(), 409);
+    line = read_takeover(&mut player, line, 2);
+
+    assert_eq!(backup.send_request("POST", "/takeover", &[], "").status(), 200);
+    assert_eq!(backup.get_status().phase, Phase::Live);
+    read_takeover(&mut player, line, 1);
     for (node, expected_lines) in [
         (&main, ["tollbridge_phase{phase=\"standby\"} 1", "tollbridge_feed_takeovers_total 1"]),
-        (&origin, ["tollbridge_feed_priority 0", "tollbridge_feed_takeovers_total 2"]),
+        (&origin, ["tollbridge_feed_priority 1", "tollbridge_feed_takeovers_total 2"]),
     ] {
         let metrics = node.get_text("/metrics").1;
         assert!(expected_lines.iter().all(|line| metrics.contains(line)), "{metrics}");

@@ -174,6 +174,7 @@ impl<'a> Generator<'a, '_> {
             layer_kbps: Some([chunk; _]),
             standby_rank: flag.then(Rank::default),
             has_other_owner: flag,
+            has_other_publisher: flag,
             max_selection: self.generate_number()?,
             ends: self.generate_ends()?,
             end_state: EndState::Received,
