@@ -4,6 +4,6 @@
 - **Symptom:** `TollbridgeNodeDown` for the publisher, which had exited with 0.
 - **Cause:** the rule needed the phase `ended`, and a restarted origin is `joining`.
 - **Fix:** origins export `tollbridge_end_known`. It suppresses the alert unless a node waits for or carries a broadcast, or
-  has `no_feed`.
+  has `no_feed`. A tester then showed that any earlier end suppressed it, so the rule also needs `ended` to be later than `live`.
 - **Cost:** one metric.
 - **Test:** `restarted_origin_exports_that_it_knows_an_end`, `alerts.test.yml`.

@@ -126,3 +126,18 @@ tests:
           - { labels: '{alertname="TollbridgeAlarm",stream="stalled"}', value: 1 }
           - { labels: '{alertname="TollbridgeNodeDown",stream="partitioned"}', value: 1 }
           - { labels: '{alertname="TollbridgeNodeDown",stream="stalled"}', value: 1 }
+
+  - name: The end of an earlier broadcast does not suppress the alert after the origins restart
+    interval: 5s
+    input_series:
+      - series: tollbridge_end_known{instance="a",stream="second"}
+        values: 1x24
+      - series: tollbridge_phase{instance="a",stream="second",phase="live"}
+        values: 1x3 stale
+      - series: up{job="tollbridge",instance="b",stream="second"}
+        values: 1x3 0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TollbridgeNodeDown"}', value: 1 }

@@ -27,10 +27,17 @@ groups:
         annotations: { summary: Several publishers sign. The network is split. }
 
       # Publishers exit at the end of a broadcast. An origin that the next one misses stays ended.
+      # The stored end of a restarted origin counts unless a broadcast has been live since.
       - alert: TollbridgeNodeDown
         expr: >-
           up{job="tollbridge"} == 0 unless on (stream) (
-            (tollbridge_phase{phase="ended"} or tollbridge_end_known == 1)
+            (
+              tollbridge_phase{phase="ended"}
+              or tollbridge_end_known == 1 unless on (stream) last_over_time((
+                max by (stream) (tollbridge_phase{phase="live"})
+                or 0 * max by (stream) (tollbridge_phase{phase="ended"})
+              )[6h:5s]) == 1
+            )
             unless on (stream) tollbridge_phase{phase=~"waiting|live|standby|stalled"}
             unless on (stream) tollbridge_alarm{kind="no_feed"}
           )

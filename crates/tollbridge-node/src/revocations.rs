@@ -138,7 +138,9 @@ impl RevocationFile {
         let stored_text = stored_text?;
         let mut stored: Vec<_> =
             parse_lines(&stored_text).chain(parse_lines(&foreign_text?)).flatten().collect();
-        if version != self.versions[0] {
+        // Another server's save changes the inode, and must not displace a copy in progress.
+        let is_in_place = version.map(|own| own.0) == self.versions[0].map(|own| own.0);
+        if version != self.versions[0] && (is_in_place || self.foreign_file.is_none()) {
             (self.foreign_file, foreign_version) = (file, version);
         }
         let mut unique = BTreeSet::new();

@@ -192,6 +192,33 @@ fn origin_stays_down_without_a_publisher_until_the_end() {
     deployment.assert_alarms_after(4, &[]);
 }
 
+/// Known issue: only publishers forward reports, and only those of running servers.
+#[test]
+#[should_panic(expected = "at a")]
+fn origin_that_returns_without_a_publisher_clears_its_alarm() {
+    let mut deployment = Deployment::start();
+    deployment.kill_server("b");
+    deployment.assert_alarms_after(4, &["Origin b is down or unreachable"]);
+    deployment.servers.truncate(1);
+    deployment.start_server("b", Phase::Joining);
+    let expected =
+        ["main", "standby"].map(|name| format!("Publisher {name} is down or unreachable"));
+    deployment.assert_alarms_after(20, &expected.each_ref().map(String::as_str));
+}
+
+/// Known issue: only publishers forward reports, and only those of running servers.
+#[test]
+#[should_panic(expected = "at b")]
+fn restarted_origin_learns_that_a_publisher_is_down() {
+    let mut deployment = Deployment::start();
+    let expected = ["Publisher standby is down or unreachable"];
+    deployment.kill_server("standby");
+    deployment.assert_alarms_after(8, &expected);
+    deployment.kill_server("b");
+    deployment.start_server("b", Phase::Live);
+    deployment.assert_alarms_after(20, &expected);
+}
+
 #[test]
 fn origin_that_is_still_ended_does_not_suppress_no_feed() {
     let mut deployment = Deployment::start();

@@ -188,6 +188,18 @@ fn origin_has_40_000_revocations_after_2_s_of_60_ms_round_trips() {
     assert!(result.is_err(), "the oldest revoked token is admitted");
 }
 
+/// Known issue: a claim from a slow clock loses unless the holder's is in the origin's future.
+#[test]
+#[should_panic(expected = "the device that started last is refused")]
+fn device_with_the_time_of_a_slow_origin_holds_the_token_at_another() {
+    let mut ledger = TokenLedger::default();
+    claim_token(&mut ledger, 1, 1).unwrap();
+    let (token, device) = create_use(1, 2);
+    let claim = Claim { time_ms: UNIX_TIME.as_millis() - 600_000, device };
+    let result = ledger.claim_token(UNIX_TIME + Duration::from_secs(5), token, claim);
+    assert!(result.is_ok(), "the device that started last is refused");
+}
+
 #[test]
 fn origin_with_a_slow_clock_does_not_displace_the_holder() {
     let mut servers = Servers::default();

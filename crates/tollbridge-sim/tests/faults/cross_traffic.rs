@@ -62,8 +62,12 @@ fn start_downloads(seed: u64, link: &SharedLink) -> (AllLayersRun, Vec<LinkId>) 
 /// Requires all layers in every chunk of the download, behind a buffer of 200 ms.
 fn check_all_layers(round_trip_ms: f64) {
     let link = SharedLink { rates_kbps: 50_000..=50_000, buffer_bytes: 1_250_000, round_trip_ms };
+    check_all_layers_on_link(&link);
+}
+
+fn check_all_layers_on_link(link: &SharedLink) {
     check_seeds(&SEEDS, |seed, checks| {
-        let (mut run, viewers) = start_downloads(seed, &link);
+        let (mut run, viewers) = start_downloads(seed, link);
         let mut min_counts = vec![LAYER_COUNT; viewers.len()];
         let mut time_s = DOWNLOAD_S.start + PLAYOUT_DELAY_S;
         while time_s < DOWNLOAD_S.end + PLAYOUT_DELAY_S {
@@ -96,4 +100,13 @@ fn slow_viewer_skips_at_most_2_s_beside_a_download_that_fills_a_deep_buffer() {
         run.play_until(DOWNLOAD_S.end);
         run.check_skips(checks, &viewers, DOWNLOAD_S, 10);
     });
+}
+
+/// Known issue: beyond 400 ms of a shared queue, a viewer yields as if the download were a viewer.
+#[test]
+#[should_panic(expected = "fewest played layers")]
+fn viewer_keeps_all_layers_beside_a_download_behind_600_ms_of_buffer() {
+    let link =
+        SharedLink { rates_kbps: 10_000..=10_000, buffer_bytes: 750_000, round_trip_ms: 30.0 };
+    check_all_layers_on_link(&link);
 }

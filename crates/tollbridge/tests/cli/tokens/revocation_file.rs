@@ -91,6 +91,20 @@ fn backup_that_is_still_being_copied_during_a_save_applies() {
 }
 
 #[test]
+fn backup_that_is_still_being_copied_during_the_saves_of_two_publishers_applies() {
+    let stream = create_stream();
+    let first = stream.start_publisher("");
+    assert_eq!(revoke_token(&first, &stream.issue_token()), 200);
+    let mut copy = File::create(find_file(&stream)).unwrap();
+    assert_eq!(revoke_token(&first, &stream.issue_token()), 200);
+    for publisher in [&stream.start_publisher(""), &first] {
+        assert_eq!(revoke_token(publisher, &stream.issue_token()), 200);
+    }
+    copy.write_all(b"0123456789abcdef\n").unwrap();
+    wait_until("the backup applies", || count_revocations(&first) == 5);
+}
+
+#[test]
 fn write_that_hangs_gives_500_is_completed_later_and_does_not_prevent_the_exit() {
     let stream = create_stream();
     let mut origin = stream.start_origin(0, "");
