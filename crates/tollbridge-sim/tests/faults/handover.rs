@@ -166,9 +166,7 @@ fn relay_that_stops_relaying_serves_its_children_while_no_other_supplier_answers
     check_isolated_children(Trigger::StopRelaying);
 }
 
-/// Known issue: on about 3 seeds in 100, the lag of a new parent leaves a gap.
 #[test]
-#[should_panic(expected = "failures: [seed 6: 2 x longest gap in s]")]
 fn lower_upload_limit_hands_only_the_excess_children_over() {
     check_handover(&SEEDS, Trigger::LowerUploadLimit, None);
 }

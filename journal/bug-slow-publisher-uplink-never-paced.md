@@ -1,0 +1,11 @@
+# With one origin, a slow publisher uplink stopped the picture
+
+Found by a tester, which is a model, on real processes. 5b53e60 has it less often, without layer trials.
+
+- **Symptom:** The publisher sent 7 Mbit/s into 1 Mbit/s, and the viewer skipped for over 60 s.
+- **Cause:** An overflow needed loss on two paths, and a full queue's constant delay confirms any estimate.
+- **Fix:** Loss at a sole origin counts as an overflow. That alone left 6 of 8 runs failing, so 3 s without the base layer at that origin
+  also limit the estimate to two layers. All 8 then passed.
+- **Open:** A layer trial can still cost up to 4 s of picture.
+- **Cost:** None with several origins.
+- **Test:** `base_layer_returns_on_a_slow_uplink_to_a_sole_origin`, and `layer_trials_to_a_sole_origin_cost_no_chunk`, which is expected to fail.
