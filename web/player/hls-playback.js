@@ -107,7 +107,8 @@ export class HlsPlayback {
 
   #savePosition() {
     const originMs = this.#getTimeOriginMs();
-    if (originMs === null || this.#timeShift.isLive) return;
+    // The end of the media also pauses the video element, which the next broadcast must not inherit.
+    if (originMs === null || this.#timeShift.isLive || this.#video.ended) return;
     const { currentTime, paused } = this.#video;
     this.#resumePoint ??= { unixMs: originMs + 1000 * currentTime, isPaused: paused };
   }

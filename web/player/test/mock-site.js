@@ -24,6 +24,8 @@ export class MockSite {
   playlistStatus = 200;
   /** @type {string[]} */
   requestedPaths = [];
+  /** @type {Set<string>} The next request for each of these paths gets 502. */
+  failingPaths = new Set();
   #directory = mkdtempSync(join(tmpdir(), "tollbridge-site-"));
   #pageUrl = "";
   #startMs = 0;
@@ -72,6 +74,7 @@ export class MockSite {
     const server = createServer((request, response) => {
       const url = new URL(request.url ?? "", this.originUrl);
       this.requestedPaths.push(url.pathname + url.search);
+      if (this.failingPaths.delete(url.pathname)) return void response.writeHead(502).end();
       const body = this.#getBody(url);
       const status = url.pathname.endsWith(".m3u8") ? this.playlistStatus : 200;
       response.writeHead(body ? status : 404, {
