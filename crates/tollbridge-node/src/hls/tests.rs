@@ -64,8 +64,8 @@ fn lost_chunks_are_gaps_and_a_new_epoch_is_a_discontinuity() {
     assert_eq!(summarize_playlist(&window), expected);
     assert!(window.find_segment("12-gap.ts").is_none());
 
-    push_chunks(&mut window, 200..251, Some(4));
-    assert_eq!(summarize_playlist(&window), "MEDIA-SEQUENCE:21 DISCONTINUITY-SEQUENCE:0 21 22 23");
+    push_chunks(&mut window, 200..241, Some(4));
+    assert_eq!(summarize_playlist(&window), "MEDIA-SEQUENCE:20 DISCONTINUITY-SEQUENCE:0 20 21 22");
 }
 
 #[test]

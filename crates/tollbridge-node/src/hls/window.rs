@@ -156,7 +156,9 @@ impl SegmentWindow {
         let is_complete = first_chunk.is_some_and(|first| first <= chunks.start);
         // The preceding chunk primes the audio codecs, and origins that have started earlier have it.
         let is_primed = first_chunk.is_some_and(|first| first <= chunks.start.saturating_sub(1));
-        if self.live_count == 0 && !is_primed {
+        // No origin has a chunk before the first one of the next broadcast.
+        let is_broadcast_start = is_complete && self.is_ended();
+        if self.live_count == 0 && !is_primed && !is_broadcast_start {
             return None;
         }
         let input = if is_complete { self.run.clone() } else { Vec::new() };
