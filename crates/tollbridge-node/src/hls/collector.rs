@@ -54,12 +54,16 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
 async fn update_isolation(hls: &Hls, is_interrupted: bool) -> Result<(), NodeStopped> {
     if !is_interrupted {
         let state = &mut *hls.lock_state();
-        state.isolation.record_feed(state.window.has_recent_gap());
-    } else if hls.lock_state().isolation.poll_probe(read_clock()) {
+        state.isolation.record_feed(read_clock(), state.window.has_recent_gap());
+        if !state.window.is_live() {
+            return Ok(());
+        }
+    }
+    if hls.lock_state().isolation.poll_probe(read_clock(), is_interrupted) {
         let is_global = (hls.node)
             .access_peer(|peer, now| peer.probe_feed_outage(now, now - ANSWER_WINDOW))
             .await?;
-        hls.lock_state().isolation.record_outage(read_clock(), is_global);
+        hls.lock_state().isolation.record_probe(read_clock(), is_interrupted, is_global);
     }
     Ok(())
 }

@@ -45,14 +45,14 @@ impl<S: Suite> Peer<S> {
 
     /// At an origin, probes the others. Returns whether the feed is missing everywhere, as far as
     /// the answers to the probes since `since` show. One silent origin may have failed with the
-    /// publisher. If several are silent and none answers, this origin is taken to be partitioned.
-    pub fn probe_feed_outage(&mut self, now: Instant, since: Instant) -> bool {
+    /// publisher. Returns `None` if there are several and none has answered.
+    pub fn probe_feed_outage(&mut self, now: Instant, since: Instant) -> Option<bool> {
         let mut others = self.endpoint.get_directory().get_origins().to_vec();
         others.retain(|origin| origin.key != self.endpoint.get_local_key());
         others.iter().for_each(|&origin| self.endpoint.probe_origin(now, origin));
         match self.endpoint.get_sessions_mut().has_probed_feed(since) {
-            Some(has_feed) => !has_feed,
-            None => others.iter().all(|origin| origin.key == others[0].key),
+            Some(has_feed) => Some(!has_feed),
+            None => others.iter().all(|origin| origin.key == others[0].key).then_some(true),
         }
     }
 

@@ -206,6 +206,21 @@ fn origin_without_the_feed_refuses_playlists_unless_all_origins_lack_it() {
 }
 
 #[test]
+fn last_running_origin_lists_gaps_during_a_feed_outage() {
+    let stream = Stream::create(&["127.0.0.1"; 3], "");
+    let origin = HlsOrigin::start(&stream, 0, "--max-upload 100Mbit");
+    let publisher = start_publisher(&stream);
+    let path = "360p/index.m3u8";
+    origin.wait_for_uris(path, "public", 3);
+    drop(publisher);
+    wait_until("the playlist has three gaps", || {
+        let body = String::from_utf8(origin.fetch_file(path).2).unwrap();
+        assert!(!body.starts_with("this origin has no feed"), "{body}");
+        body.matches("#EXT-X-GAP").count() >= 3
+    });
+}
+
+#[test]
 fn refused_playlist_request_displaces_no_device() {
     let stream = Stream::create(&["127.0.0.1"; 2], "--require-token");
     let origin = HlsOrigin::start(&stream, 0, "--max-upload 100Mbit");
