@@ -156,9 +156,10 @@ test("a publisher lists an origin that never started, and shows no audience", as
 test("neither dashboard is live while the feed has sound and no new picture", async (context) => {
   const broadcast = await Broadcast.create(context);
   const path = join(broadcast.directory, "frozen.mkv");
-  const filters = ["testsrc2=s=320x180:d=6", "sine=d=120"];
+  // The picture resumes at the end, because a file is not frozen after its last picture.
+  const filters = ["testsrc2=s=320x180:d=120,select='lt(t,6)+gt(t,119)'", "sine=d=120"];
   const inputs = filters.flatMap((filter) => ["-f", "lavfi", "-i", filter]);
-  execFileSync("ffmpeg", ["-v", "error", ...inputs, "-preset", "ultrafast", path]);
+  execFileSync("ffmpeg", ["-v", "error", ...inputs, "-vsync", "vfr", "-preset", "ultrafast", path]);
   const { page, errors } = await openBrowserPage(context);
   const origin = await broadcast.startOrigin();
   const publisher = await broadcast.startPublisher(path);

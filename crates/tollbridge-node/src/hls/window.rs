@@ -19,7 +19,7 @@ pub(super) const LISTED_SEGMENT_COUNT: usize = 45;
 /// A player starts this many segments before the end of a live playlist.
 pub(super) const START_SEGMENT_COUNT: usize = 3;
 /// Further segments stay available to players whose playlist is out of date.
-const RETAINED_SEGMENT_COUNT: usize = 2 * LISTED_SEGMENT_COUNT + START_SEGMENT_COUNT + 2;
+const RETAINED_SEGMENT_COUNT: usize = 2 * LISTED_SEGMENT_COUNT + START_SEGMENT_COUNT + 3;
 /// Bounds the chunks that wait for the next keyframe.
 const MAX_RUN_CHUNK_COUNT: usize = 64;
 

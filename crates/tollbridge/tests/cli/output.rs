@@ -32,6 +32,10 @@ fn closed_standard_output_is_silent_and_changes_no_exit_status() {
     let published = fs::read_to_string(stream.get_path("broken/published.csv")).unwrap();
     let first_rows: String = published.split_inclusive('\n').take(2).collect();
     fs::write(stream.get_path("broken/published.csv"), first_rows).unwrap();
+    let run_path = stream.get_path("broken/run.json");
+    let mut run: serde_json::Value = serde_json::from_slice(&fs::read(&run_path).unwrap()).unwrap();
+    run.as_object_mut().unwrap().remove("row_counts");
+    fs::write(run_path, run.to_string()).unwrap();
 
     for (arguments, expected_status) in [
         ("token stream.toml --count 4000000000", 0),

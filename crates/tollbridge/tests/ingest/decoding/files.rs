@@ -118,7 +118,9 @@ fn timestamp_restart_of_a_recording_is_spliced() {
 #[test]
 fn reordered_pictures_at_a_low_rate_are_no_timestamp_restart() {
     for format in ["matroska", "flv", "nut"] {
-        let decoded = decode_file(&encode_feed(12, &format!("-vf fps=1 -bf 3 -f {format}")));
+        // Each encoder thread delays the pictures by one, and FLV's muxer fails beyond 10 s.
+        let decoded =
+            decode_file(&encode_feed(12, &format!("-vf fps=1 -bf 3 -threads 1 -f {format}")));
         let times_ms: Vec<_> = decoded.list_pictures().iter().map(|picture| picture.0).collect();
         assert!(
             times_ms.windows(2).all(|pair| pair[1] - pair[0] == 1000),
