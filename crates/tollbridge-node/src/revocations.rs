@@ -17,6 +17,8 @@ use crate::files::{FileError, SECRET_FILE_MODE, create_parent_directory, is_abse
 
 /// The interval at which the file is compared with the ledger.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the open descriptors of replaced files. Each save of another server can add one.
+const MAX_FOREIGN_FILE_COUNT: usize = 32;
 
 /// A file with the identifier of one revoked token per line, in hexadecimal, from the oldest.
 ///
@@ -35,10 +37,13 @@ struct RevocationFile {
     path: PathBuf,
     /// The number of the ledger's revocations that the file held at `versions`.
     saved_count: usize,
-    versions: [Option<FileVersion>; 2],
-    /// The file as another program last changed it. A slow copy still writes to it after a save has
-    /// replaced it.
-    foreign_file: Option<File>,
+    /// The version of the file at `path`, and then those of `foreign_files`.
+    versions: Vec<Option<FileVersion>>,
+    /// The version that this process last wrote.
+    own_version: Option<FileVersion>,
+    /// The files that another program has changed and a save has then replaced. A slow copy still
+    /// writes to one.
+    foreign_files: Vec<File>,
 }
 
 /// The inode, the size and the change time.
@@ -48,7 +53,7 @@ impl RevocationStore {
     /// Returns the store and its tokens. A missing file has none. A damaged or unreachable one is an
     /// error, since ignoring it would admit revoked tokens.
     pub(crate) fn open(path: PathBuf) -> Result<(Self, Vec<TokenId>), FileError> {
-        let versions = [path.metadata().ok().map(get_version), None];
+        let versions = vec![path.metadata().ok().map(get_version)];
         let text = (open_file(&path).and_then(|file| file.as_ref().map(read_text).transpose()))
             .map_err(|cause| FileError::new(&path, cause))?;
         if text.as_ref().is_some_and(|text| !text.ends_with('\n')) {
@@ -69,7 +74,8 @@ impl RevocationStore {
             path,
             saved_count,
             versions,
-            foreign_file: None,
+            own_version: None,
+            foreign_files: Vec::new(),
         }));
         Ok((Self { file, final_tokens: Arc::default() }, tokens))
     }
@@ -132,30 +138,34 @@ impl RevocationFile {
         let directory = create_parent_directory(&self.path).map_err(convert_error)?;
         let _lock = self.lock_file(&directory).map_err(convert_error)?;
         let file = open_file(&self.path).map_err(convert_error)?;
-        let [version, mut foreign_version] = self.read_versions();
-        let [stored_text, foreign_text] = [&file, &self.foreign_file]
-            .map(|file| file.as_ref().map_or(Ok(String::new()), read_text).map_err(convert_error));
-        let stored_text = stored_text?;
-        let mut stored: Vec<_> =
-            parse_lines(&stored_text).chain(parse_lines(&foreign_text?)).flatten().collect();
-        // Another server's save changes the inode, and must not displace a copy in progress.
-        let is_in_place = version.map(|own| own.0) == self.versions[0].map(|own| own.0);
-        if version != self.versions[0] && (is_in_place || self.foreign_file.is_none()) {
-            (self.foreign_file, foreign_version) = (file, version);
-        }
+        let mut versions = self.read_versions();
+        let stored_text = file.as_ref().map(read_text).transpose().map_err(convert_error)?;
+        let foreign_texts = self.foreign_files.iter().map(read_text);
+        let foreign_texts = foreign_texts.collect::<io::Result<Vec<_>>>().map_err(convert_error)?;
+        let texts = stored_text.iter().chain(&foreign_texts);
+        let mut stored: Vec<_> = texts.flat_map(|text| parse_lines(text)).flatten().collect();
         let mut unique = BTreeSet::new();
         let merged = stored.iter().chain(tokens).filter(|token| unique.insert(**token));
         let text = merged.map(|token| hex::encode(token.0)).collect::<Vec<_>>().join("\n") + "\n";
         // Two processes that replaced a complete file would take turns forever.
-        if stored_text == text {
+        if stored_text.as_ref() == Some(&text) {
             for path in [&self.path, &directory] {
                 File::open(path).and_then(|file| file.sync_all()).map_err(convert_error)?;
             }
         } else {
             replace_file(&self.path, &text, SECRET_FILE_MODE)?;
+            if let Some(file) = file.filter(|_| versions[0] != self.own_version) {
+                if let Some(index) = self.find_evicted_index() {
+                    self.foreign_files.remove(index);
+                    versions.remove(1 + index);
+                }
+                self.foreign_files.push(file);
+                versions.push(versions[0]);
+            }
+            self.own_version = self.read_versions()[0];
+            versions[0] = self.own_version;
         }
-        (self.saved_count, self.versions) =
-            (tokens.len(), [self.read_versions()[0], foreign_version]);
+        (self.saved_count, self.versions) = (tokens.len(), versions);
         let known = BTreeSet::from_iter(tokens);
         stored.retain(|token| !known.contains(token));
         Ok(stored)
@@ -168,9 +178,20 @@ impl RevocationFile {
         lock.lock().map(|()| lock)
     }
 
-    fn read_versions(&self) -> [Option<FileVersion>; 2] {
-        let foreign_metadata = self.foreign_file.as_ref().and_then(|file| file.metadata().ok());
-        [self.path.metadata().ok(), foreign_metadata].map(|metadata| metadata.map(get_version))
+    fn read_versions(&self) -> Vec<Option<FileVersion>> {
+        let foreign_metadata = self.foreign_files.iter().map(File::metadata);
+        let metadata = std::iter::once(self.path.metadata()).chain(foreign_metadata);
+        metadata.map(|metadata| metadata.ok().map(get_version)).collect()
+    }
+
+    /// Returns the index of the least recently changed of `foreign_files`, if no further one fits.
+    fn find_evicted_index(&self) -> Option<usize> {
+        let read_change_time = |&index: &usize| {
+            let metadata = self.foreign_files[index].metadata().ok()?;
+            Some((metadata.ctime(), metadata.ctime_nsec()))
+        };
+        let is_full = self.foreign_files.len() == MAX_FOREIGN_FILE_COUNT;
+        is_full.then(|| (0..MAX_FOREIGN_FILE_COUNT).min_by_key(read_change_time))?
     }
 }
 

@@ -105,6 +105,21 @@ fn backup_that_is_still_being_copied_during_the_saves_of_two_publishers_applies(
 }
 
 #[test]
+fn each_backup_that_is_still_being_extracted_to_a_new_inode_applies() {
+    let stream = create_stream();
+    let origin = stream.start_origin(0, "");
+    assert_eq!(revoke_token(&origin, &stream.issue_token()), 200);
+    let path = find_file(&stream);
+    for restore_count in 1..=3 {
+        fs::remove_file(&path).unwrap();
+        let mut copy = File::create(&path).unwrap();
+        assert_eq!(revoke_token(&origin, &stream.issue_token()), 200);
+        copy.write_all(format!("{restore_count:016x}\n").as_bytes()).unwrap();
+        wait_until("the backup applies", || count_revocations(&origin) == 1 + 2 * restore_count);
+    }
+}
+
+#[test]
 fn write_that_hangs_gives_500_is_completed_later_and_does_not_prevent_the_exit() {
     let stream = create_stream();
     let mut origin = stream.start_origin(0, "");
