@@ -114,9 +114,12 @@ class Broadcast:
         origin_bytes = sum(sent_bytes[host] for host in self.list_hosts("origin"))
         viewer_bytes = sum(sent_bytes[host] for host in self.list_hosts("viewer"))
         self.record.origin_share = origin_bytes / (origin_bytes + viewer_bytes)
-        request = ["curl", "-sSf", "--noproxy", "*", "-X", "POST", "http://127.0.0.1:7482/end"]
-        command = build_host_command(PUBLISHER_HOST, *request)
-        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        header = subprocess.check_output(
+            [self._binary, "credential", "keys/feed.key"], cwd=self.directory
+        )
+        request = ["curl", "-sSf", "--noproxy", "*", "-H", "@-", "-X", "POST"]
+        command = build_host_command(PUBLISHER_HOST, *request, "http://127.0.0.1:7482/end")
+        subprocess.run(command, input=header, stdout=subprocess.DEVNULL, check=True)
         for thread, process, playback in self._readers:
             try:
                 process.wait(self.record.end_s + EXIT_TIMEOUT_S - time.monotonic())

@@ -43,6 +43,7 @@ mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};
 pub use handle::{HlsStatus, NodeHandle, NodeStopped, PublicKeys};
+pub use http::ControlCredential;
 pub use monitor::ServerNames;
 pub use node::{Node, READ_INTERVAL};
 pub use playout::{ChunkReader, ChunkReport};

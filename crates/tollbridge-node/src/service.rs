@@ -15,7 +15,7 @@ use tollbridge_proto::tokens::Refusal;
 use crate::files::wait_for_save;
 use crate::limits::{LimitsController, LimitsStore};
 use crate::monitor::{ServerNames, start_monitor};
-use crate::{NodeHandle, http};
+use crate::{ControlCredential, NodeHandle, http};
 
 const PHASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -26,6 +26,8 @@ pub struct ServiceConfig {
     pub http_address: Option<SocketAddr>,
     /// Host names that HTTP requests may use, besides `localhost` and IP addresses.
     pub http_host_names: Vec<String>,
+    /// What a request needs to change an origin or a publisher. With `None`, no request can.
+    pub control_credential: Option<ControlCredential>,
     /// Where a viewer saves the limits that `PATCH /limits` sets and its quota's count, if anywhere.
     pub limits_store: Option<LimitsStore>,
     /// The names of the origins, and of this publisher.
@@ -74,6 +76,7 @@ impl Service {
                     listener,
                     node,
                     config.http_host_names,
+                    config.control_credential,
                     limits,
                     monitor,
                 )),

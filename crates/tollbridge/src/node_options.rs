@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use tollbridge_node::files::{Descriptor, HostPort};
 use tollbridge_node::limits::LimitsStore;
-use tollbridge_node::{Node, OriginResolver, ServerNames, Service, ServiceConfig, UdpSocket};
+use tollbridge_node::{
+    ControlCredential, Node, OriginResolver, ServerNames, Service, ServiceConfig, UdpSocket,
+};
 use tollbridge_proto::{PeerConfig, Role};
 
 use crate::output::print_line_with_timeout;
@@ -79,6 +81,7 @@ impl NodeOptions {
         let http = self.find_http_address(config.role)?;
         let keys = [config.descriptor.verifying_key.0, derive_session_key(config.secret_key.0).0];
         let file_name = format!("revoked-{}.txt", keys.map(format_key_prefix).join("-"));
+        let credential = ControlCredential::derive_from_key(&config.secret_key);
         let mut node = Node::new(config, socket).context("cannot create the node")?;
         node.open_revocation_store(get_state_directory().join(file_name))?;
 
@@ -86,6 +89,7 @@ impl NodeOptions {
         let service_config = ServiceConfig {
             http_address: Some(http),
             http_host_names: self.http_host.iter().cloned().chain(own_name).collect(),
+            control_credential: Some(credential),
             limits_store,
             server_names,
             drain_on_signal: true,

@@ -52,7 +52,7 @@ test(
     await waitForPictures(50 * playlist.split("#EXTINF").length);
     assert.match(await fetchPlaylist(), /gap\.ts\n#EXT-X-DISCONTINUITY\n/);
 
-    assert.equal((await fetch(`${successor.url}end`, { method: "POST" })).status, 202);
+    assert.equal((await broadcast.requestEnd(successor)).status, 202);
     await page.waitForFunction('document.querySelector("video").ended');
     assert.ok(await page.evaluate('document.querySelector("video").webkitAudioDecodedByteCount'));
   },

@@ -63,7 +63,7 @@ test(
     await assertPlaying(lines);
     assert.deepEqual(errors, []);
 
-    await fetch(`${publisher.url}end`, { method: "POST" });
+    await broadcast.requestEnd(publisher);
     await waitForState(page, "ended");
     await waitForStatus(page, (status) => status.connections.open === 0);
   },

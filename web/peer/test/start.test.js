@@ -80,7 +80,7 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
   await runPageTest("the end tells how to watch the next broadcast", async (page) => {
     await page.goto(url);
     await waitForLiveStatus(page);
-    await fetch(`${publisher.url}end`, { method: "POST" });
+    await broadcast.requestEnd(publisher);
     await waitForState(page, "ended");
     assert.match(await page.locator("#notice-detail").innerText(), /Reload this page/);
   });

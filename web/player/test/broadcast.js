@@ -76,6 +76,13 @@ export class Broadcast {
     ]);
   }
 
+  /** @param {Node} publisher */
+  requestEnd(publisher) {
+    const line = execFileSync(PROGRAM, ["credential", join(this.directory, "feed.key")]);
+    const [name, value] = line.toString().trim().split(": ");
+    return fetch(`${publisher.url}end`, { method: "POST", headers: { [name]: value } });
+  }
+
   /**
    * Starts a node, and waits until it answers on HTTP.
    * @param {string} command

@@ -105,7 +105,7 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
   await frozenPage.route("**/status", (route) => route.abort());
 
   await context.test("it shows the end", async () => {
-    await fetch(`${publisher.url}end`, { method: "POST" });
+    await broadcast.requestEnd(publisher);
     await waitForState(page, "ended");
     await page.waitForFunction((video) => video?.ended, await page.$("video"));
   });

@@ -165,13 +165,6 @@ mod tests {
         }
     }
 
-    /// Known issue: a local proxy that adds no header is indistinguishable from the operator.
-    #[test]
-    #[should_panic(expected = "no credential is required")]
-    fn change_of_a_server_needs_a_credential() {
-        assert!(!is_allowed("POST /end", &[HOST], THIS_HOST), "no credential is required");
-    }
-
     fn is_allowed(request_line: &str, headers: &[(&str, &str)], is_from_this_host: bool) -> bool {
         let (method, path) = request_line.split_once(' ').unwrap();
         let builder = Request::builder().method(method).uri(path);

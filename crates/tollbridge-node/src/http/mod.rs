@@ -3,6 +3,7 @@
 mod assets;
 mod connections;
 mod control;
+mod credential;
 mod guard;
 mod handover;
 mod limits;
@@ -36,6 +37,7 @@ use crate::monitor::MonitorReceiver;
 pub(crate) use assets::PlayerPage;
 use connections::{Activity, Connection, ConnectionTable};
 pub(crate) use control::check_health;
+pub use credential::ControlCredential;
 
 const LISTEN_QUEUE_LENGTH: u32 = 1024;
 /// Bounds a request's head, and what is buffered for a response beyond its current chunk.
@@ -79,12 +81,14 @@ pub(crate) async fn serve_connections(
     listener: TcpListener,
     node: NodeHandle,
     host_names: Vec<String>,
+    credential: Option<ControlCredential>,
     limits_controller: LimitsController,
     monitor: MonitorReceiver,
 ) {
     let table = Arc::new(ConnectionTable::default());
-    let router = build_router(node.clone(), host_names, limits_controller, table.clone())
-        .layer(Extension(monitor));
+    let router =
+        build_router(node.clone(), host_names, credential, limits_controller, table.clone())
+            .layer(Extension(monitor));
     let shutdown = GracefulShutdown::new();
     tokio::select! {
         () = accept_connections(listener, router, table, &shutdown) => {}
@@ -166,6 +170,7 @@ async fn accept_client(
 fn build_router(
     node: NodeHandle,
     host_names: Vec<String>,
+    credential: Option<ControlCredential>,
     limits_controller: LimitsController,
     table: Arc<ConnectionTable>,
 ) -> Router {
@@ -194,7 +199,8 @@ fn build_router(
         Role::Origin | Role::Publisher { .. } => router
             .route("/overview", get(overview::get_overview))
             .route("/history", get(overview::get_history))
-            .route("/tokens/revoke", post_revoke),
+            .route("/tokens/revoke", post_revoke)
+            .layer(middleware::from_fn_with_state(credential, credential::require_credential)),
     };
     router
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 mod check;
 mod completions;
+mod credential;
 #[cfg(all(target_os = "linux", feature = "encoder"))]
 mod demo;
 mod evaluate;
@@ -34,6 +35,7 @@ pub use publish::SOURCE_KEYWORDS;
 pub enum Command {
     Keygen(keygen::Arguments),
     Token(token::Arguments),
+    Credential(credential::Arguments),
     Publish(publish::Arguments),
     Origin(origin::Arguments),
     View(view::Arguments),
@@ -69,6 +71,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Keygen(arguments) => keygen::run_command(arguments),
         Command::Token(arguments) => token::run_command(arguments),
+        Command::Credential(arguments) => credential::run_command(arguments),
         Command::Publish(arguments) => publish::run_command(arguments),
         Command::Origin(arguments) => origin::run_command(arguments),
         Command::View(arguments) => view::run_command(arguments),

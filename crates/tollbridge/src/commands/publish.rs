@@ -31,8 +31,11 @@ Examples:
   tollbridge publish match/stream.toml --source rtmp://127.0.0.1:1935
   tollbridge publish match/stream.toml --source srt://0.0.0.0:9000 --ingest-secret-file srt.txt
   tollbridge publish match/stream.toml --source 'rtp://232.1.1.1:5000?sender=10.0.0.2' --program 2
-  curl -X POST http://127.0.0.1:7482/takeover   makes this standby the live publisher
-  curl -X POST http://127.0.0.1:7482/end        ends the broadcast; SIGTERM only interrupts it";
+
+Make this standby the live publisher:
+  tollbridge credential match/feed.key | curl -H @- -X POST http://127.0.0.1:7482/takeover
+End the broadcast, which SIGTERM only interrupts:
+  tollbridge credential match/feed.key | curl -H @- -X POST http://127.0.0.1:7482/end";
 
 /// Encode and sign a feed and send it to the origins, or stand by while another publisher does
 #[derive(Debug, clap::Args)]

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tollbridge_node::ControlCredential;
+use tollbridge_node::files::read_key_file;
 use tollbridge_proto::Status;
+use tollbridge_proto::session::SecretKey;
 
 /// Bounds every wait. It is far above the expected times, which these tests do not assert.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,6 +30,8 @@ pub struct NodeProcess {
     pub stdout: BufReader<ChildStdout>,
     /// `IP:PORT` of the HTTP interface.
     pub http_address: String,
+    /// The `Authorization` header of each POST request.
+    authorization: Option<String>,
 }
 
 impl Stream {
@@ -86,7 +91,8 @@ impl NodeProcess {
         let mut stdout = BufReader::new(child.stdout.take().unwrap());
         stdout.read_line(&mut url).unwrap();
         let http_address = url.trim().trim_start_matches("http://").trim_end_matches('/').into();
-        let node = Self { child, stdout, http_address };
+        let node =
+            Self { child, stdout, http_address, authorization: derive_authorization(&command) };
         assert!(url.starts_with("http://"), "{command:?} printed {url:?}");
         node
     }
@@ -107,7 +113,10 @@ impl NodeProcess {
         headers: &[(&str, &str)],
         body: &str,
     ) -> ureq::http::Response<ureq::Body> {
-        send_request(method, &self.get_url(path), headers, body)
+        let authorization = self.authorization.as_deref().filter(|_| method == "POST");
+        let mut headers = headers.to_vec();
+        headers.extend(authorization.map(|value| ("authorization", value)));
+        send_request(method, &self.get_url(path), &headers, body)
     }
 
     /// Returns the status code and the body of a GET request.
@@ -154,6 +163,15 @@ pub fn send_request(
     let request = ureq::http::Request::builder().method(method).uri(url);
     let request = headers.iter().fold(request, |request, (k, v)| request.header(*k, *v));
     agent.run(request.body(body).unwrap()).unwrap()
+}
+
+/// Returns the credential of the origin's key that `command` names, or else of the feed key.
+fn derive_authorization(command: &Command) -> Option<String> {
+    let mut words = command.get_args().flat_map(|text| text.to_str().unwrap().split_whitespace());
+    let key_name = words.find(|word| word.starts_with("origin-") && word.ends_with(".key"));
+    let path = command.get_current_dir()?.join(key_name.unwrap_or("feed.key"));
+    let key = SecretKey(read_key_file(&path).ok()?);
+    Some(ControlCredential::derive_from_key(&key).format_header_value())
 }
 
 /// Polls `condition` until it holds, and panics with `description` after [`TIMEOUT`].

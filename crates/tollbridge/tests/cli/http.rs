@@ -11,6 +11,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tollbridge_proto::Phase;
 
 use crate::harness::{NodeProcess, Stream, TIMEOUT};
 use crate::player::Player;
@@ -81,6 +82,39 @@ fn forwarded_request_can_read_but_not_control_a_node() {
         assert_eq!(patch.status(), 403, "{header:?}");
     }
     assert_eq!(get_limits(&viewer)["relay"], true);
+}
+
+#[test]
+fn change_of_a_server_needs_a_credential() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let (origin, mut publisher) = (stream.start_origin(0, ""), stream.start_publisher(""));
+    publisher.wait_for_status("it is live", |status| status.phase == Phase::Live);
+    let [origin_line, feed_line] = ["origin-0.key", "feed.key"].map(|name| {
+        String::from_utf8(stream.run_command(&format!("credential {name}")).stdout).unwrap()
+    });
+    let token = stream.issue_token();
+    let post_request = |node: &NodeProcess, path, header_line: &str| {
+        let header = header_line.trim().split_once(": ");
+        crate::harness::send_request("POST", &node.get_url(path), header.as_slice(), &token)
+    };
+    for (node, path, other_line) in [
+        (&origin, "/tokens/revoke", &feed_line),
+        (&publisher, "/tokens/revoke", &origin_line),
+        (&publisher, "/takeover", &origin_line),
+        (&publisher, "/end", &origin_line),
+    ] {
+        for header_line in ["", "Authorization: Bearer", other_line] {
+            let mut response = post_request(node, path, header_line);
+            assert_eq!(response.status(), 401, "{path} {header_line}");
+            assert!(
+                response.body_mut().read_to_string().unwrap().contains("tollbridge credential")
+            );
+        }
+        assert_eq!(node.get_status().tokens.unwrap().revoked_count, 0);
+    }
+    assert_eq!(post_request(&origin, "/tokens/revoke", &origin_line).status(), 200);
+    assert_eq!(post_request(&publisher, "/end", &feed_line).status(), 202);
+    assert!(publisher.wait_for_exit().success());
 }
 
 #[test]
