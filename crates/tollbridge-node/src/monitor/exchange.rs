@@ -65,6 +65,9 @@ async fn exchange_reports(
     mut origin_names: Vec<(PublicKey, String)>,
     monitor: watch::Sender<Monitor>,
 ) -> Result<(), NodeStopped> {
+    if let ServerId::Publisher { name, .. } = publisher_id.clone() {
+        node.access_peer(move |peer, _| peer.set_publisher_name(&name)).await?;
+    }
     let key = node.get_public_keys().session_key;
     let origins = node.access_peer(|peer, _| peer.get_origins().to_vec()).await?;
     origin_names.extend(origins.iter().map(|o| (o.key, o.locator.get_address().to_string())));

@@ -150,8 +150,8 @@ pub enum RequestError {
     /// It reaches no origin.
     #[error("no origin answers this publisher")]
     Unreachable,
-    /// Another publisher is live, or was live last and still runs.
-    #[error("this publisher stands by: send the request to the one that is live, or was live last")]
+    /// Another publisher is live.
+    #[error("this publisher stands by: send the request to the one that is live")]
     Standby,
     /// Its source yields no chunks.
     #[error("this publisher has no feed")]

@@ -1,12 +1,16 @@
 //! A publisher's decision to sign or to stand by.
 
+use sha2::{Digest, Sha256};
+
 use super::candidacy::{Candidacy, Preemption};
 use super::origin_table::OriginTable;
+use super::ownership::Ownership;
 use super::publisher_end::PublisherEnd;
 use super::selection::HybridClock;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
-    EPOCH_TIMEOUT, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError, SourceState,
+    EPOCH_TIMEOUT, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError, SignerRank,
+    SourceState,
 };
 use crate::clock::{ClockReport, DRIFT_BOUND, MAX_AGREEING_STEP};
 use crate::session::{Contact, SessionId};
@@ -74,6 +78,8 @@ pub struct SigningElection {
     has_seen_epoch: bool,
     /// Whether another publisher that signed this broadcast has run beside this one.
     has_stood_by: bool,
+    ownership: Ownership,
+    name_hash: u32,
     /// Since when only a standby of a higher rank has kept this publisher from starting.
     deferred_since: Option<Instant>,
     hybrid_clock: HybridClock,
@@ -113,6 +119,8 @@ impl SigningElection {
             end: PublisherEnd::new(now),
             has_seen_epoch: false,
             has_stood_by: false,
+            ownership: Ownership::default(),
+            name_hash: seed as u32,
             deferred_since: None,
             hybrid_clock: HybridClock::new(!seed),
             max_number: 0,
@@ -132,6 +140,12 @@ impl SigningElection {
     /// Sets the wall clock, which orders selections and ends that no origin has seen together.
     pub fn set_unix_time(&mut self, unix_time: Duration) {
         self.hybrid_clock.set_unix_time(unix_time);
+    }
+
+    /// Sets the `name` by which origins recognize this publisher after a restart.
+    pub fn set_name(&mut self, name: &str) {
+        let digest = Sha256::digest(name);
+        self.name_hash = u32::from_le_bytes(std::array::from_fn(|index| digest[index]));
     }
 
     /// Records the source's output for one chunk interval.
@@ -155,12 +169,15 @@ impl SigningElection {
         Some(FeedStatus {
             sent_at: now - Instant::ZERO,
             echo,
+            is_answered: self.origins.has_answer(now, id),
+            name_hash: self.name_hash,
             unix_time: self.hybrid_clock.get_unix_time(),
             uptime: now - self.started_at,
             start: self.end.get_start().clone(),
             clock: clock.get_report(now),
             epoch: self.get_own_epoch(now),
             is_followed: self.is_followed(self.origins.iter_answers(now), now),
+            is_owner: self.ownership.is_owner(),
             rank: self.get_rank(now),
             max_selection: self.candidacy.selection.get_max_number(),
             is_ready: self.candidacy.is_ready(now) && now - self.answered_at < MAX_ANSWER_GAP,
@@ -212,6 +229,12 @@ impl SigningElection {
             }
         }
         self.update_clock(now, asked_at, answer, clock);
+        if self.has_lost_epoch(now) {
+            self.ownership.record_loss();
+        }
+        let answers: Vec<_> = self.origins.iter_connected_answers(now).collect();
+        let own = self.get_signer_rank(now);
+        self.ownership.record_answers(&answers, self.candidacy.total_origin_count, own);
         let rivals = self.list_rivals(now);
         self.candidacy.compare_rivals(
             now,
@@ -295,11 +318,7 @@ impl SigningElection {
             if !self.is_followed(self.origins.iter_received_answers(now), now) {
                 self.check_origins(now)?;
             }
-            // Once the publisher that signed last has gone, the operator can ask any other.
-            let has_owner = self.get_live_epoch(now).is_none()
-                && self.is_standby(now)
-                && self.has_other_owner(now);
-            if has_owner || !self.list_rivals(now).is_empty() {
+            if !self.list_rivals(now).is_empty() {
                 return Err(RequestError::Standby);
             }
             self.start_end(now, clock);
@@ -401,7 +420,8 @@ impl SigningElection {
             self.origins.request_statuses(now);
         }
         // Just after a restart, the other publisher may be this one's previous process.
-        self.has_stood_by |= answer.has_other_owner && asked_at - self.started_at >= MAX_ROUND_TRIP;
+        self.has_stood_by |=
+            answer.has_other_signer && asked_at - self.started_at >= MAX_ROUND_TRIP;
         // An origin that lacks an end may report an epoch of the previous broadcast.
         self.has_seen_epoch |=
             answer.epoch.is_some() && !answer.is_epoch_ending && self.end.is_known_to(answer);
@@ -502,34 +522,42 @@ impl SigningElection {
         self.signed.is_some() || self.has_seen_epoch
     }
 
-    /// Returns whether another publisher has signed or ended the broadcast after this one's last
-    /// chunk. Before the first chunk, it returns whether another one could sign that.
+    /// Returns whether the broadcast is another publisher's, or may be. Before this one's first chunk,
+    /// that holds if another could sign it.
     fn is_standby(&self, now: Instant) -> bool {
+        let has_answer =
+            |predicate: fn(&FeedAnswer) -> bool| self.origins.iter_answers(now).any(predicate);
         match self.signed {
             _ if !self.end.is_active() => self.end.is_ended_by_other(),
-            // The other publisher may still feed the origins that this one does not reach.
-            _ if self.has_stood_by && !self.has_majority(now) => true,
-            _ if self.get_live_epoch(now).is_some() => false,
-            Some(signed) => {
-                let own = signed.newest_header.epoch;
-                let epochs = || self.origins.iter_answers(now).filter_map(|answer| answer.epoch);
-                signed.is_lost
-                    || (epochs().any(|(epoch, _)| epoch > own)
-                        && epochs().all(|(epoch, _)| epoch != own))
+            _ if self.ownership.has_greater_signer(self.get_signer_rank(now)) => true,
+            _ if self.ownership.is_owner_hidden() && !self.has_majority(now) => true,
+            Some(_) => self.has_lost_epoch(now),
+            None if self.has_stood_by => true,
+            None if has_answer(|answer| answer.is_restarted_signer) => {
+                has_answer(|answer| answer.standby_rank.is_some())
             }
-            None => {
-                self.has_stood_by
-                    || self.origins.iter_answers(now).any(|answer| answer.has_other_publisher)
-            }
+            None => has_answer(|answer| answer.has_other_publisher),
         }
     }
 
-    fn has_majority(&self, now: Instant) -> bool {
-        2 * self.origins.iter_received_answers(now).count() > self.candidacy.total_origin_count
+    /// Returns whether another publisher has signed after this one's last chunk.
+    fn has_lost_epoch(&self, now: Instant) -> bool {
+        let epochs = || self.origins.iter_answers(now).filter_map(|answer| answer.epoch);
+        self.signed.filter(|_| self.get_live_epoch(now).is_none()).is_some_and(|signed| {
+            let own = signed.newest_header.epoch;
+            signed.is_lost
+                || (epochs().any(|(epoch, _)| epoch > own)
+                    && epochs().all(|(epoch, _)| epoch != own))
+        })
     }
 
-    fn has_other_owner(&self, now: Instant) -> bool {
-        self.origins.iter_answers(now).any(|answer| answer.has_other_owner)
+    fn has_majority(&self, now: Instant) -> bool {
+        2 * self.origins.iter_connected_answers(now).count() > self.candidacy.total_origin_count
+    }
+
+    fn get_signer_rank(&self, now: Instant) -> Option<SignerRank> {
+        let (is_owner, priority) = (self.ownership.is_owner(), self.get_rank(now).priority);
+        self.get_live_epoch(now).map(|epoch| SignerRank { is_owner, priority, epoch })
     }
 
     fn has_better_standby(&self, now: Instant) -> bool {

@@ -65,6 +65,7 @@ mod tests {
         is_feed_stalled: true,
         has_ended: false,
         ends: Vec::new(),
+        signer: None,
         newest_chunk: 0,
         keyframe_mask: 0,
     };

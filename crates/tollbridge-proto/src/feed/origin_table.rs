@@ -64,6 +64,11 @@ impl OriginTable {
         }
     }
 
+    /// Returns whether the origin `id` has an answer that has not expired.
+    pub fn has_answer(&self, now: Instant, id: SessionId) -> bool {
+        self.origins.iter().any(|origin| origin.id == Some(id) && origin.get_answer(now).is_some())
+    }
+
     /// Returns the answers that have not expired.
     pub fn iter_answers(&self, now: Instant) -> impl Iterator<Item = &FeedAnswer> {
         self.origins.iter().filter_map(move |origin| origin.get_answer(now))
@@ -75,10 +80,15 @@ impl OriginTable {
         answers.filter(move |(_, at)| now - *at < MAX_ROUND_TRIP).map(|(answer, _)| answer)
     }
 
+    /// Returns the unexpired answers of open sessions, so that a restarted origin counts once.
+    pub fn iter_connected_answers(&self, now: Instant) -> impl Iterator<Item = &FeedAnswer> {
+        let connected = self.origins.iter().filter(|origin| origin.id.is_some());
+        connected.filter_map(move |origin| origin.get_answer(now))
+    }
+
     /// Returns the number of connected origins that have answered a status sent since `asked_at`.
     pub fn count_answering(&self, now: Instant, asked_at: Instant) -> usize {
-        let connected = self.origins.iter().filter(|origin| origin.id.is_some());
-        let answers = connected.filter_map(|origin| origin.get_answer(now));
+        let answers = self.iter_connected_answers(now);
         answers.filter(|answer| Instant::ZERO + answer.echo >= asked_at).count()
     }
 

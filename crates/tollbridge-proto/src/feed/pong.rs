@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::EndReport;
+use super::{EndReport, SignerRank};
 use crate::Duration;
 use crate::clock::ClockReport;
 
@@ -21,6 +21,8 @@ pub struct Pong {
     pub has_ended: bool,
     /// The ends that the sender knows, each with whether its last chunk is final.
     pub ends: Vec<(EndReport, bool)>,
+    /// For another origin, the publisher that is live at the sender.
+    pub signer: Option<SignerRank>,
     /// The newest chunk that the sender holds.
     pub newest_chunk: u32,
     /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.

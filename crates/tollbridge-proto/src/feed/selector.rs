@@ -2,12 +2,14 @@
 
 use super::candidate_table::CandidateTable;
 use super::end::EndTable;
+use super::mesh_table::MeshTable;
+use super::ownership::OwnerRecord;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
     EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus,
-    Participation, Rank,
+    Participation, Pong, Rank, SignerRank, SplitReport,
 };
-use crate::session::SessionId;
+use crate::session::{PublicKey, SessionId};
 use crate::stream::{Epoch, get_chunk_at};
 use crate::{Duration, FeedSummary, Instant, StreamClock};
 
@@ -25,6 +27,8 @@ pub struct PublisherSelector {
     followed: Option<FollowedEpoch>,
     takeover_count: u64,
     candidates: CandidateTable,
+    owner: OwnerRecord,
+    mesh: MeshTable,
     ends: EndLedger,
     reported_broadcast: ReportedBroadcast,
 }
@@ -126,7 +130,7 @@ impl PublisherSelector {
             }
         }
         let followed = self.followed.as_ref();
-        let owner = followed.filter(|own| !own.is_ending).and_then(|own| own.id);
+        let signer = followed.filter(|own| !own.is_ending);
         FeedAnswer {
             sent_at: now - Instant::ZERO,
             echo: status.sent_at,
@@ -137,9 +141,16 @@ impl PublisherSelector {
             is_epoch_ending: followed.is_some_and(|own| own.is_ending),
             layer_kbps: None,
             standby_rank: self.candidates.find_best_rank(now, id),
-            has_other_owner: (self.candidates.iter_others(now, id))
-                .any(|other| owner == Some(other)),
+            has_other_signer: (self.candidates.iter_others(now, id))
+                .any(|other| signer.is_some_and(|own| own.id == Some(other))),
+            is_restarted_signer: signer
+                .is_some_and(|own| status.is_restart_of(&own.status, now - own.status_at)),
             has_other_publisher: self.candidates.iter_others(now, id).next().is_some(),
+            split: SplitReport {
+                owner_origin_count: self.owner.get_origin_count(),
+                mesh_origin_count: self.mesh.count_origins(now),
+                remote_signer: self.mesh.find_signer(now, status.get_epoch()),
+            },
             max_selection: self.candidates.get_max_selection(),
             ends: self.ends.list_reports(now),
             end_state: match status.participation {
@@ -152,8 +163,33 @@ impl PublisherSelector {
         }
     }
 
+    /// Handles the `pong` of the origin with `key`.
+    pub fn handle_pong(
+        &mut self,
+        now: Instant,
+        key: PublicKey,
+        pong: Pong,
+        clock: &mut StreamClock,
+    ) {
+        let ends: Vec<_> = pong.ends.iter().map(|(end, _)| *end).collect();
+        self.merge_ends(now, get_earliest_send_time(now, pong.ping_sent_at), &ends, clock);
+        self.mesh.record_pong(key, pong);
+    }
+
+    /// Returns the followed publisher, if it is live and its broadcast continues.
+    pub fn get_live_signer(&self, now: Instant, clock: &StreamClock) -> Option<SignerRank> {
+        let (epoch, state) = self.get_epoch_state(now, clock)?;
+        let own =
+            self.followed.as_ref().filter(|own| state == EpochState::Live && !own.is_ending)?;
+        Some(SignerRank {
+            is_owner: own.status.is_owner,
+            priority: own.status.rank.priority,
+            epoch,
+        })
+    }
+
     /// Merges the `ends` that a publisher or another origin reported no earlier than `sent_at`.
-    pub fn merge_ends(
+    fn merge_ends(
         &mut self,
         now: Instant,
         sent_at: Instant,
@@ -173,6 +209,7 @@ impl PublisherSelector {
                 clock.discard_timeline();
             }
             self.reported_broadcast = ReportedBroadcast::Unknown;
+            self.owner = OwnerRecord::default();
             self.followed = self.followed.take().map(|own| FollowedEpoch {
                 is_ending: self.is_end_applicable(now, &own.status, own.status_at),
                 ..own
@@ -278,6 +315,7 @@ impl PublisherSelector {
         {
             self.reported_broadcast = ReportedBroadcast::Running;
         }
+        self.owner.record_status(now, status, self.get_publisher() == Some(id));
         // Nobody waits for a publisher that signs, and whose chunks do not arrive.
         let is_signing = self.get_publisher() == Some(id) && self.is_signing(now);
         self.candidates.record_status(now, id, status, status.is_ready && !is_signing);

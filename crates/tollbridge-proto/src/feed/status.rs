@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EndReport, ProcessStart, Rank};
+use super::end::CLOCK_TOLERANCE;
+use super::{EndReport, ProcessStart, Rank, SplitReport};
 use crate::clock::ClockReport;
 use crate::stream::Epoch;
 use crate::{Duration, Instant, LAYER_COUNT};
@@ -17,6 +18,10 @@ pub struct FeedStatus {
     pub sent_at: Duration,
     /// The `sent_at` of the origin's last answer, plus the time for which the publisher held it.
     pub echo: Option<Duration>,
+    /// Whether that answer is recent enough to count.
+    pub is_answered: bool,
+    /// A hash of the publisher's name, which a restart does not change.
+    pub name_hash: u32,
     /// The publisher's wall clock, or zero.
     pub unix_time: Duration,
     /// The time since the publisher started.
@@ -29,6 +34,8 @@ pub struct FeedStatus {
     pub epoch: Option<(Epoch, EpochState)>,
     /// Whether an origin reports that epoch as live.
     pub is_followed: bool,
+    /// Whether it has replaced the previous owner of the broadcast at all of that one's origins.
+    pub is_owner: bool,
     /// What a standby must exceed to take over from it.
     pub rank: Rank,
     /// The greatest number of an operator's selection that it knows.
@@ -43,6 +50,18 @@ pub struct FeedStatus {
     pub participation: Participation,
     /// A chunk that the origin should hold by now.
     pub checked_chunk: Option<u32>,
+}
+
+impl FeedStatus {
+    pub(super) fn get_epoch(&self) -> Option<Epoch> {
+        self.epoch.map(|(epoch, _)| epoch)
+    }
+
+    /// Returns whether the sender is a later process of the publisher whose last status, `other`,
+    /// is `other_age` old.
+    pub(super) fn is_restart_of(&self, other: &Self, other_age: Duration) -> bool {
+        self.name_hash == other.name_hash && self.uptime < other_age + CLOCK_TOLERANCE
+    }
 }
 
 /// An origin's answer to a [`FeedStatus`].
@@ -67,9 +86,13 @@ pub struct FeedAnswer {
     /// The best rank of another publisher that could start an epoch.
     pub standby_rank: Option<Rank>,
     /// Whether that epoch belongs to another publisher that still reports to the origin.
-    pub has_other_owner: bool,
+    pub has_other_signer: bool,
+    /// Whether that epoch belongs to an earlier process of this publisher.
+    pub is_restarted_signer: bool,
     /// Whether any other publisher reports to the origin.
     pub has_other_publisher: bool,
+    /// The publishers that may feed other origins.
+    pub split: SplitReport,
     /// The greatest number of an operator's selection that the origin knows.
     pub max_selection: u64,
     /// The ends that the origin knows, after it has merged those of the status.

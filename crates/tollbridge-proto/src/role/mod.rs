@@ -210,6 +210,13 @@ impl<S: Suite> Peer<S> {
         Some(publisher.get_signing_state(&self.stream, now))
     }
 
+    /// At a publisher, sets the `name` by which origins recognize it after a restart.
+    pub fn set_publisher_name(&mut self, name: &str) {
+        if let RoleState::Publisher(publisher) = &mut self.role {
+            publisher.election.set_name(name);
+        }
+    }
+
     /// At a publisher, records what its source has yielded. Call it once per chunk interval.
     pub fn record_source(&mut self, now: Instant, source: SourceState) {
         if let RoleState::Publisher(publisher) = &mut self.role {

@@ -107,17 +107,13 @@ impl OriginFeed {
                 // A viewer's pong has last chunks that depend on the epoch that this origin follows.
                 let ends = self.get_end_ledger_mut().list_reports(now);
                 let ends = ends.into_iter().map(|end| (end, false)).collect();
-                let pong = Pong { ends, ..self.build_pong(stream, now, sent_at) };
+                let signer = self.selector.get_live_signer(now, stream.get_clock());
+                let pong = Pong { ends, signer, ..self.build_pong(stream, now, sent_at) };
                 endpoint.send_message(now, id, &Message::Pong(pong));
             }
             Message::Pong(pong) => {
-                let ends: Vec<_> = pong.ends.into_iter().map(|(end, _)| end).collect();
-                self.selector.merge_ends(
-                    now,
-                    now.min(Instant::ZERO + pong.ping_sent_at),
-                    &ends,
-                    stream.get_clock_mut(),
-                );
+                let key = *endpoint.get_connections()[id].get_key();
+                self.selector.handle_pong(now, key, pong, stream.get_clock_mut());
             }
             _ => {}
         }
@@ -147,6 +143,7 @@ impl OriginFeed {
             is_feed_stalled: stream.get_base_age(now) > FEED_TIMEOUT,
             has_ended: self.selector.has_ended(now),
             ends: self.selector.list_ends(now),
+            signer: None,
             newest_chunk,
             keyframe_mask: (0..u32::BITS)
                 .filter(is_keyframe)

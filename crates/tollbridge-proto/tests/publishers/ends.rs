@@ -107,11 +107,21 @@ fn standby_does_not_end_the_broadcast_in_an_outage() {
     let mut network = start_broadcast_with_standby(0);
     [PRIMARY, STANDBY].into_iter().for_each(|i| network.get_node(i).source.has_chunk = false);
     network.run_for(4.0);
-    assert_eq!(request_end(&mut network, STANDBY), Err(RequestError::Standby));
     network.get_node(STANDBY).is_ending = true;
     network.run_for(4.0);
     network.get_node(PRIMARY).source.has_chunk = true;
     crate::assert_recovery(&mut network, PRIMARY);
+}
+
+#[test]
+fn any_publisher_accepts_the_end_while_none_is_live() {
+    for publisher in [PRIMARY, STANDBY] {
+        let mut network = start_broadcast_with_standby(0);
+        [PRIMARY, STANDBY].into_iter().for_each(|i| network.get_node(i).source.has_chunk = false);
+        network.run_for(4.0);
+        assert_eq!(request_end(&mut network, publisher), Ok(()));
+        assert_everything_ends(&mut network);
+    }
 }
 
 #[test]
@@ -491,43 +501,4 @@ fn viewer_among_new_viewers_keeps_the_signed_numbers_after_every_server_restarts
     network.run_for(15.0);
     let renumberings = network.nodes[&VIEWERS.start].list_renumberings();
     assert!(renumberings.is_empty(), "the viewer has renumbered");
-}
-
-/// Ends the source of `publisher`, heals every partition, and returns whether a viewer has ended.
-fn end_source(network: &mut Network, publisher: usize) -> bool {
-    network.run_for(8.0);
-    network.get_node(publisher).is_ending = true;
-    network.run_for(3.0);
-    network.cuts.clear();
-    network.run_for(10.0);
-    network.nodes[&VIEWERS.start].has_ended
-}
-
-/// Known issue: without a majority of the origins, a former standby assumes a split.
-#[test]
-#[should_panic(expected = "the broadcast has not ended")]
-fn source_of_a_former_standby_ends_the_broadcast_with_one_of_two_origins() {
-    let mut network = start_broadcast_with_standby(0);
-    network.nodes.retain(|index, _| ![PRIMARY, ORIGINS.start].contains(index));
-    assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
-}
-
-/// Known issue: a publisher that has not signed takes itself for the standby of any other.
-#[test]
-#[should_panic(expected = "the broadcast has not ended")]
-fn source_of_a_restarted_publisher_ends_the_broadcast_beside_a_standby_without_a_feed() {
-    let mut network = start_broadcast_with_standby(0);
-    network.start_publisher(PRIMARY, 0);
-    [PRIMARY, STANDBY].into_iter().for_each(|i| network.get_node(i).source.has_chunk = false);
-    assert!(end_source(&mut network, PRIMARY), "the broadcast has not ended");
-}
-
-/// Known issue: a standby that restarts in a split does not know of the other publisher.
-#[test]
-#[should_panic(expected = "the broadcast has ended")]
-fn source_of_a_standby_that_restarts_in_a_split_does_not_end_the_broadcast() {
-    let mut network = start_broadcast_with_standby(0);
-    network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
-    network.start_publisher(STANDBY, 0);
-    assert!(!end_source(&mut network, STANDBY), "the broadcast has ended");
 }

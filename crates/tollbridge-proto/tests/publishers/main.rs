@@ -6,6 +6,7 @@ mod network;
 mod node;
 mod run;
 mod schedule;
+mod source_ends;
 mod takeovers;
 mod uplink;
 

@@ -1,0 +1,42 @@
+//! What the other origins have recently told an origin about their feeds.
+
+use std::collections::BTreeMap;
+
+use super::{Pong, SignerRank};
+use crate::session::PublicKey;
+use crate::stream::Epoch;
+use crate::{Duration, Instant};
+
+/// A pong counts for this long after its ping. It covers one lost ping.
+const PONG_LIFETIME: Duration = Duration::from_millis(2_500);
+
+/// The latest pong of each other origin.
+#[derive(Debug, Default)]
+pub(super) struct MeshTable {
+    pongs: BTreeMap<PublicKey, Pong>,
+}
+
+impl MeshTable {
+    /// Records a `pong` of the origin with `key`, unless it is reordered.
+    pub fn record_pong(&mut self, key: PublicKey, pong: Pong) {
+        if self.pongs.get(&key).is_none_or(|known| known.ping_sent_at <= pong.ping_sent_at) {
+            self.pongs.insert(key, pong);
+        }
+    }
+
+    /// Returns the number of origins that answer, plus one for this origin.
+    pub fn count_origins(&self, now: Instant) -> u8 {
+        (self.iter_pongs(now).count() + 1).try_into().unwrap_or(u8::MAX)
+    }
+
+    /// Returns the greatest live publisher of another origin that does not sign `own_epoch`.
+    pub fn find_signer(&self, now: Instant, own_epoch: Option<Epoch>) -> Option<SignerRank> {
+        let signers = self.iter_pongs(now).filter_map(|pong| pong.signer);
+        signers.filter(|signer| Some(signer.epoch) != own_epoch).max()
+    }
+
+    fn iter_pongs(&self, now: Instant) -> impl Iterator<Item = &Pong> {
+        let pongs = self.pongs.values();
+        pongs.filter(move |pong| now - (Instant::ZERO + pong.ping_sent_at) < PONG_LIFETIME)
+    }
+}

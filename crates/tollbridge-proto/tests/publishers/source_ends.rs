@@ -1,0 +1,149 @@
+//! Whether the end of a publisher's source, or of its duration, ends the broadcast.
+
+use std::ops::Range;
+
+use tollbridge_proto::Phase;
+
+use crate::network::{Network, ORIGINS, PRIMARY, STANDBY, Topology};
+use crate::start_broadcast_with_standby;
+
+const THREE_ORIGINS: Range<usize> = 2..5;
+
+fn start_broadcast_with_three_origins() -> Network {
+    let topology = Topology { origins: THREE_ORIGINS, viewers: 5..11, ..Topology::default() };
+    let mut network = Network::new(topology, 0);
+    network.start_origins();
+    network.start_publisher(PRIMARY, 0);
+    network.start_viewers();
+    network.run_for(5.0);
+    network.start_publisher(STANDBY, 0);
+    network.run_for(10.0);
+    network
+}
+
+/// Cuts the nodes of `side` off from every other node below `node_count`.
+fn split_nodes(network: &mut Network, side: &[usize], node_count: usize) {
+    for other in (0..node_count).filter(|other| !side.contains(other)) {
+        network.cuts.extend(side.iter().map(|&own| (own.min(other), own.max(other))));
+    }
+}
+
+/// Ends the source of `publisher`, heals every partition, and returns whether the viewers have ended.
+#[track_caller]
+fn end_source(network: &mut Network, publisher: usize) -> bool {
+    network.run_for(8.0);
+    network.get_node(publisher).is_ending = true;
+    network.run_for(3.0);
+    network.cuts.clear();
+    network.one_way_cuts.clear();
+    network.run_for(10.0);
+    let viewers = network.topology.viewers.clone();
+    let states: Vec<_> = viewers.map(|viewer| network.nodes[&viewer].has_ended).collect();
+    assert!(!states.contains(&!states[0]), "only some viewers have ended: {states:?}");
+    states[0]
+}
+
+/// Known issue: the standby cannot tell this from the split of
+/// `source_of_a_standby_does_not_end_the_broadcast_in_a_split_of_the_origins`.
+#[test]
+#[should_panic(expected = "the broadcast has not ended")]
+fn source_of_a_former_standby_ends_the_broadcast_with_one_of_two_origins() {
+    let mut network = start_broadcast_with_standby(0);
+    network.nodes.retain(|index, _| ![PRIMARY, ORIGINS.start].contains(index));
+    assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
+}
+
+#[test]
+fn source_of_a_former_standby_ends_the_broadcast_after_a_publisher_and_an_origin_fail_in_turn() {
+    for [first, second] in [[PRIMARY, ORIGINS.start], [ORIGINS.start, PRIMARY]] {
+        let mut network = start_broadcast_with_standby(0);
+        network.nodes.remove(&first);
+        network.run_for(2.0);
+        network.nodes.remove(&second);
+        assert!(end_source(&mut network, STANDBY), "node {first} failed first");
+    }
+}
+
+#[test]
+fn source_of_a_standby_ends_the_broadcast_beside_an_origin_without_a_feed() {
+    let mut network = start_broadcast_with_standby(0);
+    network.cuts.insert((STANDBY, ORIGINS.start));
+    network.nodes.remove(&PRIMARY);
+    assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
+}
+
+#[test]
+fn source_of_a_restarted_publisher_ends_the_broadcast_beside_a_standby_without_a_feed() {
+    let mut network = start_broadcast_with_standby(0);
+    network.start_publisher(PRIMARY, 0);
+    [PRIMARY, STANDBY].into_iter().for_each(|i| network.get_node(i).source.has_chunk = false);
+    assert!(end_source(&mut network, PRIMARY), "the broadcast has not ended");
+}
+
+#[test]
+fn of_two_restarted_publishers_without_a_feed_only_the_last_signer_ends_the_broadcast() {
+    for publisher in [PRIMARY, STANDBY] {
+        let mut network = start_broadcast_with_standby(0);
+        for index in [PRIMARY, STANDBY] {
+            network.start_publisher(index, 0);
+            network.get_node(index).source.has_chunk = false;
+        }
+        assert_eq!(end_source(&mut network, publisher), publisher == PRIMARY);
+    }
+}
+
+#[test]
+fn source_of_a_publisher_that_restarts_without_its_origin_ends_the_broadcast() {
+    let mut network = start_broadcast_with_standby(0);
+    network.nodes.retain(|index, _| ![PRIMARY, ORIGINS.start].contains(index));
+    network.run_for(5.0);
+    network.start_publisher(PRIMARY, 0);
+    network.get_node(PRIMARY).source.priority = 200;
+    network.run_for(5.0);
+    assert!(end_source(&mut network, PRIMARY), "the broadcast has not ended");
+}
+
+#[test]
+fn source_of_a_standby_that_restarts_in_a_split_does_not_end_the_broadcast() {
+    for is_origin_restarted in [false, true] {
+        let mut network = start_broadcast_with_standby(0);
+        network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
+        network.start_publisher(STANDBY, 0);
+        if is_origin_restarted {
+            network.start_origin(ORIGINS.start);
+        }
+        assert!(!end_source(&mut network, STANDBY), "the broadcast has ended");
+    }
+}
+
+#[test]
+fn source_of_a_standby_does_not_end_the_broadcast_in_a_split_of_the_origins() {
+    let restarts: [fn(&mut Network); 3] = [
+        |_| {},
+        |network| network.start_publisher(STANDBY, 0),
+        |network| network.start_origin(ORIGINS.start),
+    ];
+    for (index, restart_node) in restarts.into_iter().enumerate() {
+        for one_way_s in [0.0, 3.0] {
+            let mut network = start_broadcast_with_standby(0);
+            network.one_way_cuts.insert((ORIGINS.start, PRIMARY));
+            network.run_for(one_way_s);
+            split_nodes(&mut network, &[STANDBY, ORIGINS.start], ORIGINS.end);
+            network.run_for(3.0);
+            restart_node(&mut network);
+            assert!(!end_source(&mut network, STANDBY), "restart {index} after {one_way_s} s");
+        }
+    }
+}
+
+#[test]
+fn in_a_split_only_the_source_of_the_earlier_publisher_ends_the_broadcast() {
+    for publisher in [PRIMARY, STANDBY] {
+        let mut network = start_broadcast_with_three_origins();
+        network.cuts.insert((STANDBY, THREE_ORIGINS.start));
+        network.cuts.extend(THREE_ORIGINS.skip(1).map(|origin| (PRIMARY, origin)));
+        network.run_for(5.0);
+        assert_eq!([PRIMARY, STANDBY].map(|index| network.get_phase(index)), [Phase::Live; 2]);
+        assert_eq!(end_source(&mut network, publisher), publisher == PRIMARY);
+    }
+}
