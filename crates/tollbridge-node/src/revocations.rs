@@ -136,12 +136,12 @@ impl RevocationFile {
     fn merge_tokens(&mut self, tokens: &[TokenId]) -> Result<Vec<TokenId>, FileError> {
         let convert_error = |cause| FileError::new(&self.path, cause);
         let directory = create_parent_directory(&self.path).map_err(convert_error)?;
-        let _lock = self.lock_file(&directory).map_err(convert_error)?;
+        let _lock = self.lock_file(&directory)?;
         let file = open_file(&self.path).map_err(convert_error)?;
         let mut versions = self.read_versions();
         let stored_text = file.as_ref().map(read_text).transpose().map_err(convert_error)?;
-        let foreign_texts = self.foreign_files.iter().map(read_text);
-        let foreign_texts = foreign_texts.collect::<io::Result<Vec<_>>>().map_err(convert_error)?;
+        // A replaced file may be on a disk that has failed since, and must not prevent the save.
+        let foreign_texts: Vec<_> = self.foreign_files.iter().flat_map(read_text).collect();
         let texts = stored_text.iter().chain(&foreign_texts);
         let mut stored: Vec<_> = texts.flat_map(|text| parse_lines(text)).flatten().collect();
         let mut unique = BTreeSet::new();
@@ -172,10 +172,13 @@ impl RevocationFile {
     }
 
     /// The lock is on a separate file, because a save replaces the list.
-    fn lock_file(&self, directory: &Path) -> io::Result<File> {
+    fn lock_file(&self, directory: &Path) -> Result<File, FileError> {
         let name = format!(".{}.lock", self.path.file_name().unwrap_or_default().display());
-        let lock = File::create(directory.join(name))?;
-        lock.lock().map(|()| lock)
+        let path = directory.join(name);
+        // Only NFS needs write access for a lock, and a restore may have changed this file's owner.
+        let lock = File::create(&path).or_else(|error| File::open(&path).map_err(|_| error));
+        (lock.and_then(|lock| lock.lock().map(|()| lock)))
+            .map_err(|cause| FileError::new(&path, cause))
     }
 
     fn read_versions(&self) -> Vec<Option<FileVersion>> {
@@ -219,4 +222,36 @@ fn parse_lines(text: &str) -> impl Iterator<Item = Result<TokenId, usize>> {
 
 fn parse_token_id(text: &str) -> Option<TokenId> {
     hex::FromHex::from_hex(text).ok().map(TokenId)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open_store(directory: &Path) -> RevocationStore {
+        RevocationStore::open(directory.join("revoked")).unwrap().0
+    }
+
+    fn assert_save_succeeds(store: &RevocationStore) {
+        let (mut file, expected) = (store.file.blocking_lock(), [TokenId([1; 8])]);
+        file.merge_tokens(&expected).unwrap();
+        assert_eq!(RevocationStore::open(file.path.clone()).unwrap().1, expected);
+    }
+
+    #[test]
+    fn unreadable_replaced_file_does_not_prevent_a_save() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(directory.path());
+        let write_only_file = File::create(directory.path().join("replaced")).unwrap();
+        store.file.blocking_lock().foreign_files.push(write_only_file);
+        assert_save_succeeds(&store);
+    }
+
+    #[test]
+    fn unwritable_lock_file_does_not_prevent_a_save() {
+        let directory = tempfile::tempdir().unwrap();
+        // Unlike a permission, a directory denies write access to root too.
+        std::fs::create_dir(directory.path().join(".revoked.lock")).unwrap();
+        assert_save_succeeds(&open_store(directory.path()));
+    }
 }
