@@ -46,6 +46,8 @@ extern "C" {
 
     #[wasm_bindgen(js_namespace = performance, js_name = now)]
     fn read_clock_ms() -> f64;
+    #[wasm_bindgen(js_namespace = Date, js_name = now)]
+    fn read_unix_time_ms() -> f64;
 }
 
 impl Host for WorkerHost {
@@ -184,6 +186,8 @@ impl BrowserViewer {
     #[wasm_bindgen(js_name = handleTimeout)]
     pub fn handle_timeout(&mut self) {
         (self.woke_at, self.has_input) = (read_clock(), false);
+        let unix_time = Duration::from_millis(read_unix_time_ms() as u64);
+        self.driver.peer.set_unix_time(self.woke_at, unix_time);
         self.driver.handle_timeout(self.woke_at);
         for url in self.driver.poll_due_listeners(self.woke_at) {
             self.host.request_listener(&url);

@@ -161,10 +161,7 @@ impl<S: DatagramSocket> Node<S> {
     pub fn run_once(&mut self) -> io::Result<bool> {
         self.wait_for_work()?;
         self.woke_at = read_clock();
-        if self.handle.get_role() != Role::Viewer {
-            // A viewer's wall clock may be wrong, so it takes this time from an origin.
-            self.peer.set_unix_time(self.now, read_unix_time() - (self.woke_at - self.now));
-        }
+        self.peer.set_unix_time(self.now, read_unix_time() - (self.woke_at - self.now));
         self.receive_datagrams()?;
         self.handle_queued_input();
         self.now = read_clock().max(self.now);

@@ -1,7 +1,7 @@
 //! The file in which an origin keeps the ends of broadcasts across restarts.
 //!
 //! An end applies by its timeline and stream time, which need no clock. Its age, for processes on
-//! other timelines, is valid during the same boot.
+//! other timelines, is exact during the same boot, and an estimate afterwards.
 
 use std::fs;
 use std::path::PathBuf;
@@ -17,9 +17,6 @@ use super::{
 use crate::clock::{read_clock, read_unix_time};
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
-/// The tolerated backward error of the wall clock after a reboot, for an end without a timeline. It
-/// is added to the age, because an age that is too low would end a later broadcast.
-const WALL_CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// Reads and writes an origin's ends.
 #[derive(Debug)]
@@ -43,10 +40,13 @@ struct EndRecord {
     previous_number: u64,
     timeline: Option<u32>,
     stream_time_us: u64,
+    /// If it is absent, `number` is the Unix time.
+    unix_time_us: Option<u64>,
     last_chunk: u32,
     uptime_us: u64,
     delivery_delay_us: u64,
     age_us: Option<u64>,
+    estimated_age_us: Option<u64>,
 }
 
 /// A reading of the host's clocks.
@@ -98,10 +98,9 @@ impl EndStore {
         });
         let records = (ends.or(first_format))
             .ok_or_else(|| FileError::from_contents(&self.path, "missing field `ends`"))?;
-        let update_age = |end: EndReport| {
-            let wall_time = now.get_wall_time_since(&saved_at).filter(|_| end.timeline.is_none());
-            (now.get_boot_time_since(&saved_at).or(wall_time))
-                .map_or(EndReport { age: None, ..end }, |elapsed| end.add_elapsed_time(elapsed))
+        let update_age = |end: EndReport| match now.get_boot_time_since(&saved_at) {
+            Some(elapsed) => end.add_elapsed_time(elapsed),
+            None => end.add_reboot_time(now.get_wall_time_since(&saved_at)),
         };
         Ok(records.into_iter().map(EndReport::from).map(update_age).collect())
     }
@@ -126,10 +125,12 @@ impl From<EndReport> for EndRecord {
             previous_number: end.previous_number,
             timeline: end.timeline.map(|timeline| timeline.0),
             stream_time_us: end.stream_time.as_micros(),
+            unix_time_us: Some(end.unix_time.as_micros()),
             last_chunk: end.last_chunk,
             uptime_us: end.uptime.as_micros(),
             delivery_delay_us: end.delivery_delay.as_micros(),
             age_us: end.age.map(Duration::as_micros),
+            estimated_age_us: end.estimated_age.map(Duration::as_micros),
         }
     }
 }
@@ -141,10 +142,12 @@ impl From<EndRecord> for EndReport {
             previous_number: record.previous_number,
             timeline: record.timeline.map(Timeline),
             stream_time: Duration::from_micros(record.stream_time_us),
+            unix_time: Duration::from_micros(record.unix_time_us.unwrap_or(record.number)),
             last_chunk: record.last_chunk,
             uptime: Duration::from_micros(record.uptime_us),
             delivery_delay: Duration::from_micros(record.delivery_delay_us),
             age: record.age_us.map(Duration::from_micros),
+            estimated_age: record.estimated_age_us.map(Duration::from_micros),
         }
     }
 }
@@ -167,10 +170,9 @@ impl HostTime {
         elapsed_us.filter(|_| is_same_boot).map(|us| Duration::from_micros(us.max(wall_time_us)))
     }
 
-    /// Returns an upper bound, or `None` if the wall clock has been set before `earlier`.
+    /// Returns `None` if the wall clock has been set before `earlier`.
     fn get_wall_time_since(&self, earlier: &Self) -> Option<Duration> {
-        let elapsed_us = self.unix_time_us.checked_sub(earlier.unix_time_us)?;
-        Some(Duration::from_micros(elapsed_us) + WALL_CLOCK_TOLERANCE)
+        self.unix_time_us.checked_sub(earlier.unix_time_us).map(Duration::from_micros)
     }
 }
 
@@ -183,10 +185,12 @@ mod tests {
         previous_number: 6,
         timeline: Some(Timeline(5)),
         stream_time: Duration::from_secs(4),
+        unix_time: Duration::from_secs(999),
         last_chunk: 23,
         uptime: Duration::from_secs(2),
         delivery_delay: Duration::from_millis(1),
         age: Some(Duration::from_millis(30)),
+        estimated_age: None,
     };
 
     fn create_time(boot_id: Option<&str>, boot_time_s: u64, unix_time_s: u64) -> HostTime {
@@ -201,18 +205,20 @@ mod tests {
     fn reboot_loses_only_the_age_whatever_the_wall_clock_says() {
         let directory = tempfile::tempdir().unwrap();
         let store = EndStore::open(directory.path().join("state/end.toml"));
-        for (saved_boot_id, now, expected_s) in [
-            (Some("a"), create_time(Some("a"), 105, 0), Some(5)),
-            (Some("a"), create_time(Some("a"), 105, 9_000), Some(8_000)),
-            (Some("a"), create_time(Some("b"), 20, 1_060), None),
-            (Some("a"), create_time(Some("b"), 105, 4_600), None),
-            (None, create_time(None, 105, 1_060), None),
-            (Some("a"), create_time(Some("b"), 105, 999), None),
+        for (saved_boot_id, now, expected_s, estimate_ms) in [
+            (Some("a"), create_time(Some("a"), 105, 0), Some(5), None),
+            (Some("a"), create_time(Some("a"), 105, 9_000), Some(8_000), None),
+            (Some("a"), create_time(Some("b"), 20, 1_060), None, Some(70_030)),
+            (Some("a"), create_time(Some("b"), 105, 4_600), None, Some(3_610_030)),
+            (None, create_time(None, 105, 1_060), None, Some(70_030)),
+            (Some("a"), create_time(Some("b"), 105, 999), None, None),
         ] {
             store.write_ends([END], create_time(saved_boot_id, 100, 1_000)).unwrap();
             let age = expected_s
                 .and_then(|seconds| END.add_elapsed_time(Duration::from_secs(seconds)).age);
-            assert_eq!(store.read_ends(&now).unwrap(), [EndReport { age, ..END }], "{now:?}");
+            let expected =
+                EndReport { age, estimated_age: estimate_ms.map(Duration::from_millis), ..END };
+            assert_eq!(store.read_ends(&now).unwrap(), [expected], "{now:?}");
         }
     }
 
@@ -228,8 +234,10 @@ mod tests {
             (create_time(Some("b"), 105, 999), None),
         ] {
             let ends = EndStore::open(file.path().into()).read_ends(&now).unwrap();
-            let ages_s: Vec<_> =
-                ends.iter().map(|end| end.age.map(|age| age.as_millis() / 1_000)).collect();
+            let ages_s: Vec<_> = ends
+                .iter()
+                .map(|end| Some(end.age.or(end.estimated_age)?.as_millis() / 1_000))
+                .collect();
             assert_eq!(ages_s, [expected_s], "{now:?}");
         }
     }

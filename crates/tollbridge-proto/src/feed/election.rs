@@ -322,6 +322,8 @@ impl SigningElection {
                 return Err(RequestError::Standby);
             }
             self.start_end(now, clock);
+        } else {
+            self.end.postpone_end(now);
         }
         Ok(())
     }
@@ -415,7 +417,8 @@ impl SigningElection {
     }
 
     fn record_ends(&mut self, now: Instant, asked_at: Instant, answer: &FeedAnswer) {
-        if self.end.record_answer(now, asked_at, answer, self.hybrid_clock.get_unix_time()) {
+        let (unix_time, has_begun) = (self.hybrid_clock.get_unix_time(), self.has_begun());
+        if self.end.record_answer(now, asked_at, answer, unix_time, has_begun) {
             self.has_seen_epoch = false;
             self.origins.request_statuses(now);
         }

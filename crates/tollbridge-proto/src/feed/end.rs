@@ -3,7 +3,7 @@
 //! A broadcast is an interval of one timeline, and an end names the timeline and the stream time at
 //! which that interval closes. No pause, reboot or step of a wall clock changes either value.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,12 @@ use crate::{Duration, Instant};
 pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 /// The same for their wall clocks.
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
+/// The tolerated error of an age that a wall clock gives after a reboot.
+const ESTIMATE_TOLERANCE: Duration = Duration::from_secs(10);
 /// The number of timelines for which a node keeps the latest end, and its own start.
 pub(super) const MAX_TIMELINE_COUNT: usize = 4;
+/// The number of ends that a node keeps although their timeline has a later one.
+const MAX_HISTORY_COUNT: usize = 2;
 
 /// An end in a message or in a file.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +33,8 @@ pub struct EndReport {
     pub timeline: Option<Timeline>,
     /// The time of the end on that timeline.
     pub stream_time: Duration,
+    /// The Unix time of the end, by the fastest wall clock of its publisher and that one's origins.
+    pub unix_time: Duration,
     /// The last chunk of the broadcast. It rises while the publisher signs its buffered input.
     pub last_chunk: u32,
     /// The time from its publisher's start to the end.
@@ -38,19 +44,41 @@ pub struct EndReport {
     /// The time since the end, for processes on other timelines. It is never too low, and `None`
     /// after a reboot.
     pub age: Option<Duration>,
+    /// After a reboot, the age by the wall clock of the origin that stored the end.
+    pub estimated_age: Option<Duration>,
 }
 
 impl EndReport {
     /// Returns the report after `elapsed` has passed on a clock that may drift.
     #[must_use]
     pub fn add_elapsed_time(self, elapsed: Duration) -> Self {
-        Self { age: self.age.map(|age| age + elapsed.scale_by(1.0 + DRIFT_BOUND)), ..self }
+        let [age, estimated_age] = [self.age, self.estimated_age]
+            .map(|age| Some(age? + elapsed.scale_by(1.0 + DRIFT_BOUND)));
+        Self { age, estimated_age, ..self }
+    }
+
+    /// Returns the report after a reboot, across which the host's wall clock has advanced by
+    /// `wall_time`. That is `None` if the wall clock has been set back.
+    #[must_use]
+    pub fn add_reboot_time(self, wall_time: Option<Duration>) -> Self {
+        let estimate = (self.age.map(|age| age + ESTIMATE_TOLERANCE).or(self.estimated_age))
+            .zip(wall_time)
+            .map(|(age, wall_time)| age + wall_time);
+        Self { age: None, estimated_age: estimate, ..self }
+    }
+
+    /// Returns the report with an age that a reboot has lost. The wall clock reading `unix_time` gives
+    /// a second estimate, and the greater one counts, so no single clock ends a later broadcast.
+    pub(super) fn complete_age(self, unix_time: Duration) -> Self {
+        let own_estimate = unix_time - Duration::from_micros(self.number) + ESTIMATE_TOLERANCE;
+        let estimate = self.estimated_age.map(|age| age.max(own_estimate));
+        Self { age: self.age.or(estimate), ..self }
     }
 
     /// Returns the report with at least the age that the wall clock reading `unix_time` gives. A
     /// monotonic clock omits the pauses of a virtual machine, and too low an age ends a later broadcast.
     pub(super) fn raise_age(self, unix_time: Duration) -> Self {
-        let min_age = unix_time - Duration::from_micros(self.number) - WALL_CLOCK_TOLERANCE;
+        let min_age = unix_time - self.unix_time - WALL_CLOCK_TOLERANCE;
         Self { age: self.age.map(|age| age.max(min_age)), ..self }
     }
 
@@ -75,20 +103,25 @@ impl EndReport {
         })
     }
 
+    fn is_after(&self, other: &Self) -> bool {
+        self.timeline == other.timeline
+            && (self.stream_time, self.number) > (other.stream_time, other.number)
+    }
+
     /// Returns whether a node that holds this end discards `other`.
     fn is_replacement_for(&self, other: &Self) -> bool {
         let is_later = match other.timeline {
             None => self.timeline.is_some() || self.number > other.number,
-            timeline => {
-                self.timeline == timeline
-                    && (self.stream_time, self.number) > (other.stream_time, other.number)
+            Some(_) => {
+                // The end of an earlier broadcast was known to this end's publisher.
+                self.is_after(other) && other.number > self.previous_number
             }
         };
         other.is_duplicate_of(self) || (is_later && !self.is_duplicate_of(other))
     }
 }
 
-/// The latest end of each recent timeline.
+/// The latest end of each recent timeline, and the most recent earlier ends.
 #[derive(Debug, Clone, Default)]
 pub struct EndTable {
     /// By descending number, each with the instant at which it had its `age`.
@@ -112,7 +145,7 @@ impl EndTable {
     }
 
     /// Merges `reports` that were made no earlier than `made_at`. Returns those that a process has
-    /// yet to be compared with: new ends, and known ones whose age was missing.
+    /// yet to be compared with: new or postponed ends, and known ones whose age was missing.
     pub fn merge_reports(
         &mut self,
         now: Instant,
@@ -121,31 +154,62 @@ impl EndTable {
     ) -> Vec<EndReport> {
         let mut new_reports = reports.to_vec();
         new_reports.retain(|&report| self.merge_report(now, made_at, report));
+        if !new_reports.is_empty() {
+            self.remove_obsolete_ends(now);
+        }
         new_reports
             .retain(|report| self.entries.iter().any(|(_, end)| end.number == report.number));
         new_reports
     }
 
     fn merge_report(&mut self, now: Instant, made_at: Instant, report: EndReport) -> bool {
-        let get_current = |(at, end): &(Instant, EndReport)| end.add_elapsed_time(now - *at);
-        let current = get_current(&(made_at, report));
-        if let Some(entry) = self.entries.iter_mut().find(|(_, end)| end.number == report.number) {
-            let known_age = get_current(entry).age;
-            if current.age.is_some_and(|age| known_age.is_none_or(|known_age| age < known_age)) {
-                (entry.0, entry.1.age) = (made_at, report.age);
+        let Some((known_at, known)) =
+            self.entries.iter_mut().find(|(_, end)| end.number == report.number)
+        else {
+            self.entries.push((made_at, report));
+            self.entries.sort_by_key(|(_, end)| Reverse(end.number));
+            return true;
+        };
+        let last_chunk = known.last_chunk.max(report.last_chunk);
+        let is_new = match report.stream_time.cmp(&known.stream_time) {
+            Ordering::Less => false,
+            Ordering::Greater => {
+                (*known_at, *known) = (made_at, report);
+                true
             }
-            entry.1.last_chunk = entry.1.last_chunk.max(report.last_chunk);
-            entry.1.delivery_delay = entry.1.delivery_delay.min(report.delivery_delay);
-            return known_age.is_none() && report.age.is_some();
+            Ordering::Equal => {
+                let known_age = known.add_elapsed_time(now - *known_at).age;
+                let age = report.add_elapsed_time(now - made_at).age;
+                if age.is_some_and(|age| known_age.is_none_or(|known_age| age < known_age)) {
+                    (*known_at, known.age, known.estimated_age) = (made_at, report.age, None);
+                }
+                known.unix_time = known.unix_time.max(report.unix_time);
+                known.delivery_delay = known.delivery_delay.min(report.delivery_delay);
+                known_age.is_none() && age.is_some()
+            }
+        };
+        known.last_chunk = last_chunk;
+        is_new
+    }
+
+    /// An end that is itself replaced replaces no other, so the order of arrival does not matter.
+    fn remove_obsolete_ends(&mut self, now: Instant) {
+        let (mut pending, mut valid) = (self.list_reports(now), Vec::new());
+        while !pending.is_empty() {
+            let is_valid =
+                |end: &EndReport| !pending.iter().any(|other| other.is_replacement_for(end));
+            let end = pending.remove(pending.iter().position(is_valid).unwrap_or(0));
+            pending.retain(|other| !end.is_replacement_for(other));
+            valid.push(end);
         }
-        if self.entries.iter().any(|entry| get_current(entry).is_replacement_for(&current)) {
-            return false;
-        }
-        self.entries.retain(|entry| !current.is_replacement_for(&get_current(entry)));
-        self.entries.push((made_at, report));
-        self.entries.sort_by_key(|(_, end)| Reverse(end.number));
-        self.entries.truncate(MAX_TIMELINE_COUNT);
-        true
+        valid.sort_by_key(|end| Reverse(end.number));
+        let (mut earlier, mut latest): (Vec<&EndReport>, Vec<_>) =
+            valid.iter().partition(|end| valid.iter().any(|other| other.is_after(end)));
+        latest.truncate(MAX_TIMELINE_COUNT);
+        earlier.retain(|end| latest.iter().any(|other| other.is_after(end)));
+        earlier.truncate(MAX_HISTORY_COUNT);
+        self.entries
+            .retain(|(_, end)| latest.iter().chain(&earlier).any(|kept| kept.number == end.number));
     }
 }
 
@@ -194,13 +258,22 @@ mod tests {
         assert_merged_numbers(vec![delayed, create_end(2, 1, 5, 20)], &[2]);
     }
 
-    /// Known issue: once the next end has replaced a broadcast's first end, a second end of that
-    /// broadcast from a returning origin counts as the earlier of two ends of the next one.
     #[test]
-    #[should_panic(expected = "left: [2]")]
+    fn table_keeps_the_ends_of_two_earlier_broadcasts() {
+        let create_next = |index| EndReport {
+            previous_number: index - 1,
+            ..create_end(index, 1, 10 * index, 10 * index + 5)
+        };
+        assert_merged_numbers((1..=6).map(create_next).collect(), &[6, 5, 4]);
+    }
+
+    #[test]
     fn second_end_of_an_earlier_broadcast_does_not_replace_the_next_end() {
         let next = EndReport { previous_number: 1, ..create_end(3, 1, 11, 30) };
-        assert_merged_numbers(vec![create_end(1, 1, 0, 10), next, create_end(2, 1, 5, 20)], &[3]);
+        assert_merged_numbers(
+            vec![create_end(1, 1, 0, 10), next, create_end(2, 1, 5, 20)],
+            &[3, 1],
+        );
     }
 
     #[test]

@@ -27,9 +27,8 @@ pub struct EndLedger {
     polled_revision: u64,
     /// `None` without a store.
     stored_revision: Option<u64>,
-    /// The latest readings of this origin's wall clock, and of a publisher's.
+    /// The latest reading of this origin's wall clock.
     pub(crate) own_unix_time: Duration,
-    pub(super) publisher_unix_time: Duration,
 }
 
 impl EndLedger {
@@ -53,8 +52,8 @@ impl EndLedger {
 
     /// Returns the ends with their ages at `now`.
     pub fn list_reports(&self, now: Instant) -> Vec<EndReport> {
-        let unix_time = self.own_unix_time.max(self.publisher_unix_time);
-        self.table.list_reports(now).into_iter().map(|end| end.raise_age(unix_time)).collect()
+        let ends = self.table.list_reports(now).into_iter();
+        ends.map(|end| end.raise_age(self.own_unix_time)).collect()
     }
 
     /// Returns whether the end `number` counts at this origin.
@@ -77,13 +76,17 @@ impl EndLedger {
         let (previous_ends, previous_revision) = (self.list_reports(now), self.insertion_revision);
         self.table.merge_reports(now, made_at, reports);
         for end in self.table.list_reports(now).into_iter().rev() {
-            let is_open = match previous_ends.iter().find(|known| known.number == end.number) {
+            let is_same = |known: &&EndReport| {
+                (known.number, known.stream_time) == (end.number, end.stream_time)
+            };
+            let is_open = match previous_ends.iter().find(is_same) {
                 Some(known) if known.last_chunk == end.last_chunk => continue,
                 Some(_) => self.is_open(now, end.number),
                 None => {
                     self.insertion_revision = self.revision + 1;
-                    let buffered = get_chunk_time(end.last_chunk) - end.stream_time;
-                    end.age.is_some_and(|age| age - buffered < MAX_ROUND_TRIP + EPOCH_TIMEOUT)
+                    let closing_time =
+                        get_chunk_time(end.last_chunk) + MAX_ROUND_TRIP + EPOCH_TIMEOUT;
+                    end.age.is_some_and(|age| end.stream_time + age < closing_time)
                 }
             };
             self.revision += 1;

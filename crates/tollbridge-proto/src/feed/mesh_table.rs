@@ -1,4 +1,4 @@
-//! What the other origins have recently told an origin about their feeds.
+//! What the other origins have recently told an origin about their feeds and wall clocks.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +33,18 @@ impl MeshTable {
     pub fn find_signer(&self, now: Instant, own_epoch: Option<Epoch>) -> Option<SignerRank> {
         let signers = self.iter_pongs(now).filter_map(|pong| pong.signer);
         signers.filter(|signer| Some(signer.epoch) != own_epoch).max()
+    }
+
+    /// Returns the median of the other origins' wall clocks and the `own_times` that are not zero.
+    /// Of two middle values, it is the later.
+    pub fn get_median_unix_time(&self, now: Instant, own_times: [Duration; 2]) -> Duration {
+        let get_time =
+            |pong: &Pong| Some(pong.unix_time? + (now - (Instant::ZERO + pong.ping_sent_at)));
+        let own_times = own_times.into_iter().filter(|&time| time > Duration::ZERO);
+        let mut times: Vec<_> =
+            self.iter_pongs(now).filter_map(get_time).chain(own_times).collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).copied().unwrap_or_default()
     }
 
     fn iter_pongs(&self, now: Instant) -> impl Iterator<Item = &Pong> {

@@ -13,7 +13,7 @@ pub struct Pong {
     pub ping_sent_at: Duration,
     /// Absent until the origin has heard from the publisher.
     pub clock: Option<ClockReport>,
-    /// For the expiry of tokens.
+    /// For the expiry of tokens, and for another origin.
     pub unix_time: Option<Duration>,
     /// Whether the sender has stopped receiving chunks from the publisher.
     pub is_feed_stalled: bool,

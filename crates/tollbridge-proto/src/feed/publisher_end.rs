@@ -1,6 +1,6 @@
 //! A publisher's part in the end of its broadcast.
 
-use super::end::EndTable;
+use super::end::{CLOCK_TOLERANCE, EndTable};
 use super::selection::HybridClock;
 use super::{EndReport, EndState, FeedAnswer, Participation, ProcessStart};
 use crate::clock::ClockReport;
@@ -11,8 +11,6 @@ use crate::{Duration, Instant};
 const REPLICA_COUNT: usize = 2;
 /// After this long, one origin's disk suffices although others answer.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// The tolerated error between two publishers' wall clocks, for an end whose age a reboot has lost.
-const ESTIMATE_TOLERANCE: Duration = Duration::from_secs(10);
 
 /// The ends that a publisher knows, whether one applies to it, and whether that is confirmed.
 #[derive(Debug)]
@@ -25,6 +23,10 @@ pub(super) struct PublisherEnd {
     /// When `participation` ceased to be active.
     ended_at: Instant,
     state: EndState,
+    /// When the first answer showed that an origin has the end.
+    received_at: Instant,
+    /// When the end was last postponed. An answer to an earlier status does not confirm it.
+    postponed_at: Option<Instant>,
     /// When the first answer arrived.
     connected_at: Instant,
 }
@@ -39,6 +41,8 @@ impl PublisherEnd {
             ended_at: now,
             connected_at: Instant::NEVER,
             state: EndState::None,
+            received_at: Instant::NEVER,
+            postponed_at: None,
         }
     }
 
@@ -84,12 +88,29 @@ impl PublisherEnd {
             previous_number,
             timeline: Some(clock.timeline),
             stream_time: clock.stream_time,
+            unix_time: hybrid_clock.get_unix_time(),
             last_chunk: get_chunk_at(clock.stream_time),
             uptime: self.start.get_uptime(clock).unwrap_or(now - self.started_at),
             delivery_delay: Duration::ZERO,
             age: Some(Duration::ZERO),
+            estimated_age: None,
         };
         self.set_participation(now, Participation::Ending(end), EndState::Pending);
+    }
+
+    /// For a repeated request, moves this publisher's end to `now`, or to its arrival at an origin if
+    /// that was earlier. Processes that started after the first request then stop too.
+    pub fn postpone_end(&mut self, now: Instant) {
+        let delay = now.min(self.received_at) - self.ended_at;
+        if let Participation::Ending(end) = &mut self.participation
+            && delay > CLOCK_TOLERANCE
+        {
+            end.stream_time += delay;
+            end.unix_time += delay;
+            end.uptime += delay;
+            self.ended_at += delay;
+            (self.state, self.postponed_at) = (EndState::Pending, Some(now));
+        }
     }
 
     /// Records that this publisher has signed the chunk with `header`.
@@ -102,12 +123,14 @@ impl PublisherEnd {
     }
 
     /// Handles an origin's `answer` to a status sent at `asked_at`. Returns whether it has a new end.
+    /// `has_begun` tells whether this publisher has signed or seen a chunk of its broadcast.
     pub fn record_answer(
         &mut self,
         now: Instant,
         asked_at: Instant,
         answer: &FeedAnswer,
         unix_time: Duration,
+        has_begun: bool,
     ) -> bool {
         let uptime = asked_at - self.started_at;
         if let Some(report) = &answer.clock {
@@ -115,18 +138,15 @@ impl PublisherEnd {
         }
         self.connected_at = self.connected_at.min(now);
         let unix_time = unix_time - (now - asked_at);
-        // A wall clock counts only if it dates the end within this publisher's first outage, so a
-        // wrong one never stops a publisher that has had an origin from its start.
-        let outage_ages = asked_at - self.connected_at + ESTIMATE_TOLERANCE..uptime;
-        let complete_age = |end: &EndReport| {
-            let elapsed_us = unix_time.as_micros().checked_sub(end.number);
-            let estimate = elapsed_us.map(|us| Duration::from_micros(us) + ESTIMATE_TOLERANCE);
-            let age = end.age.or(estimate.filter(|age| outage_ages.contains(age)));
-            EndReport { age, ..*end }.raise_age(unix_time)
+        let is_applicable = |end: &EndReport| {
+            // This publisher cannot have heard of an end from before its first answer. If it has
+            // missed a later one, that may be older than a paused origin believes.
+            let is_in_first_outage = !has_begun && end.age > Some(asked_at - self.connected_at);
+            let end = if is_in_first_outage { *end } else { end.raise_age(unix_time) };
+            self.start.is_before(uptime, &end.complete_age(unix_time))
         };
-        let ends: Vec<_> = answer.ends.iter().map(complete_age).collect();
-        let new_ends = self.table.merge_reports(now, asked_at, &ends);
-        if self.is_active() && new_ends.iter().any(|end| self.start.is_before(uptime, end)) {
+        let new_ends = self.table.merge_reports(now, asked_at, &answer.ends);
+        if self.is_active() && new_ends.iter().any(is_applicable) {
             self.set_participation(now, Participation::Ended, EndState::Received);
         }
         !new_ends.is_empty()
@@ -141,6 +161,8 @@ impl PublisherEnd {
         if self.is_active() {
             return;
         }
+        let answers =
+            answers.filter(|answer| Some(Instant::ZERO + answer.echo) > self.postponed_at);
         let states: Vec<_> = answers.map(|answer| answer.end_state).collect();
         let required_count = match now - self.ended_at < REPLICATION_TIMEOUT {
             true => states.len().clamp(1, REPLICA_COUNT),
@@ -150,6 +172,9 @@ impl PublisherEnd {
             self.state = EndState::Confirmed;
         } else if states.iter().any(|&state| state >= EndState::Received) {
             self.state = self.state.max(EndState::Received);
+        }
+        if self.state >= EndState::Received {
+            self.received_at = self.received_at.min(now);
         }
     }
 

@@ -29,6 +29,8 @@ pub struct PublisherSelector {
     candidates: CandidateTable,
     owner: OwnerRecord,
     mesh: MeshTable,
+    /// The servers' median wall clock at the latest status. It shows a pause of this origin's host.
+    median_unix_time: Duration,
     ends: EndLedger,
     reported_broadcast: ReportedBroadcast,
 }
@@ -111,14 +113,17 @@ impl PublisherSelector {
         status: &FeedStatus,
         clock: &mut StreamClock,
     ) -> FeedAnswer {
-        self.ends.publisher_unix_time = status.unix_time;
+        let own_times = [self.ends.own_unix_time, status.unix_time];
+        self.median_unix_time = self.mesh.get_median_unix_time(now, own_times);
         self.candidates.record_selection(status.max_selection);
         let sent_at = status.echo.map(|echo| get_earliest_send_time(now, echo));
         if let Some(sent_at) = sent_at {
             self.merge_ends(now, sent_at, &status.ends, clock);
             if let Participation::Ending(end) = status.participation {
                 let delivery_delay = end.age.unwrap_or_default() + (now - sent_at);
-                self.merge_ends(now, sent_at, &[EndReport { delivery_delay, ..end }], clock);
+                let unix_time = end.unix_time.max(self.ends.own_unix_time - delivery_delay);
+                let end = EndReport { delivery_delay, unix_time, ..end };
+                self.merge_ends(now, sent_at, &[end], clock);
                 if let Some(followed) = self.followed.as_mut().filter(|own| own.id == Some(id)) {
                     followed.status.participation = status.participation;
                 }
@@ -253,18 +258,22 @@ impl PublisherSelector {
 
     /// Returns the ends for a viewer, each with whether its last chunk is final.
     pub fn list_ends(&self, now: Instant) -> Vec<(EndReport, bool)> {
+        let ends = self.ends.list_reports(now);
         let complete_end = |end: EndReport| {
             let followed = self.followed.as_ref();
             let last_chunk = match followed.filter(|own| Some(own.epoch.timeline) == end.timeline) {
                 // A standby may have continued the broadcast until the end arrived.
-                Some(own) if own.is_ending => end.last_chunk.max(own.newest_chunk),
+                Some(own) if own.is_ending && !own.is_later_broadcast(&end, &ends) => {
+                    end.last_chunk.max(own.newest_chunk)
+                }
                 // The next broadcast may have replaced buffered input that never arrived.
                 Some(own) => end.last_chunk.min(own.first_chunk.saturating_sub(1)),
                 None => end.last_chunk,
             };
-            (EndReport { last_chunk, ..end }, !self.ends.is_open(now, end.number))
+            let end = EndReport { last_chunk, ..end }.raise_age(self.median_unix_time);
+            (end, !self.ends.is_open(now, end.number))
         };
-        self.ends.list_reports(now).into_iter().map(complete_end).collect()
+        ends.iter().copied().map(complete_end).collect()
     }
 
     /// Returns whether a broadcast has ended, and no other has started.
@@ -411,7 +420,7 @@ impl PublisherSelector {
         let uptime = status.uptime + (now - status_at);
         status.participation != Participation::Active
             || (self.list_unknown_ends(now, status, status_at).iter())
-                .any(|end| status.start.is_before(uptime, end))
+                .any(|end| status.start.is_before(uptime, &end.raise_age(status.unix_time)))
     }
 
     /// Returns whether the publisher with `status` may deliver no further chunk. If an end applies
@@ -437,6 +446,12 @@ impl PublisherSelector {
 impl FollowedEpoch {
     fn is_fed(&self, now: Instant) -> bool {
         now - self.block_at < EPOCH_TIMEOUT && now - self.fed_at < CONGESTION_TIMEOUT
+    }
+
+    /// Returns whether the publisher started after `end`, and before another of `ends`.
+    fn is_later_broadcast(&self, end: &EndReport, ends: &[EndReport]) -> bool {
+        let is_before = |end| self.status.start.is_before(self.status.uptime, end);
+        !is_before(end) && ends.iter().any(is_before)
     }
 
     fn is_on(&self, clock: &StreamClock) -> bool {

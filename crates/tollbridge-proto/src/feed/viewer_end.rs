@@ -36,6 +36,10 @@ pub struct ViewerEnd {
     resumed_at: Option<Instant>,
     /// When the latest answered ping was sent.
     asked_at: Instant,
+    /// The last reading of a stream clock in a pong.
+    origin_clock: Option<ClockReport>,
+    /// A recent reading of the viewer's own wall clock, and when it was taken.
+    unix_time: Option<(Instant, Duration)>,
 }
 
 impl ViewerEnd {
@@ -49,7 +53,14 @@ impl ViewerEnd {
             earlier_last_chunk: None,
             resumed_at: None,
             asked_at: now,
+            origin_clock: None,
+            unix_time: None,
         }
+    }
+
+    /// Sets the viewer's wall clock, which can only keep an end from applying after a reboot.
+    pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
+        self.unix_time = Some((now, unix_time));
     }
 
     /// Records by how much the next chunk to report is overdue.
@@ -70,6 +81,8 @@ impl ViewerEnd {
         clock: Option<ClockReport>,
     ) -> BroadcastBounds {
         let sent_at = Instant::ZERO + pong.ping_sent_at;
+        let (known_clock, known_number) = (self.origin_clock, self.table.get_max_number());
+        self.origin_clock = pong.clock.or(known_clock);
         self.asked_at = self.asked_at.max(sent_at);
         let uptime = sent_at - self.started_at;
         if let Some(report) = &pong.clock {
@@ -77,7 +90,11 @@ impl ViewerEnd {
         }
         let reports: Vec<_> = pong.ends.iter().map(|(end, _)| *end).collect();
         let new_ends = self.table.merge_reports(now, sent_at, &reports);
-        let applicable_ends = new_ends.iter().filter(|end| self.start.is_before(uptime, end));
+        let unix_time =
+            self.unix_time.map_or(Duration::ZERO, |(read_at, time)| time + (now - read_at));
+        let is_applicable =
+            |end: &EndReport| self.start.is_before(uptime, &end.complete_age(unix_time));
+        let applicable_ends = new_ends.iter().filter(|end| is_applicable(end));
         self.applicable_numbers.extend(applicable_ends.map(|end| end.number));
         let known_ends = self.table.list_reports(now);
         self.applicable_numbers.retain(|&number| known_ends.iter().any(|end| end.number == number));
@@ -88,11 +105,25 @@ impl ViewerEnd {
             earlier_last_chunk: self.earlier_last_chunk.min(live_chunk),
             last_chunk: None,
         };
-        for known in known_ends {
+        // The origins may have discarded this viewer's end. The oldest that they still have is then
+        // that of a later broadcast, whose publisher has started since the previous pong.
+        let is_of_later_broadcast = |end: &EndReport| {
+            self.applicable_numbers.contains(&end.number)
+                && end.previous_number > known_number
+                && known_ends.iter().all(|other| other.number != end.previous_number)
+                && known_clock.is_some_and(|clock| {
+                    Some(clock.timeline) == end.timeline
+                        && clock.stream_time + end.uptime < end.stream_time
+                })
+        };
+        if known_ends.iter().any(is_of_later_broadcast) {
+            bounds.last_chunk = Some(None);
+        }
+        for known in known_ends.into_iter().rev() {
             let announced = pong.ends.iter().find(|(end, _)| end.number == known.number);
             if self.applicable_numbers.contains(&known.number) {
                 // Of two simultaneous ends, the origin may have kept the other one.
-                let other = pong.ends.iter().find(|(end, _)| self.start.is_before(uptime, end));
+                let other = pong.ends.iter().find(|(end, _)| is_applicable(end));
                 let closed = announced.or(other).filter(|(_, is_final)| *is_final);
                 let last_chunk = closed.map(|(end, _)| convert_last_chunk(end, clock));
                 bounds.last_chunk = bounds.last_chunk.into_iter().chain(last_chunk).min();

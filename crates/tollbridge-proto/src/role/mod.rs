@@ -281,12 +281,12 @@ impl<S: Suite> Peer<S> {
         self.process_connection_events(now);
     }
 
-    /// At the publisher or an origin, sets the wall clock against which tokens expire.
+    /// Sets the host's wall clock. A viewer's may be wrong, so its tokens expire by an origin's.
     pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
         match &mut self.role {
             RoleState::Publisher(publisher) => publisher.election.set_unix_time(unix_time),
             RoleState::Origin(origin) => origin.set_unix_time(now, unix_time),
-            RoleState::Viewer(_) => {}
+            RoleState::Viewer(viewer) => return viewer.playback.set_unix_time(now, unix_time),
         }
         self.endpoint.set_unix_time(now, unix_time);
     }

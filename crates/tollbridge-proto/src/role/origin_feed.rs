@@ -41,6 +41,10 @@ impl OriginFeed {
         self.get_end_ledger_mut().own_unix_time = unix_time;
     }
 
+    fn get_unix_time(&self, now: Instant) -> Option<Duration> {
+        self.unix_time.map(|(read_at, unix_time)| unix_time + (now - read_at))
+    }
+
     pub fn get_end_ledger_mut(&mut self) -> &mut EndLedger {
         self.selector.get_end_ledger_mut()
     }
@@ -108,7 +112,9 @@ impl OriginFeed {
                 let ends = self.get_end_ledger_mut().list_reports(now);
                 let ends = ends.into_iter().map(|end| (end, false)).collect();
                 let signer = self.selector.get_live_signer(now, stream.get_clock());
-                let pong = Pong { ends, signer, ..self.build_pong(stream, now, sent_at) };
+                let unix_time = self.get_unix_time(now);
+                let pong =
+                    Pong { ends, signer, unix_time, ..self.build_pong(stream, now, sent_at) };
                 endpoint.send_message(now, id, &Message::Pong(pong));
             }
             Message::Pong(pong) => {
@@ -137,9 +143,7 @@ impl OriginFeed {
         Pong {
             ping_sent_at,
             clock: stream.get_clock().get_report(now),
-            unix_time: (self.unix_time)
-                .filter(|_| self.has_tokens)
-                .map(|(read_at, unix_time)| unix_time + (now - read_at)),
+            unix_time: self.get_unix_time(now).filter(|_| self.has_tokens),
             is_feed_stalled: stream.get_base_age(now) > FEED_TIMEOUT,
             has_ended: self.selector.has_ended(now),
             ends: self.selector.list_ends(now),

@@ -308,6 +308,16 @@ fn execute_with_disks(seed: u64, actions: &[(Action, f64)]) -> Run {
     Run::execute(&Schedule { counts: [2; 3], has_disks: true, actions, ..Schedule::generate(seed) })
 }
 
+/// Returns a seed whose schedule has correct wall clocks.
+fn find_partition_seed() -> u64 {
+    (0..).find(|&seed| !Schedule::generate(seed).is_connected).unwrap_or_default()
+}
+
+fn step_wall_clock(run: &mut Run, index: usize, step_s: i64) {
+    let offset = run.network.get_node(index).unix_offset.as_mut().unwrap();
+    *offset = Duration::from_micros(offset.as_micros().saturating_add_signed(step_s * 1_000_000));
+}
+
 const END_REQUEST: Action = Action::RequestEnd { publisher: PRIMARY, buffered_count: 5 };
 const STANDBY_AND_VIEWER_SPLIT: Action =
     Action::Split { side_mask: 1 << STANDBY | 1 << VIEWERS.start, is_one_way: false };
@@ -347,9 +357,7 @@ fn confirmed_end_outlasts_a_lost_disk_and_a_reboot_and_spares_the_next_broadcast
     }
 }
 
-/// Known issue: after a reboot, an end has no age for a process that has never met its timeline.
 #[test]
-#[should_panic(expected = "the viewer has outlived the end")]
 fn end_on_another_timeline_outlasts_a_reboot() {
     let actions = [
         (STANDBY_AND_VIEWER_SPLIT, 0.0),
@@ -422,7 +430,7 @@ fn origin_that_was_paused_across_an_end_does_not_rewind_the_next_broadcast() {
 
 /// Ends the broadcast while a standby, whose wall clock is `clock_error_s` fast, has reached no
 /// origin yet. Then it applies `restart` to every origin, and heals the partition.
-fn assert_unconnected_standby_ends(restart: fn(usize) -> Action, clock_error_s: u64) {
+fn assert_unconnected_standby_ends(restart: fn(usize) -> Action, clock_error_s: i64) {
     let actions = [
         (STANDBY_AND_VIEWER_SPLIT, 0.0),
         (Action::Restart(STANDBY), 15.0),
@@ -431,11 +439,8 @@ fn assert_unconnected_standby_ends(restart: fn(usize) -> Action, clock_error_s: 
         (restart(2), 0.0),
         (restart(3), 0.0),
     ];
-    // Only the schedules with partitions have correct wall clocks.
-    let seed = (0..).find(|&seed| !Schedule::generate(seed).is_connected).unwrap_or_default();
-    let mut run = execute_with_disks(seed, &actions);
-    let offset = &mut run.network.get_node(STANDBY).unix_offset;
-    *offset = offset.map(|offset| offset + Duration::from_secs(clock_error_s));
+    let mut run = execute_with_disks(find_partition_seed(), &actions);
+    step_wall_clock(&mut run, STANDBY, clock_error_s);
     run.apply_action(&Action::Heal);
     run.run_for(10.0);
     assert!(run.network.nodes[&STANDBY].has_ended, "the standby has outlived the end");
@@ -446,36 +451,108 @@ fn unconnected_standby_ends_after_every_origin_reboots() {
     assert_unconnected_standby_ends(Action::Reboot, 0);
 }
 
-/// Known issue: a fast wall clock looks like a pause of the origins, and raises the age of the end.
 #[test]
-#[should_panic(expected = "the standby has outlived the end")]
 fn unconnected_standby_with_a_fast_wall_clock_ends() {
     assert_unconnected_standby_ends(Action::Restart, 120);
 }
 
-/// Known issue: an end dates from its first request, also if only a later one is confirmed.
 #[test]
-#[should_panic(expected = "the viewer has outlived the end")]
-fn repeated_request_ends_a_viewer_that_started_after_the_first() {
-    let mut network = start_broadcast_with_standby(0);
-    cut_off(&mut network, PRIMARY);
-    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
-    network.run_for(5.0);
-    network.start_viewer(VIEWERS.start);
-    network.run_for(5.0);
-    network.cuts.clear();
-    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
-    network.run_for(10.0);
-    assert!(network.nodes[&VIEWERS.start].has_ended, "the viewer has outlived the end");
+fn one_wrong_wall_clock_does_not_end_the_next_broadcast_after_a_reboot() {
+    for (ender_error_s, lost_s, next_error_s) in [(25, 0, 0), (0, 25, 0), (0, 0, -25)] {
+        let mut run = execute_with_disks(find_partition_seed(), &[]);
+        step_wall_clock(&mut run, PRIMARY, ender_error_s);
+        run.run_for(1.0);
+        run.apply_action(&END_REQUEST);
+        run.run_for(5.0);
+        run.apply_action(&Action::KillServers);
+        for index in [PRIMARY, VIEWERS.start] {
+            run.apply_action(&Action::Restart(index));
+            step_wall_clock(&mut run, index, next_error_s);
+        }
+        run.run_for(40.0);
+        ORIGINS.for_each(|origin| run.reboot_origin(origin, Duration::from_secs(lost_s)));
+        run.run_for(15.0);
+        assert_eq!(
+            [PRIMARY, VIEWERS.start].map(|index| run.network.get_phase(index)),
+            [Phase::Live; 2],
+            "errors of {ender_error_s}, {lost_s} and {next_error_s} s"
+        );
+    }
 }
 
-/// Known issue: origins keep only the latest end of a timeline.
 #[test]
-#[should_panic(expected = "the viewer has reported chunks after its end")]
-fn viewer_that_is_suspended_across_two_ends_stops_at_the_first() {
+fn wrong_wall_clock_of_a_publisher_spares_no_process_on_another_timeline() {
+    for (ender_error_s, next_error_s) in [(-120, 0), (0, 120)] {
+        let actions = [
+            (STANDBY_AND_VIEWER_SPLIT, 0.0),
+            (Action::Restart(VIEWERS.start), 0.0),
+            (Action::Restart(STANDBY), 5.0),
+        ];
+        let mut run = execute_with_disks(find_partition_seed(), &actions);
+        step_wall_clock(&mut run, PRIMARY, ender_error_s);
+        run.run_for(1.0);
+        run.apply_action(&END_REQUEST);
+        run.run_for(5.0);
+        [PRIMARY, 2, 3].into_iter().for_each(|index| run.apply_action(&Action::Restart(index)));
+        step_wall_clock(&mut run, PRIMARY, next_error_s);
+        run.run_for(5.0);
+        run.apply_action(&Action::Heal);
+        run.run_for(15.0);
+        assert_eq!(
+            [PRIMARY, STANDBY, VIEWERS.start].map(|index| run.network.get_phase(index)),
+            [Phase::Live, Phase::Ended, Phase::Ended],
+            "errors of {ender_error_s} and {next_error_s} s"
+        );
+    }
+}
+
+#[test]
+fn repeated_request_ends_a_viewer_that_started_after_the_first() {
+    for (repeat_delay_s, is_standby_restarted) in
+        [(0.0, false), (0.0, true), (2.5, false), (2.5, true)]
+    {
+        let mut network = start_broadcast_with_standby(0);
+        cut_off(&mut network, PRIMARY);
+        assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+        network.run_for(5.0);
+        network.start_viewer(VIEWERS.start);
+        if is_standby_restarted {
+            network.start_publisher(STANDBY, 0);
+        }
+        network.run_for(5.0);
+        network.cuts.clear();
+        network.run_for(repeat_delay_s);
+        assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+        network.run_for(4.0);
+        assert_everything_ends(&mut network);
+    }
+}
+
+#[test]
+fn repeated_request_spares_the_next_broadcast() {
+    for is_ended_by_standby in [false, true] {
+        let mut network = start_broadcast_with_standby(0);
+        cut_off(&mut network, PRIMARY);
+        assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+        network.run_for(5.0);
+        match is_ended_by_standby {
+            true => assert_eq!(request_end(&mut network, STANDBY), Ok(())),
+            false => network.cuts.clear(),
+        }
+        network.run_for(3.0);
+        start_next_broadcast(&mut network, STANDBY);
+        network.run_for(2.0);
+        assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+        network.cuts.clear();
+        crate::assert_recovery(&mut network, STANDBY);
+    }
+}
+
+/// Returns the last chunks of a viewer that is suspended across `end_count` ends, and of another.
+fn suspend_viewer_across_ends(end_count: usize) -> [u32; 2] {
     let mut network = crate::start_broadcast();
     network.get_node(VIEWERS.start).socket_buffer = Some(Vec::new());
-    for _ in 0..2 {
+    for _ in 0..end_count {
         assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
         network.run_for(6.0);
         network.start_publisher(PRIMARY, 0);
@@ -483,8 +560,19 @@ fn viewer_that_is_suspended_across_two_ends_stops_at_the_first() {
     }
     network.resume_node(VIEWERS.start);
     network.run_for(6.0);
-    let [own, expected] =
-        [0, 1].map(|i| network.nodes[&(VIEWERS.start + i)].lines.last().unwrap().chunk);
+    assert!(network.nodes[&VIEWERS.start].has_ended);
+    [0, 1].map(|i| network.nodes[&(VIEWERS.start + i)].lines.last().unwrap().chunk)
+}
+
+#[test]
+fn viewer_that_is_suspended_across_two_ends_stops_at_the_first() {
+    let [own, expected] = suspend_viewer_across_ends(2);
+    assert_eq!(own, expected);
+}
+
+#[test]
+fn viewer_whose_end_the_origins_have_discarded_reports_no_chunk_after_it() {
+    let [own, expected] = suspend_viewer_across_ends(5);
     assert!(own <= expected, "the viewer has reported chunks after its end");
 }
 

@@ -17,7 +17,7 @@ pub struct Node<S: Suite> {
     pub started_at: Instant,
     /// The reading of the process's monotonic clock at the network's time 0, and its rate error.
     pub clock: (Duration, f64),
-    /// A publisher's wall clock minus its monotonic clock, if it has one.
+    /// The wall clock minus the monotonic clock, if the node has one.
     pub unix_offset: Option<Duration>,
     /// `Some` while the process is paused: the datagrams in its socket, with their senders.
     pub socket_buffer: Option<Vec<(usize, Vec<u8>)>>,
@@ -100,7 +100,6 @@ impl<S: Suite> Node<S> {
         index: usize,
         layout: Layout,
     ) -> Option<Epoch> {
-        self.update_wall_clock(now);
         let chunk = get_chunk_at(self.peer.get_stream_time(now)?);
         self.due_chunk.replace(chunk).filter(|&previous| previous != chunk)?;
         // A standby whose source has ended exits, so nobody waits for it.
@@ -132,7 +131,7 @@ impl<S: Suite> Node<S> {
         })
     }
 
-    fn update_wall_clock(&mut self, now: Instant) {
+    pub fn update_wall_clock(&mut self, now: Instant) {
         if let Some(offset) = self.unix_offset {
             self.peer.set_unix_time(now, offset + (now - Instant::ZERO));
         }

@@ -62,7 +62,7 @@ pub struct Run {
     /// The publishers whose sources have ended or were asked to.
     ending_processes: Vec<Process>,
     disks: BTreeMap<usize, Disk>,
-    /// The most that a publisher's wall clock is ahead, if publishers have one.
+    /// The most that a publisher's wall clock is ahead, if nodes have one.
     max_wall_clock_error_s: Option<u64>,
     random: Rng,
 }
@@ -219,8 +219,7 @@ impl Run {
         match *action {
             Action::Restart(index) => self.start_node(index),
             Action::Reboot(index) => {
-                self.disks.entry(index).or_default().ends.iter_mut().for_each(|end| end.age = None);
-                self.start_node(index);
+                self.reboot_origin(index, Duration::ZERO);
             }
             Action::ReplaceDisk(index) => {
                 self.disks.insert(index, Disk::default());
@@ -282,6 +281,15 @@ impl Run {
         }
     }
 
+    /// Restarts the host of the origin `index`, whose wall clock omits `lost_time` of the outage.
+    pub fn reboot_origin(&mut self, index: usize, lost_time: Duration) {
+        let disk = self.disks.entry(index).or_default();
+        let wall_time = self.network.now - disk.saved_at - lost_time;
+        disk.ends.iter_mut().for_each(|end| *end = end.add_reboot_time(Some(wall_time)));
+        disk.saved_at = self.network.now;
+        self.start_node(index);
+    }
+
     fn split_network(&mut self, side_mask: u16, is_one_way: bool) {
         let node_count = self.network.topology.viewers.end;
         let is_inside = |index: &usize| side_mask >> index & 1 == 1;
@@ -306,6 +314,7 @@ impl Run {
         let Self { network, random, .. } = self;
         let uptime = Duration::from_secs([0, 5, DAY_S][random.usize(..3)]);
         network.next_clock = (uptime, (random.f64() - 0.5) * 200e-6);
+        let mut error_s = self.max_wall_clock_error_s.map(|_| 0);
         if network.topology.viewers.contains(&index) {
             network.start_viewer(index);
         } else if network.topology.origins.contains(&index) {
@@ -324,10 +333,10 @@ impl Run {
             let times_s = [correct_s, correct_s, correct_s + 3, 0, correct_s - 3_600, 365 * DAY_S];
             network.start_publisher(index, times_s[random.usize(..times_s.len())]);
             network.get_node(index).source.priority = [0, 100, 100, 200][random.usize(..4)];
-            let error_s = self.max_wall_clock_error_s.map(|max_s| random.u64(..=max_s));
-            network.get_node(index).unix_offset =
-                error_s.map(|error_s| UNIX_TIME + Duration::from_secs(error_s) - uptime);
+            error_s = self.max_wall_clock_error_s.map(|max_s| random.u64(..=max_s));
         }
+        network.get_node(index).unix_offset =
+            error_s.map(|error_s| UNIX_TIME + Duration::from_secs(error_s) - uptime);
     }
 }
 

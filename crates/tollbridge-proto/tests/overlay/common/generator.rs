@@ -312,6 +312,8 @@ impl<'a> Generator<'a, '_> {
             uptime: self.generate_duration()?,
             delivery_delay: self.generate_duration()?,
             age: self.generate_option(Self::generate_duration)?,
+            estimated_age: Some(Duration::MAX),
+            unix_time: Duration::MAX,
         })
     }
 
