@@ -130,7 +130,8 @@ impl<S: DatagramSocket> Node<S> {
     pub fn set_end_store(&mut self, store: EndStore) {
         if let Some(ledger) = self.peer.get_end_ledger_mut() {
             ledger.restore_ends(self.now, &store.load_ends());
-            self.end_writer = Some(EndWriter::start(store));
+            self.end_writer =
+                Some(EndWriter::start(store, self.now, ledger.list_reports(self.now)));
         }
     }
 

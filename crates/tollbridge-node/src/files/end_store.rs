@@ -72,6 +72,15 @@ impl EndStore {
         })
     }
 
+    /// Returns whether a restart would read each of `ends` from the file.
+    pub(crate) fn has_ends(&self, ends: &[EndReport]) -> bool {
+        let get_key = |end: &EndReport| (end.number, end.stream_time);
+        ends.is_empty()
+            || self.read_ends(&HostTime::read_clocks()).is_ok_and(|stored| {
+                ends.iter().all(|end| stored.iter().any(|other| get_key(other) == get_key(end)))
+            })
+    }
+
     /// Creates the file's directory, and returns an error if it is not writable.
     pub(crate) fn check_directory(&self) -> Result<(), FileError> {
         let file = create_parent_directory(&self.path).and_then(tempfile::tempfile_in);
