@@ -20,6 +20,8 @@ const RUNNING_TIMEOUT: Duration = Duration::from_secs(5);
 const AGE_TOLERANCE: Duration = Duration::from_secs(1);
 /// A reading with a longer round trip is too vague to tell whether its timeline continues another.
 const MAX_SWITCH_ROUND_TRIP: Duration = Duration::from_millis(1_500);
+/// The time in which a resumed publisher learns from another origin that its clock is behind.
+const REWIND_DELAY: Duration = Duration::from_secs(2);
 
 /// The offset from the caller's monotonic clock to the stream clock.
 ///
@@ -41,6 +43,8 @@ pub struct StreamClock {
     has_jumped: bool,
     /// Whether a clock was discarded, so that the next one is a jump.
     is_discarded: bool,
+    /// Since when every origin with a feed has been behind this clock.
+    ahead_since: Option<Instant>,
 }
 
 /// A reading of a peer's stream clock.
@@ -68,6 +72,13 @@ impl ClockReport {
             false => self.is_settled,
         };
         self.timeline != other.timeline && self.feed_age < RUNNING_TIMEOUT && has_precedence
+    }
+
+    /// Returns whether `other`, which is no older reading of this timeline, is more than `max_step`
+    /// behind. Its host has then missed a pause.
+    pub(crate) fn is_ahead_of(&self, other: &Self, max_step: Duration) -> bool {
+        let max_lead = max_step + self.feed_age.scale_by(DRIFT_BOUND);
+        self.timeline == other.timeline && self.stream_time > other.stream_time + max_lead
     }
 
     fn is_fresher_than(&self, other: &Self) -> bool {
@@ -119,8 +130,17 @@ impl StreamClock {
     /// ignored in favour of a clock with a more recent chunk, or to avoid a jump.
     ///
     /// Chunk numbers jump only to a settled timeline that is senior, or that replaces one which no
-    /// longer runs.
+    /// longer runs. They jump back on one timeline only if every server has missed a pause.
     pub fn record_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) -> bool {
+        let has_feed = report.feed_age < EPOCH_TIMEOUT;
+        if self.get_report(sent_at).is_some_and(|own| own.is_ahead_of(report, MAX_CONTINUOUS_STEP))
+        {
+            if !has_feed || now - *self.ahead_since.get_or_insert(now) < REWIND_DELAY {
+                return false;
+            }
+            self.has_jumped = true;
+        }
+        self.ahead_since.take_if(|_| has_feed);
         let is_accepted = self.get_report(now).is_none_or(|own| {
             if own.timeline == report.timeline {
                 return !own.is_fresher_than(report);

@@ -12,7 +12,7 @@ use super::{
     EPOCH_TIMEOUT, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError, SignerRank,
     SourceState,
 };
-use crate::clock::{ClockReport, DRIFT_BOUND, MAX_AGREEING_STEP};
+use crate::clock::MAX_AGREEING_STEP;
 use crate::session::{Contact, SessionId};
 use crate::stream::{ChunkHeader, Epoch, Layout, Timeline};
 use crate::{Duration, FeedSummary, Instant, Phase, StreamClock};
@@ -220,8 +220,10 @@ impl SigningElection {
             self.origins.request_statuses(now);
         }
         // The origin has compared the same two readings.
-        let is_senior = (clock.get_report(asked_at).zip(answer.clock))
-            .is_some_and(|(own, other)| own.is_senior_to(&other));
+        let is_senior =
+            (clock.get_report(asked_at).zip(answer.clock)).is_some_and(|(own, other)| {
+                own.is_senior_to(&other) || own.is_ahead_of(&other, MAX_AGREEING_STEP)
+            });
         if let Some((epoch, state)) = answer.epoch {
             self.max_number = self.max_number.max(epoch.number);
             if state == EpochState::Live && self.get_signed_epoch() != Some(epoch) && !is_senior {
@@ -466,7 +468,10 @@ impl SigningElection {
             Some(report) if Some(report.timeline) != clock.get_timeline() => {
                 clock.adopt_preferred_timeline(now, asked_at, asked_at, &report);
             }
-            Some(report) if own.is_some_and(|own| self.has_clock_stopped(&own, answer)) => {
+            Some(report)
+                if own.is_some_and(|own| report.is_ahead_of(&own, MAX_AGREEING_STEP))
+                    && self.list_rivals(now).is_empty() =>
+            {
                 tracing::warn!(
                     "the monotonic clock has missed a pause, so the stream clock advances"
                 );
@@ -495,15 +500,6 @@ impl SigningElection {
         if let Some(signed) = &mut self.signed {
             signed.is_lost |= Some(signed.newest_header.epoch.timeline) != clock.get_timeline();
         }
-    }
-
-    /// Returns whether an origin that took its clock from this publisher's is now ahead of `own`.
-    fn has_clock_stopped(&self, own: &ClockReport, answer: &FeedAnswer) -> bool {
-        answer.epoch.zip(answer.clock).is_some_and(|((epoch, _), report)| {
-            let max_lead = MAX_AGREEING_STEP + report.feed_age.scale_by(DRIFT_BOUND);
-            Some(epoch) == self.get_signed_epoch()
-                && report.stream_time > own.stream_time + max_lead
-        })
     }
 
     fn has_ended(&self) -> bool {

@@ -9,6 +9,7 @@ use super::{
     EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus,
     Participation, Pong, Rank, SignerRank, SplitReport,
 };
+use crate::clock::MAX_AGREEING_STEP;
 use crate::session::{PublicKey, SessionId};
 use crate::stream::{Epoch, get_chunk_at};
 use crate::{Duration, FeedSummary, Instant, StreamClock};
@@ -178,6 +179,10 @@ impl PublisherSelector {
     ) {
         let ends: Vec<_> = pong.ends.iter().map(|(end, _)| *end).collect();
         self.merge_ends(now, get_earliest_send_time(now, pong.ping_sent_at), &ends, clock);
+        // An origin that lacks an end may still follow a publisher of the previous broadcast.
+        if pong.signer.is_some() && self.list_unknown_ends(now, &ends, now).is_empty() {
+            self.reported_broadcast = ReportedBroadcast::Running;
+        }
         self.mesh.record_pong(key, pong);
     }
 
@@ -320,7 +325,7 @@ impl PublisherSelector {
         }
         // A standby that lacks an end may have seen an epoch of the previous broadcast.
         if status.has_begun
-            && (status.epoch.is_some() || self.list_unknown_ends(now, status, now).is_empty())
+            && (status.epoch.is_some() || self.list_unknown_ends(now, &status.ends, now).is_empty())
         {
             self.reported_broadcast = ReportedBroadcast::Running;
         }
@@ -347,7 +352,10 @@ impl PublisherSelector {
         let Some((epoch, state)) = status.epoch else { return };
         let is_eligible = state != EpochState::Silent
             && !is_excluded
-            && !clock.get_report(now).is_some_and(|own| own.is_senior_to(&report));
+            && !clock.get_report(now).is_some_and(|own| own.is_senior_to(&report))
+            && !clock
+                .get_report(sent_at)
+                .is_some_and(|own| own.is_ahead_of(&report, MAX_AGREEING_STEP));
         let first_chunk = get_chunk_at(report.stream_time);
         let previous = self.get_epoch_state(now, clock);
         let is_preferred = previous.is_none_or(|(_, own_state)| own_state != EpochState::Live)
@@ -401,14 +409,14 @@ impl PublisherSelector {
         }
     }
 
-    /// Returns the ends that will be new to the publisher whose `status` arrived at `status_at`.
+    /// Returns the ends that will be new to the node whose `ends` arrived at `received_at`.
     fn list_unknown_ends(
         &self,
         now: Instant,
-        status: &FeedStatus,
-        status_at: Instant,
+        ends: &[EndReport],
+        received_at: Instant,
     ) -> Vec<EndReport> {
-        EndTable::from_reports(status_at, &status.ends).merge_reports(
+        EndTable::from_reports(received_at, ends).merge_reports(
             now,
             now,
             &self.ends.list_reports(now),
@@ -419,7 +427,7 @@ impl PublisherSelector {
     fn is_end_applicable(&self, now: Instant, status: &FeedStatus, status_at: Instant) -> bool {
         let uptime = status.uptime + (now - status_at);
         status.participation != Participation::Active
-            || (self.list_unknown_ends(now, status, status_at).iter())
+            || (self.list_unknown_ends(now, &status.ends, status_at).iter())
                 .any(|end| status.start.is_before(uptime, &end.raise_age(status.unix_time)))
     }
 

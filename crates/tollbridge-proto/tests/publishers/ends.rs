@@ -202,6 +202,19 @@ fn origin_that_learns_the_previous_end_in_an_outage_does_not_report_an_end() {
 }
 
 #[test]
+fn origin_that_the_next_publisher_does_not_reach_leaves_the_ended_phase() {
+    let mut network = crate::start_broadcast();
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    assert_everything_ends(&mut network);
+    network.cuts.insert((PRIMARY, ORIGINS.start));
+    network.start_publisher(PRIMARY, 0);
+    network.run_for(5.0);
+    assert_eq!(network.get_phase(ORIGINS.start), Phase::Stalled);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    assert_everything_ends(&mut network);
+}
+
+#[test]
 fn origin_that_misses_the_end_learns_it_from_another() {
     let mut network = crate::start_broadcast();
     isolate_node(&mut network, ORIGINS.start);

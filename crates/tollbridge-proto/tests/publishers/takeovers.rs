@@ -275,3 +275,52 @@ fn publisher_whose_clock_has_stood_still_does_not_rewind_the_stream() {
         assert_recovery(&mut network, PRIMARY);
     }
 }
+
+/// Runs the network for `pause_s` without the nodes `indices`, whose clocks omit that time.
+fn pause_host(network: &mut Network, indices: &[usize], pause_s: f64) {
+    let paused: Vec<_> =
+        indices.iter().filter_map(|index| network.nodes.remove_entry(index)).collect();
+    let stopped_at = network.now;
+    network.run_for(pause_s);
+    let pause = std::mem::replace(&mut network.now, stopped_at) - stopped_at;
+    network.nodes.values_mut().for_each(|node| node.clock.0 += pause);
+    network.nodes.extend(paused);
+}
+
+/// Asserts that each viewer reports chunks in each of the next 8 s, and then plays `publisher`'s.
+#[track_caller]
+fn assert_reports_continue(network: &mut Network, publisher: usize) {
+    for second in 0..9 {
+        VIEWERS.for_each(|viewer| network.get_node(viewer).lines.clear());
+        network.run_for(1.0);
+        for lines in VIEWERS.map(|viewer| &network.nodes[&viewer].lines) {
+            let is_played =
+                lines.iter().all(|line| line.played.is_some_and(|(signer, _)| signer == publisher));
+            assert!(lines.len() >= 4 && (second < 8 || is_played), "second {second}: {lines:?}");
+        }
+    }
+}
+
+#[test]
+fn paused_host_with_the_publisher_and_an_origin_does_not_rewind_the_stream() {
+    for (pause_s, signer) in [(3.0, PRIMARY), (15.0, PRIMARY), (3.0, STANDBY), (15.0, STANDBY)] {
+        let mut network = start_broadcast_with_standby(0);
+        network.nodes.retain(|&index, _| index != STANDBY || signer == STANDBY);
+        network.get_node(PRIMARY).source.priority = 200;
+        network.run_for(1.0);
+        pause_host(&mut network, &[PRIMARY, ORIGINS.start], pause_s);
+        assert_reports_continue(&mut network, signer);
+        for line in VIEWERS.flat_map(|viewer| &network.nodes[&viewer].lines) {
+            assert_eq!(line.signed_chunk, Some(line.chunk), "after {pause_s} s");
+        }
+    }
+}
+
+#[test]
+fn viewers_renumber_after_a_pause_of_every_server() {
+    for pause_s in [2.5, 15.0] {
+        let mut network = crate::start_broadcast();
+        pause_host(&mut network, &[PRIMARY, ORIGINS.start, ORIGINS.start + 1], pause_s);
+        assert_reports_continue(&mut network, PRIMARY);
+    }
+}
