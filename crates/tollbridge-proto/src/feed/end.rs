@@ -7,6 +7,7 @@ use std::cmp::{Ordering, Reverse};
 
 use serde::{Deserialize, Serialize};
 
+use super::status::MAX_ROUND_TRIP;
 use crate::clock::{ClockReport, DRIFT_BOUND, MAX_AGREEING_STEP};
 use crate::stream::Timeline;
 use crate::{Duration, Instant};
@@ -82,6 +83,13 @@ impl EndReport {
         Self { age: self.age.map(|age| age.max(min_age)), ..self }
     }
 
+    /// Returns the report without its age if the wall clock reading `unix_time` gives a greater one.
+    /// Unlike a raised age, a missing one is evaluated again once the wall clocks agree with it.
+    pub(super) fn discard_disputed_age(self, unix_time: Duration) -> Self {
+        let min_age = self.raise_age(unix_time - WALL_CLOCK_TOLERANCE).age;
+        Self { age: self.age.filter(|_| self.age == min_age), ..self }
+    }
+
     /// Returns whether the end is in the future of `clock`, which must then be wrong.
     pub(super) fn is_ahead_of(&self, clock: &ClockReport) -> bool {
         self.timeline == Some(clock.timeline)
@@ -93,7 +101,9 @@ impl EndReport {
     fn is_duplicate_of(&self, other: &Self) -> bool {
         let interval = match self.timeline == other.timeline {
             true => Some(self.stream_time - other.stream_time),
-            false => other.age.zip(self.age).map(|(other_age, age)| other_age - age),
+            // Either age can be too high by a round trip, and each end would then replace the other.
+            false => (other.age.zip(self.age).map(|(other_age, age)| other_age - age))
+                .filter(|&interval| interval > MAX_ROUND_TRIP),
         };
         interval.is_some_and(|interval| {
             other.number > self.previous_number
@@ -256,6 +266,13 @@ mod tests {
         }
         let delayed = EndReport { delivery_delay: Duration::from_secs(15), ..first };
         assert_merged_numbers(vec![delayed, create_end(2, 1, 5, 20)], &[2]);
+    }
+
+    #[test]
+    fn simultaneous_ends_of_two_timelines_both_count() {
+        let first = create_end(1, 1, 0, 10);
+        let delayed = create_end(2, 2, 5, 10).add_elapsed_time(Duration::from_millis(40));
+        assert_merged_numbers(vec![first, delayed], &[2, 1]);
     }
 
     #[test]

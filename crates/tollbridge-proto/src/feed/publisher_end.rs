@@ -2,6 +2,7 @@
 
 use super::end::{CLOCK_TOLERANCE, EndTable};
 use super::selection::HybridClock;
+use super::status::MAX_ROUND_TRIP;
 use super::{EndReport, EndState, FeedAnswer, Participation, ProcessStart};
 use crate::clock::ClockReport;
 use crate::stream::{ChunkHeader, get_chunk_at};
@@ -139,9 +140,10 @@ impl PublisherEnd {
         self.connected_at = self.connected_at.min(now);
         let unix_time = unix_time - (now - asked_at);
         let is_applicable = |end: &EndReport| {
-            // This publisher cannot have heard of an end from before its first answer. If it has
+            // This publisher cannot have heard of an end from before its first answers. If it has
             // missed a later one, that may be older than a paused origin believes.
-            let is_in_first_outage = !has_begun && end.age > Some(asked_at - self.connected_at);
+            let is_in_first_outage =
+                !has_begun && end.age > Some(asked_at - self.connected_at - MAX_ROUND_TRIP);
             let end = if is_in_first_outage { *end } else { end.raise_age(unix_time) };
             self.start.is_before(uptime, &end.complete_age(unix_time))
         };

@@ -30,8 +30,8 @@ pub struct PublisherSelector {
     candidates: CandidateTable,
     owner: OwnerRecord,
     mesh: MeshTable,
-    /// The servers' median wall clock at the latest status. It shows a pause of this origin's host.
-    median_unix_time: Duration,
+    /// The wall clock in the latest status.
+    publisher_unix_time: Duration,
     ends: EndLedger,
     reported_broadcast: ReportedBroadcast,
 }
@@ -114,8 +114,7 @@ impl PublisherSelector {
         status: &FeedStatus,
         clock: &mut StreamClock,
     ) -> FeedAnswer {
-        let own_times = [self.ends.own_unix_time, status.unix_time];
-        self.median_unix_time = self.mesh.get_median_unix_time(now, own_times);
+        self.publisher_unix_time = status.unix_time;
         self.candidates.record_selection(status.max_selection);
         let sent_at = status.echo.map(|echo| get_earliest_send_time(now, echo));
         if let Some(sent_at) = sent_at {
@@ -275,7 +274,10 @@ impl PublisherSelector {
                 Some(own) => end.last_chunk.min(own.first_chunk.saturating_sub(1)),
                 None => end.last_chunk,
             };
-            let end = EndReport { last_chunk, ..end }.raise_age(self.median_unix_time);
+            // The other servers' wall clocks show a pause of this origin's host.
+            let own_times = [self.ends.own_unix_time, self.publisher_unix_time];
+            let unix_time = self.mesh.get_median_unix_time(now, own_times);
+            let end = EndReport { last_chunk, ..end }.discard_disputed_age(unix_time);
             (end, !self.ends.is_open(now, end.number))
         };
         ends.iter().copied().map(complete_end).collect()
