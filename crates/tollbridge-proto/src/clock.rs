@@ -133,13 +133,14 @@ impl StreamClock {
     /// longer runs. They jump back on one timeline only if every server has missed a pause.
     pub fn record_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) -> bool {
         let has_feed = report.feed_age < EPOCH_TIMEOUT;
-        if self.get_report(sent_at).is_some_and(|own| own.is_ahead_of(report, MAX_CONTINUOUS_STEP))
+        let earlier = self.get_report(sent_at);
+        let is_ahead = |max_step| earlier.is_some_and(|own| own.is_ahead_of(report, max_step));
+        if is_ahead(MAX_AGREEING_STEP)
+            && (!has_feed || now - *self.ahead_since.get_or_insert(now) < REWIND_DELAY)
         {
-            if !has_feed || now - *self.ahead_since.get_or_insert(now) < REWIND_DELAY {
-                return false;
-            }
-            self.has_jumped = true;
+            return false;
         }
+        self.has_jumped |= is_ahead(MAX_CONTINUOUS_STEP);
         self.ahead_since.take_if(|_| has_feed);
         let is_accepted = self.get_report(now).is_none_or(|own| {
             if own.timeline == report.timeline {

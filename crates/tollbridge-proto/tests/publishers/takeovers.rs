@@ -324,3 +324,27 @@ fn viewers_renumber_after_a_pause_of_every_server() {
         assert_reports_continue(&mut network, PRIMARY);
     }
 }
+
+#[test]
+fn origin_that_pauses_between_two_broadcasts_does_not_delay_the_next() {
+    for (pause_s, origin) in [1.5, 25.0].into_iter().flat_map(|s| ORIGINS.map(move |i| (s, i))) {
+        let mut network = crate::start_broadcast();
+        network.get_node(PRIMARY).is_ending = true;
+        network.run_for(10.0);
+        network.nodes.retain(|index, _| ORIGINS.contains(index));
+        pause_host(&mut network, &[origin], pause_s);
+        network.start_viewers();
+        network.run_for(5.0);
+        network.start_publisher(PRIMARY, 0);
+        network.get_node(PRIMARY).source.has_chunk = false;
+        network.run_for(1.0);
+        for _ in 0..300 {
+            let time_ms = network.get_status(PRIMARY).stream_time_ms.unwrap();
+            network.run_for(0.01);
+            let latest_ms = ORIGINS.filter_map(|i| network.get_status(i).stream_time_ms).max();
+            assert!(latest_ms < Some(time_ms + 100), "origin {origin} for {pause_s} s");
+        }
+        network.get_node(PRIMARY).source.has_chunk = true;
+        assert_recovery(&mut network, PRIMARY);
+    }
+}
