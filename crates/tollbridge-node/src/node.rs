@@ -341,7 +341,11 @@ impl<S: DatagramSocket> Node<S> {
         let mut has_ended = false;
         while let Some(event) = self.peer.poll_event() {
             has_ended |= matches!(event, Event::Ended);
-            self.playout.send_modify(|log| log.push_event(event));
+            let is_refused = matches!(event, Event::Skipped { .. }) && self.peer.is_token_refused();
+            self.playout.send_modify(|log| {
+                log.push_event(event);
+                log.is_refused = is_refused;
+            });
         }
         has_ended
     }

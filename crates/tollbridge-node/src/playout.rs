@@ -71,6 +71,8 @@ pub(crate) struct PlayoutLog {
     total_count: usize,
     played_count: usize,
     has_ended: bool,
+    /// Whether the viewer skips because its token is refused. It cannot learn of the end then.
+    pub(crate) is_refused: bool,
 }
 
 impl PlayoutLog {
@@ -148,10 +150,15 @@ impl ChunkReader {
     }
 
     /// Waits for the playout time of the next chunk. Returns `None` after the last chunk of the
-    /// broadcast, or once the node has stopped. Dropping the future loses no chunk.
+    /// broadcast, once the node has stopped, or while its token is refused.
+    /// Dropping the future loses no chunk.
     pub async fn read_chunk(&mut self) -> Option<ChunkReport> {
         let index = self.next_index;
-        let log = self.log.wait_for(|log| log.total_count > index || log.has_ended).await.ok()?;
+        let log = self
+            .log
+            .wait_for(|log| log.total_count > index || log.has_ended || log.is_refused)
+            .await
+            .ok()?;
         let report = log.get_report(index)?;
         self.next_index += 1;
         Some(report)

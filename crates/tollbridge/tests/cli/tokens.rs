@@ -141,9 +141,7 @@ fn origins_without_a_publisher_share_revocations_and_order_claims_by_the_devices
     assert_eq!(later.get_status().phase, Phase::Waiting);
 }
 
-/// Known issue: a refused viewer has no session over which to learn the end.
 #[test]
-#[should_panic(expected = "skips continue after the end")]
 fn chunks_of_a_revoked_viewer_end_with_the_broadcast() {
     let stream = Stream::create(&["127.0.0.1"], "--require-token");
     let (origin, mut publisher) = (stream.start_origin(0, ""), stream.start_publisher(""));

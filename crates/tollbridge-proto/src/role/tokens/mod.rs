@@ -99,6 +99,16 @@ impl<S: Suite> Peer<S> {
         matches!(&self.tokens, Tokens::Server(server) if server.synchronization.is_pending(now))
     }
 
+    /// Returns whether this viewer is displaced or revoked, or has no origin that accepts its token.
+    pub fn is_token_refused(&self) -> bool {
+        let (Tokens::Viewer(tokens), RoleState::Viewer(viewer)) = (&self.tokens, &self.role) else {
+            return false;
+        };
+        tokens.get_refusal().is_some()
+            || (viewer.membership.is_unauthorized()
+                && viewer.membership.get_primary_origin().is_none())
+    }
+
     pub(super) fn run_token_tick(&mut self, now: Instant) {
         match (&mut self.tokens, &self.role) {
             (Tokens::Server(server), _) => server.send_updates(&mut self.endpoint, now),
