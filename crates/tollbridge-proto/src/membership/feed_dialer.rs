@@ -7,7 +7,8 @@ use crate::connection::{Connection, Endpoint};
 use crate::session::{Contact, PublicKey, SessionId};
 use crate::{Duration, Instant, Suite};
 
-/// The publisher redials an origin that has been silent for this long at an outdated address.
+/// The publisher redials an origin that has been silent for this long, if its address is outdated
+/// or another one answers.
 const MOVED_ORIGIN_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// An origin's new address belongs to a second process if the challenges of this time, plus a round
 /// trip, have no answer.
@@ -56,12 +57,13 @@ impl FeedDialer {
         contact: Contact,
     ) {
         let Some(dial) = (self.dials.get_mut(&contact.key))
-            .filter(|dial| is_listed(endpoint, contact) && dial.is_replaceable(endpoint))
+            .filter(|dial| is_listed(endpoint, contact) && dial.is_replaceable(endpoint, now))
         else {
             return;
         };
         if let Some(id) = endpoint.find_connection(&contact.key)
             && endpoint.get_connections()[id].is_established()
+            && !is_silent(endpoint, now, id)
         {
             if !dial.confirm_successor(endpoint, now, id, contact) {
                 return;
@@ -91,13 +93,13 @@ impl FeedDialer {
         // restarted answers with a reset, and any other session expires.
         let has_session = endpoint.find_connection(&key).is_some_and(|id| {
             endpoint.get_contact(id).is_some_and(|own| contacts.contains(&own))
-                || endpoint.get_connections()[id].get_silence(now) <= MOVED_ORIGIN_TIMEOUT
+                || !is_silent(endpoint, now, id)
         });
         if !has_session {
             let next_index = index.map_or(0, |index| (index + 1) % contacts.len());
             return self.dial_origin(endpoint, now, contacts[next_index], false);
         }
-        if now >= dial.probe_at && dial.is_replaceable(endpoint) {
+        if now >= dial.probe_at && dial.is_replaceable(endpoint, now) {
             dial.probe_at = now + PROBE_INTERVAL;
             for &contact in contacts.iter().filter(|contact| **contact != dial.contact) {
                 endpoint.probe_origin(now, contact);
@@ -147,15 +149,22 @@ impl Dial {
         false
     }
 
-    /// Returns whether the dialled address is outdated, or has answered nothing.
-    fn is_replaceable<S: Suite>(&self, endpoint: &Endpoint<S>) -> bool {
-        let has_answered = endpoint
-            .find_connection(&self.contact.key)
-            .is_some_and(|id| self.is_reachable || endpoint.get_connections()[id].is_established());
+    /// Returns whether the dialled address is outdated, has answered nothing, or has become silent.
+    fn is_replaceable<S: Suite>(&self, endpoint: &Endpoint<S>, now: Instant) -> bool {
+        let has_answered = endpoint.find_connection(&self.contact.key).is_some_and(|id| {
+            match endpoint.get_connections()[id].is_established() {
+                true => !is_silent(endpoint, now, id),
+                false => self.is_reachable,
+            }
+        });
         !has_answered || !is_listed(endpoint, self.contact)
     }
 }
 
 fn is_listed<S: Suite>(endpoint: &Endpoint<S>, contact: Contact) -> bool {
     endpoint.get_directory().get_origins().contains(&contact)
+}
+
+fn is_silent<S: Suite>(endpoint: &Endpoint<S>, now: Instant, id: SessionId) -> bool {
+    endpoint.get_connections()[id].get_silence(now) > MOVED_ORIGIN_TIMEOUT
 }

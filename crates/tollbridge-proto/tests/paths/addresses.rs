@@ -24,6 +24,24 @@ fn publisher_feeds_within_2_s_ten_origins_whose_first_addresses_are_dead() {
 }
 
 #[test]
+fn feed_returns_within_2_s_at_a_second_address_when_the_first_fails() {
+    let mut network = Network::new(1, 3);
+    let indices = [UNUSED_INDEX, UNUSED_INDEX + 1];
+    network.descriptor.origins = indices.map(|index| build_contact(0, index)).into();
+    network.nodes[0].locators = vec![get_locator(indices[0])];
+    let publisher = network.add_node(PUBLISHER_ROLE);
+    network.run_for(5_000);
+    assert_eq!(network.get_phase(0), Phase::Live);
+    network.nodes[0].locators = vec![get_locator(indices[1])];
+    network.nodes[publisher].blocked_source = Some(get_locator(indices[0]));
+    network.run_for(2_000);
+    for _ in 0..100 {
+        assert_eq!(network.get_phase(0), Phase::Live);
+        network.run_for(50);
+    }
+}
+
+#[test]
 fn publisher_keeps_one_session_with_a_distant_origin_that_answers_at_every_address() {
     let mut network = Network::new(1, 3);
     let indices = UNUSED_INDEX..UNUSED_INDEX + 4;

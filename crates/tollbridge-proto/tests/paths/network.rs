@@ -27,6 +27,8 @@ pub struct Node {
     pub max_datagram_bytes: usize,
     /// The index of a node whose datagrams do not reach this one.
     pub blocked_sender: Option<usize>,
+    /// The source address whose datagrams do not reach this node.
+    pub blocked_source: Option<Locator>,
     /// The number of layers of each reported chunk, or the reason for its skip.
     pub outcomes: Vec<Result<usize, SkipReason>>,
 }
@@ -94,6 +96,7 @@ impl Network {
             uplink_delay: Duration::ZERO,
             max_datagram_bytes: usize::MAX,
             blocked_sender: None,
+            blocked_source: None,
             outcomes: Vec::new(),
         });
         index
@@ -142,6 +145,7 @@ impl Network {
             if let Some(index) = node.locators.iter().position(|own| *own == datagram.destination)
                 && datagram.bytes.len() <= node.max_datagram_bytes
                 && node.blocked_sender != Some(datagram.sender)
+                && node.blocked_source != Some(datagram.source)
             {
                 node.locators.swap(0, index);
                 node.peer.handle_datagram(self.now, datagram.source, &mut datagram.bytes);
