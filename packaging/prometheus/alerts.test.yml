@@ -111,11 +111,11 @@ tests:
         values: 0x24
       - series: tollbridge_alarm{instance="e",stream="stalled",kind="no_feed"}
         values: 1x24
-      - series: tollbridge_end_known{instance="e",stream="stalled"}
+      - series: tollbridge_end_number{instance="e",stream="stalled"}
         values: 1x24
       - series: up{job="tollbridge",instance="f",stream="stalled"}
         values: 0x24
-      - series: tollbridge_end_known{instance="g",stream="restarted"}
+      - series: tollbridge_end_number{instance="g",stream="restarted"}
         values: 1x24
       - series: up{job="tollbridge",instance="h",stream="restarted"}
         values: 0x24
@@ -130,7 +130,7 @@ tests:
   - name: The end of an earlier broadcast does not suppress the alert after the origins restart
     interval: 5s
     input_series:
-      - series: tollbridge_end_known{instance="a",stream="second"}
+      - series: tollbridge_end_number{instance="a",stream="second"}
         values: 1x24
       - series: tollbridge_phase{instance="a",stream="second",phase="live"}
         values: 1x3 stale
@@ -141,3 +141,63 @@ tests:
         eval_time: 1m
         exp_samples:
           - { labels: '{alertname="TollbridgeNodeDown"}', value: 1 }
+
+  - name: An end that no scrape saw suppresses the alert after the origins restart
+    interval: 5s
+    input_series:
+      - series: tollbridge_end_number{instance="a"}
+        values: 1x3 2x20
+      - series: tollbridge_phase{instance="a",phase="live"}
+        values: 1x3 stale
+      - series: up{job="tollbridge",instance="b"}
+        values: 1x3 0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples: []
+
+  - name: A dead publisher of the next broadcast ends the suppression
+    interval: 5s
+    input_series:
+      - series: tollbridge_phase{instance="a",phase="ended"}
+        values: 1x24
+      - series: tollbridge_alarm{instance="a",kind="publisher_down"}
+        values: 1x24
+      - series: up{job="tollbridge",instance="b"}
+        values: 0x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples:
+          - { labels: '{alertname="TollbridgeAlarm"}', value: 1 }
+          - { labels: '{alertname="TollbridgeNodeDown"}', value: 1 }
+
+  - name: An isolated standby reports no running origin as down
+    interval: 5s
+    input_series:
+      - series: tollbridge_phase{instance="a",phase="unreachable"}
+        values: 1x24
+      - series: tollbridge_alarm{instance="a",kind="origin_down",server="b"}
+        values: 1x24
+      - series: tollbridge_phase{instance="c",phase="live"}
+        values: 1x24
+      - series: tollbridge_build_info{instance="c",role="publisher"}
+        values: 1x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples: []
+
+  - name: A slate needs neither new pictures nor sound
+    interval: 5s
+    input_series:
+      - series: tollbridge_feed_priority{instance="a"}
+        values: 0x24
+      - series: tollbridge_ingest_audio_level_dbfs{instance="a"}
+        values: -96x24
+      - series: tollbridge_encoder_repeated_pictures_total{cause="input",instance="a"}
+        values: 0+100x24
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples: []

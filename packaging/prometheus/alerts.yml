@@ -6,10 +6,17 @@ groups:
     rules:
       # Every server reports the dashboard's alarms, which it has debounced already. An isolated
       # server also reports no_feed, which is false for the stream while an origin receives chunks.
+      # An isolated publisher cannot judge the origins, and one that reaches any of them can.
       - alert: TollbridgeAlarm
         expr: >-
           max by (stream, kind, server, severity) (
-            tollbridge_alarm{kind!="no_feed"}
+            tollbridge_alarm{kind!="no_feed"} unless (
+              tollbridge_alarm{kind="origin_down"}
+              and on (instance) tollbridge_phase{phase="unreachable"}
+              and on (stream) (
+                tollbridge_phase{phase!="unreachable"} and on (instance) tollbridge_build_info{role="publisher"}
+              )
+            )
             or tollbridge_alarm{kind="no_feed"} unless on (stream) (
               tollbridge_phase{phase="live"} and on (instance) tollbridge_build_info{role="origin"}
             )
@@ -33,13 +40,15 @@ groups:
           up{job="tollbridge"} == 0 unless on (stream) (
             (
               tollbridge_phase{phase="ended"}
-              or tollbridge_end_known == 1 unless on (stream) last_over_time((
-                max by (stream) (tollbridge_phase{phase="live"})
-                or 0 * max by (stream) (tollbridge_phase{phase="ended"})
-              )[6h:5s]) == 1
+              or max by (stream) (tollbridge_end_number > 0) unless (
+                max by (stream) (tollbridge_end_number) <= last_over_time((
+                  max by (stream) (tollbridge_end_number) and on (stream) tollbridge_phase{phase="live"}
+                  or 0 * max by (stream) (tollbridge_phase{phase="ended"})
+                )[6h:5s])
+              )
             )
             unless on (stream) tollbridge_phase{phase=~"waiting|live|standby|stalled"}
-            unless on (stream) tollbridge_alarm{kind="no_feed"}
+            unless on (stream) tollbridge_alarm{kind=~"no_feed|publisher_down"}
           )
         for: 15s
         labels: { severity: critical }
@@ -69,8 +78,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: The encoder is late and repeats pictures. }
 
+      # A slate, which has priority 0, may be one silent picture.
       - alert: TollbridgeInputLacksPictures
-        expr: rate(tollbridge_encoder_repeated_pictures_total{cause="input"}[30s]) > 2.5
+        expr: >-
+          rate(tollbridge_encoder_repeated_pictures_total{cause="input"}[30s]) > 2.5
+          unless on (instance) tollbridge_feed_priority == 0
         for: 15s
         labels: { severity: warning }
         annotations: { summary: The feed delivers too few pictures. }
@@ -82,7 +94,7 @@ groups:
         annotations: { summary: The feed keeps losing packets. }
 
       - alert: TollbridgeAudioSilent
-        expr: tollbridge_ingest_audio_level_dbfs < -60
+        expr: tollbridge_ingest_audio_level_dbfs < -60 unless on (instance) tollbridge_feed_priority == 0
         for: 30s
         labels: { severity: warning }
         annotations: { summary: The sound is below -60 dBFS. }

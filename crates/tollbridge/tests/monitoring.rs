@@ -89,12 +89,12 @@ fn origin_traffic_agrees_with_the_byte_counters_and_a_lost_origin_is_missing() {
 fn restarted_origin_exports_that_it_knows_an_end() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let mut origin = stream.start_origin(0, "");
-    assert_eq!(get_metric(&origin, "end_known"), 0.0);
+    assert_eq!(get_metric(&origin, "end_number"), 0.0);
     assert!(stream.start_publisher("--duration 2s").wait_for_exit().success());
     origin.send_signal(Signal::TERM);
     origin.wait_for_exit();
     let origin = stream.start_origin(0, "");
-    wait_until("the stored end is exported", || get_metric(&origin, "end_known") == 1.0);
+    wait_until("the stored end is exported", || get_metric(&origin, "end_number") > 0.0);
 }
 
 /// Such skips would raise `no_feed` at an origin that starts later.

@@ -206,8 +206,8 @@ fn add_audience_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
 
 #[rustfmt::skip]
 fn add_overview_metrics(metrics: &Metrics, overview: &Overview) -> Result<()> {
-    let help = "1 at an origin that knows the end of a broadcast, also after its restart.";
-    metrics.add_sample("end_known", help, &[], overview.is_end_known.into())?;
+    let help = "Identifies the latest end that this origin knows, also after its restart, or 0.";
+    metrics.add_sample("end_number", help, &[], overview.end_number as f64)?;
     for (role, servers) in [("origin", &overview.origins), ("publisher", &overview.publishers)] {
         for state in [ServerState::Up, ServerState::Down, ServerState::Unknown] {
             let count = servers.iter().filter(|server| server.state == state).count();

@@ -78,16 +78,15 @@ async fn exchange_reports(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let (status, viewer_counts, payloads, is_end_known) = node
+        let (status, viewer_counts, payloads, end_number) = node
             .access_peer(|peer, now| {
-                let is_end_known = peer
-                    .get_end_ledger_mut()
-                    .is_some_and(|ends| !ends.list_reports(now).is_empty());
+                let ends = peer.get_end_ledger_mut().map(|ends| ends.list_reports(now));
+                let end_number = ends.iter().flatten().map(|end| end.number).max().unwrap_or(0);
                 (
                     peer.get_status(now),
                     peer.count_viewers(now),
                     peer.take_server_reports(),
-                    is_end_known,
+                    end_number,
                 )
             })
             .await?;
@@ -96,10 +95,11 @@ async fn exchange_reports(
             table.handle_payload(arrival, &payload);
         }
         table.set_own_report(now, builder.build_report(now, &node, &status, viewer_counts));
+        table.record_end_number(now, end_number);
         table.remove_stale_publishers(now, status.phase == Phase::Ended);
         monitor.send_modify(|monitor| {
             monitor.update_overview(now, unix_ms, &status, &table);
-            monitor.overview.is_end_known = is_end_known;
+            monitor.overview.end_number = end_number;
         });
         for payload in table.build_payloads(now) {
             node.send_server_reports(payload).await?;

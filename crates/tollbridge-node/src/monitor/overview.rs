@@ -24,9 +24,9 @@ pub(crate) struct Overview {
     pub figures: Option<Figures>,
     pub audience: AudienceSummary,
     pub layer_kbps: [u32; LAYER_COUNT],
-    /// Whether this origin knows the end of any broadcast.
+    /// The number of the latest end that this origin knows, or 0.
     #[serde(skip)]
-    pub is_end_known: bool,
+    pub end_number: u64,
 }
 
 /// Sums over the origins that are up.
@@ -89,7 +89,7 @@ impl Overview {
             figures,
             audience,
             layer_kbps,
-            is_end_known: false,
+            end_number: 0,
         }
     }
 

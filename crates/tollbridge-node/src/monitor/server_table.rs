@@ -54,6 +54,8 @@ struct Entry {
     report: Option<ServerReport>,
     /// Whether it has been found down since that report. The loss of the forwarders is no recovery.
     is_down: bool,
+    /// Whether its uptime has grown. A forwarder that was paused repeats a report of any age.
+    has_advanced: bool,
 }
 
 #[derive(Debug)]
@@ -62,6 +64,7 @@ pub(super) struct ServerTable {
     entries: Vec<Entry>,
     created_at: Instant,
     has_ended: bool,
+    end_number: Option<u64>,
     /// When this node last saw a broadcast end.
     ended_at: Option<Instant>,
 }
@@ -73,10 +76,24 @@ impl ServerTable {
         for (key, name) in origins {
             let id = ServerId::Origin(key);
             if entries.iter().all(|entry| entry.id != id) {
-                entries.push(Entry { id, name, reported_at: now, report: None, is_down: false });
+                entries.push(Entry {
+                    id,
+                    name,
+                    reported_at: now,
+                    report: None,
+                    is_down: false,
+                    has_advanced: false,
+                });
             }
         }
-        Self { own_id, entries, created_at: now, has_ended: false, ended_at: None }
+        Self {
+            own_id,
+            entries,
+            created_at: now,
+            has_ended: false,
+            end_number: None,
+            ended_at: None,
+        }
     }
 
     /// Starts a reporting interval. Call it after the payloads that have arrived.
@@ -115,6 +132,13 @@ impl ServerTable {
         payloads
     }
 
+    /// Records the `number` of the latest end. This node may have missed that end's phase.
+    pub fn record_end_number(&mut self, now: Instant, number: u64) {
+        if self.end_number.replace(number).is_some_and(|previous| previous < number) {
+            self.ended_at = Some(now);
+        }
+    }
+
     /// Removes the publishers that are no longer expected. `has_ended` is whether this node's
     /// broadcast has ended.
     pub fn remove_stale_publishers(&mut self, now: Instant, has_ended: bool) {
@@ -122,8 +146,11 @@ impl ServerTable {
             self.ended_at = Some(now);
         }
         self.entries.retain(|entry| {
-            let lifetime =
-                if entry.has_ended(self.ended_at) { REPORT_LIFETIME } else { PUBLISHER_LIFETIME };
+            let lifetime = if entry.has_ended(self.ended_at) || !entry.has_advanced {
+                REPORT_LIFETIME
+            } else {
+                PUBLISHER_LIFETIME
+            };
             entry.id.is_origin() || now - entry.reported_at <= lifetime
         });
     }
@@ -180,6 +207,8 @@ impl ServerTable {
     fn set_report(&mut self, reported_at: Instant, id: ServerId, report: ServerReport) {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.id == id) {
             if entry.report.is_none() || entry.reported_at <= reported_at {
+                entry.has_advanced |=
+                    entry.report.as_ref().is_some_and(|old| old.uptime_ms < report.uptime_ms);
                 (entry.reported_at, entry.report, entry.is_down) =
                     (reported_at, Some(report), false);
             }
@@ -209,6 +238,7 @@ impl ServerTable {
                     reported_at,
                     report: Some(report),
                     is_down: false,
+                    has_advanced: false,
                 });
             }
         }

@@ -25,12 +25,13 @@ struct TestServer {
 
 struct Deployment {
     now: Instant,
+    end_number: u64,
     servers: Vec<TestServer>,
 }
 
 impl Deployment {
     fn start() -> Self {
-        let mut deployment = Self { now: START, servers: Vec::new() };
+        let mut deployment = Self { now: START, end_number: 0, servers: Vec::new() };
         ["a", "b", "main"].into_iter().for_each(|name| deployment.start_server(name, Phase::Live));
         deployment.start_server("standby", Phase::Standby);
         deployment.assert_alarms_after(10, &[]);
@@ -62,6 +63,7 @@ impl Deployment {
         for TestServer { is_origin, table, monitor, report, .. } in &mut self.servers {
             table.set_own_report(self.now, report.clone());
             report.uptime_ms += TICK.as_millis();
+            table.record_end_number(self.now, self.end_number);
             table.remove_stale_publishers(self.now, report.phase == Phase::Ended);
             let mut status = Status { phase: report.phase, ..Status::default() };
             status.audience.origin_count = 2;
@@ -354,4 +356,18 @@ fn figures_follow_from_the_audience_summary() {
     };
     let status = Status { audience, ..Status::default() };
     assert_eq!(Overview::new(0, &status, Vec::new(), Vec::new()).figures, Some(expected));
+}
+
+/// The clock of a paused virtual machine stops, so its last reports of the publishers stay current.
+#[test]
+fn origin_that_was_paused_across_an_end_reports_no_former_publisher() {
+    let mut deployment = Deployment::start();
+    deployment.servers.truncate(1);
+    deployment.end_number += 1;
+    deployment.now = deployment.now - TICK * 10;
+    ["b", "main"].into_iter().for_each(|name| deployment.start_server(name, Phase::Live));
+    let paused_origin = deployment.servers.remove(0);
+    (0..10).for_each(|_| deployment.run_tick());
+    deployment.servers.push(paused_origin);
+    deployment.assert_alarms_after(10, &[]);
 }
