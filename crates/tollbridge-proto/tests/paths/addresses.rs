@@ -32,8 +32,10 @@ fn feed_returns_within_2_s_at_a_second_address_when_the_first_fails() {
     let publisher = network.add_node(PUBLISHER_ROLE);
     network.run_for(5_000);
     assert_eq!(network.get_phase(0), Phase::Live);
-    network.nodes[0].locators = vec![get_locator(indices[1])];
-    network.nodes[publisher].blocked_source = Some(get_locator(indices[0]));
+    // The origin answers from an address that the publisher cannot hear until it is dialled anew.
+    let dead_locator = get_locator(UNUSED_INDEX + 2);
+    network.nodes[0].locators = vec![dead_locator, get_locator(indices[1])];
+    network.nodes[publisher].blocked_source = Some(dead_locator);
     network.run_for(2_000);
     for _ in 0..100 {
         assert_eq!(network.get_phase(0), Phase::Live);
