@@ -2,7 +2,7 @@
 
 use super::Supplier;
 use crate::parameters::Deadlines;
-use crate::stream::Layout;
+use crate::stream::{Layout, get_chunk_at};
 use crate::{Bitrate, Duration, Instant, Mechanisms};
 
 /// What a viewer holds and passes on of each stripe.
@@ -27,6 +27,8 @@ pub struct SchedulingContext<'a> {
     pub downlink_limit: Bitrate,
     /// Whether a recent overload caps the subscriptions, so that each upgrade is a trial.
     pub is_capped: bool,
+    /// The time that a bid spends in the uplink, or zero if that leaves time for requests.
+    pub uplink_delay: Duration,
     /// The uplink that is not granted.
     pub spare: Bitrate,
     pub is_behind_symmetric_nat: bool,
@@ -35,4 +37,13 @@ pub struct SchedulingContext<'a> {
     pub relay: &'a dyn RelayState,
     /// The neighbours that answer.
     pub suppliers: Vec<Supplier<'a>>,
+}
+
+impl SchedulingContext<'_> {
+    /// Returns the chunk that suppliers push when a bid that is sent now has passed `uplink_delay`.
+    pub fn predict_bid_arrival_chunk(&self) -> u32 {
+        get_chunk_at(
+            self.deadlines.stream_time + self.uplink_delay - self.relay.get_expected_lag(0),
+        )
+    }
 }

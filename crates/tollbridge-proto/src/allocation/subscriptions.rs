@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::backup_parent::BackupParent;
 use super::chunk_evaluator::ChunkEvaluator;
 use super::pull_selector::PullSelector;
 use super::stripe_selector::StripeSelector;
@@ -10,10 +11,12 @@ use crate::parameters::{Deadlines, count_fitting_layers, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::{Layout, SegmentStore, StreamCrypto};
 use crate::wire::{Bids, PeerTag, StripeSet, TreePath};
-use crate::{Instant, LAYER_COUNT};
+use crate::{Duration, Instant, LAYER_COUNT};
 
 /// The share of the horizon that is left of a chunk when the top layer yields a full downlink to it.
 const YIELD_SLACK_SHARE: f64 = 0.6;
+/// The share of the downlink that pushes take while no pause would reach their parents in time.
+const SAFE_CAPACITY_SHARE: f64 = 0.85;
 
 /// The layers whose parents may push.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -35,6 +38,7 @@ impl Credit {
 pub struct Subscriptions {
     pub parents: ParentSelector,
     pub layers: LayerController,
+    backup: Option<BackupParent>,
     stripes: StripeSelector,
     pulls: PullSelector,
     evaluator: ChunkEvaluator,
@@ -52,6 +56,7 @@ impl Subscriptions {
         Self {
             parents: ParentSelector::new(random.fork()),
             layers: LayerController::new(random.fork()),
+            backup: None,
             stripes: StripeSelector::new(random.fork()),
             pulls: PullSelector::default(),
             evaluator: ChunkEvaluator::default(),
@@ -110,16 +115,59 @@ impl Subscriptions {
         self.parents.get_path(stripe).append_tag(self.tag)
     }
 
-    /// Returns the parent of each stripe that has one.
+    /// Returns the parent of each stripe that has one, and the backup of the base layer.
     pub fn list_parents(&self) -> SmallVec<[SessionId; 16]> {
         let parents =
             self.get_needs().iter().filter_map(|need| self.parents.get_parent(need.stripe));
-        parents.map(|parent| parent.id).collect()
+        parents.map(|parent| parent.id).chain(self.backup.map(|backup| backup.id)).collect()
     }
 
     /// Returns whether `id` is a parent, or has a bid to answer.
     pub fn is_supplier(&self, id: SessionId) -> bool {
-        self.get_needs().iter().any(|need| self.parents.is_supplier(need.stripe, id))
+        self.get_needs().iter().any(|need| self.is_stripe_supplier(need.stripe, id))
+    }
+
+    /// Returns whether `id` is a parent of `stripe`, or has a bid for it to answer.
+    pub fn is_stripe_supplier(&self, stripe: usize, id: SessionId) -> bool {
+        self.parents.is_supplier(stripe, id) || self.find_backup(stripe, id).is_some()
+    }
+
+    /// Starts, replaces or ends the second subscription to the base layer. It moves to an origin
+    /// when one has room.
+    pub fn update_backup(
+        &mut self,
+        context: &SchedulingContext<'_>,
+        is_needed: bool,
+        is_origin: impl Fn(SessionId) -> bool,
+    ) {
+        let need = self.stripes.get_needs().first().filter(|_| is_needed);
+        let backup = need.and_then(|need| {
+            let is_eligible = |id| !self.parents.is_supplier(0, id);
+            let current = (self.backup)
+                .filter(|backup| is_eligible(backup.id) && !backup.is_expired(context.now));
+            let is_better =
+                |id| current.is_none_or(|backup| is_origin(id) && !is_origin(backup.id));
+            let others = (context.suppliers.iter())
+                .filter(|other| is_eligible(other.id) && is_better(other.id));
+            BackupParent::select_supplier(context, need, others, &is_origin).or(current)
+        });
+        let ids = [std::mem::replace(&mut self.backup, backup), backup].map(|b| b.map(|b| b.id));
+        if ids[0] != ids[1] {
+            self.layers.limit_layers(self.count_safe_layers(context));
+            ids.into_iter().flatten().for_each(|id| self.parents.mark_changed(id));
+        }
+    }
+
+    /// Records a block of `stripe` from `id`.
+    pub fn record_block(&mut self, now: Instant, stripe: usize, id: SessionId) {
+        if let Some(backup) = self.backup.as_mut().filter(|backup| (backup.id, 0) == (id, stripe)) {
+            backup.record_block(now);
+        }
+    }
+
+    /// Forgets the second subscription to the base layer, if `id` has held it.
+    pub fn remove_backup(&mut self, id: SessionId) {
+        self.backup.take_if(|backup| backup.id == id);
     }
 
     /// Returns the stripe to ask for offers of: the unmet one, or one with an expensive parent.
@@ -144,8 +192,10 @@ impl Subscriptions {
 
     /// Returns all that the viewer holds or bids for at `id`.
     pub fn build_bids(&self, id: SessionId) -> Bids {
-        let build_bid =
-            |need: &Need| self.parents.build_bid(id, need, self.has_credit(need.stripe));
+        let build_bid = |need: &Need| {
+            (self.parents.build_bid(id, need, self.has_credit(need.stripe)))
+                .or_else(|| Some(self.find_backup(need.stripe, id)?.build_bid(need)))
+        };
         self.get_needs().iter().filter_map(build_bid).collect()
     }
 
@@ -219,6 +269,10 @@ impl Subscriptions {
         self.layout = context.layout;
         self.layers.set_layout(context.layout);
         self.layers.limit_layers(context.max_layer_count);
+        self.layers.set_uplink_delay(context.uplink_delay);
+        if context.uplink_delay > Duration::ZERO {
+            self.pulls.retain_stripes(StripeSet::EMPTY);
+        }
         let (was_received, was_reserved) =
             (self.stripes.get_received(), self.stripes.get_reserved());
         let may_retain = self.credit.layer_count == LAYER_COUNT;
@@ -246,7 +300,8 @@ impl Subscriptions {
         random: &mut fastrand::Rng,
     ) -> Option<Need> {
         let (now, layer) = (context.now, self.layers.get_layer_count());
-        let fitting_count = count_fitting_layers(&context.layout, context.downlink_limit);
+        let fitting_count = count_fitting_layers(&context.layout, context.downlink_limit)
+            .min(self.count_safe_layers(context));
         if layer >= fitting_count.min(context.max_layer_count).min(self.credit.layer_count) {
             self.layers.expire_reservation(now);
             return None;
@@ -259,6 +314,7 @@ impl Subscriptions {
         if self.layers.is_reserving() || !(0..stripes.start).any(|stripe| lacks_parent(&stripe)) {
             // A backlog would fill the downlink's queue before a failed trial can be noticed.
             let min_chunk = match context.is_capped {
+                _ if context.uplink_delay > Duration::ZERO => context.predict_bid_arrival_chunk(),
                 true => context.deadlines.get_live_chunk(),
                 false => self.evaluator.get_min_upgrade_chunk(now, &context.deadlines),
             };
@@ -338,6 +394,23 @@ impl Subscriptions {
         }
     }
 
+    /// Returns the number of layers that the measured downlink carries beside the backup. Behind an
+    /// uplink delay, the end of a failed trial would reach the parents too late for the base layer.
+    fn count_safe_layers(&self, context: &SchedulingContext<'_>) -> usize {
+        if context.uplink_delay == Duration::ZERO {
+            return LAYER_COUNT;
+        }
+        let backup_rate = get_stripe_wire_rate(&context.layout, 0) * self.backup.is_some().into();
+        count_fitting_layers(
+            &context.layout,
+            context.downlink_capacity.scale_by(SAFE_CAPACITY_SHARE) - backup_rate,
+        )
+    }
+
+    fn find_backup(&self, stripe: usize, id: SessionId) -> Option<BackupParent> {
+        self.backup.filter(|backup| stripe == 0 && backup.id == id)
+    }
+
     /// Returns whether `stripe` has no working parent, and is not pulled by choice.
     fn needs_parent(&self, stripe: usize) -> bool {
         !self.parents.has_working_parent(stripe) && !self.pulls.is_pulled(stripe)
@@ -352,6 +425,10 @@ impl Subscriptions {
     ) -> u32 {
         let newest_chunk = context.relay.get_newest_chunk(stripe).max(requested_chunk);
         let first_chunk = self.layers.get_first_chunk(context.layout.get_layer(stripe));
+        // The backlog of a delayed bid would arrive in one burst, and too late.
+        let arrival_chunk = (stripe > 0 && context.uplink_delay > Duration::ZERO)
+            .then(|| context.predict_bid_arrival_chunk());
+        let first_chunk = first_chunk.max(arrival_chunk);
         newest_chunk.map_or(0, |chunk| chunk.saturating_add(1)).max(first_chunk.unwrap_or(0))
     }
 }

@@ -41,11 +41,14 @@ impl FeedbackMonitor {
     /// its last packet, and then has room for the base layer only.
     pub fn get_silent_stripes(&self, now: Instant, receiver: &Connection) -> StripeSet {
         let all = StripeSet::from_count(StripeSet::CAPACITY);
+        // Behind another flow's queue, feedback is never recent, and that flow's bursts space it.
+        let (age, queue_delay) = match receiver.has_standing_queue(now) {
+            true => (receiver.get_silence(now), MAX_QUEUE_DELAY),
+            false => (receiver.get_feedback_age(now), self.queue_delay),
+        };
         if receiver.get_silence(now) > MAX_BASE_SILENCE {
             all
-        } else if receiver.get_feedback_age(now)
-            > MAX_FEEDBACK_AGE + self.queue_delay.max(self.delay_tolerance)
-        {
+        } else if age > MAX_FEEDBACK_AGE + queue_delay.max(self.delay_tolerance) {
             all - StripeSet::from_count(1)
         } else {
             StripeSet::EMPTY

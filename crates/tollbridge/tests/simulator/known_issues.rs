@@ -16,18 +16,28 @@ fn promise_3_holds_in_a_partition_without_open_viewers() {
     assert_scenario_gates("partition-without-open-viewers");
 }
 
-/// Known issue: the bid and the requests wait in the upload's queue.
 #[test]
-#[should_panic(expected = " x promise 3")]
 fn promise_3_holds_after_a_parent_crash_during_an_upload() {
     assert_scenario_gates("parent-crash-during-upload");
 }
 
-/// Known issue: the viewer's credit reaches its parents too late.
 #[test]
-#[should_panic(expected = " x promise 4")]
 fn promise_4_holds_during_an_upload() {
     assert_scenario_gates("steady-upload");
+}
+
+/// Known issue: a request for a repair spends the playout delay in the upload's queue.
+#[test]
+#[should_panic(expected = " x promise 4")]
+fn promise_4_holds_on_a_lossy_link_during_an_upload() {
+    assert_scenario_gates("lossy-link-during-upload");
+}
+
+/// Known issue: the pause of the enhancements spends 3 s in the upload's queue.
+#[test]
+#[should_panic(expected = " x promise 3")]
+fn promise_3_holds_when_the_downlink_slows_during_an_upload() {
+    assert_scenario_gates("downlink-drop-during-upload");
 }
 
 /// Known issue: added delay is taken for a queue.

@@ -1,5 +1,6 @@
 //! Tests of each component, and the builders that the tests of other modules share.
 
+mod backup_parent;
 mod child_table;
 mod cpu_limit;
 mod forward_selector;

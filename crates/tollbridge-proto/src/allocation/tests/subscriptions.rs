@@ -50,6 +50,7 @@ pub fn create_context<'a>(
         downlink_capacity: downlink,
         downlink_limit: downlink,
         is_capped: false,
+        uplink_delay: Duration::ZERO,
         spare: Bitrate::ZERO,
         is_behind_symmetric_nat: false,
         is_refused: false,

@@ -162,7 +162,9 @@ impl<S: Suite> Endpoint<S> {
         if is_initiator {
             self.answer_clock.record_answer(self.connections[id].get_opened_at());
         }
-        self.connections[id].establish(now, self.sessions.get_handshake_round_trip(id));
+        let round_trip = (self.sessions.get_handshake_round_trip(id))
+            .filter(|_| self.get_uplink_delay() == Duration::ZERO);
+        self.connections[id].establish(now, round_trip);
         self.initial_round_trip = self.connections[id].get_round_trip();
         // The initiator's first packet confirms the keys to the responder.
         self.connections.schedule_flush(now, id);

@@ -122,6 +122,7 @@ impl<S: Suite> Endpoint<S> {
         let stamp = Stamp::from_bytes(*stamp);
         let delay = self.link.handle_packet(now, &mut connection.path, stamp, wire_bytes, is_media);
         connection.record_packet(now, delay);
+        self.answer_clock.record_packet(now - delay);
         self.connections.record_arrival(now, id, is_media);
         Some(Packet { id, first_message, rest })
     }

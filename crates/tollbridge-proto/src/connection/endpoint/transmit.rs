@@ -111,7 +111,11 @@ impl<S: Suite> Endpoint<S> {
         id: SessionId,
         buffer: &mut impl PacketBuffer,
     ) -> Option<Transmit> {
-        if !self.connections[id].has_essential_packet() && self.is_uplink_stalled(now) {
+        // Another flow's queue does not drain, and the parents' credit needs acknowledgements.
+        if !self.connections[id].has_essential_packet()
+            && self.is_uplink_stalled(now)
+            && !self.answer_clock.has_standing_lag(now)
+        {
             self.connections[id].drop_outbox(now);
             return None;
         }

@@ -52,6 +52,42 @@ fn stopped_clock_probes_a_neighbour_without_a_question_once_per_update() {
     assert_eq!(probes, [None, Some(1), None, Some(1)]);
 }
 
+#[test]
+fn long_lag_belongs_to_the_uplink_while_the_downlink_delivers_new_packets() {
+    let (mut clock, now) = (AnswerClock::new(START, true), Instant::from_test_millis(1_100));
+    clock.record_question(create_question(0, 0));
+    assert_eq!(clock.get_uplink_lag(now, Duration::ZERO), Duration::ZERO);
+    clock.record_packet(Instant::from_test_millis(1_050));
+    let lags_ms = [0, 200, 400]
+        .map(|queue_ms| clock.get_uplink_lag(now, Duration::from_millis(queue_ms)).as_millis());
+    assert_eq!(lags_ms, [950, 800, 0]);
+}
+
+#[test]
+fn lag_stands_once_late_answers_have_kept_the_clock_stopped_for_2_s() {
+    let mut clock = AnswerClock::new(START, true);
+    let standing_ms = (0..5_000).step_by(100).find(|&now_ms| {
+        let now = Instant::from_test_millis(now_ms);
+        clock.record_question(create_question(0, now_ms));
+        clock.record_answer(now - Duration::from_millis(600));
+        clock.has_standing_lag(now)
+    });
+    assert_eq!(standing_ms, Some(2_100));
+}
+
+#[test]
+fn uplink_delay_starts_with_a_report_after_1_s_and_ends_with_one_within_half_of_that() {
+    let mut clock = AnswerClock::new(START, true);
+    let delays_ms =
+        [(0, 900), (2_000, 1_200), (4_000, 600), (6_000, 400)].map(|(sent_ms, delay_ms)| {
+            clock.record_question(create_question(0, sent_ms));
+            clock.record_packet(Instant::from_test_millis(sent_ms + delay_ms));
+            clock.record_report(SessionId::from_index(0), sent_ms as u8);
+            clock.get_uplink_delay().as_millis()
+        });
+    assert_eq!(delays_ms, [0, 1_200, 600, 0]);
+}
+
 proptest! {
     #[test]
     fn clock_stops_at_the_first_question_after_the_answered_one(

@@ -26,10 +26,14 @@ impl Relay {
         let silent = self.check_receiver(endpoint, now, id);
         let subscribable = self.advertiser.get_subscribable_stripes();
         let mut has_answered = false;
-        for bid in bids.iter().filter(|bid| !silent.contains(bid.demand.stripe.into())) {
+        for bid in bids {
             let stripe = bid.demand.stripe;
             let is_subscribable = subscribable.contains(stripe.into());
             let previous = self.allocator.renew_child(now, id, bid);
+            // A late renewal keeps its suspended subscription, which resumes if the queue stands.
+            if silent.contains(stripe.into()) {
+                continue;
+            }
             let path = get_path(bid);
             let is_held = previous.is_some()
                 || (path.is_some()

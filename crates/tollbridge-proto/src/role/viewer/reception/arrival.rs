@@ -22,7 +22,8 @@ impl Reception {
     ) -> bool {
         let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
         let is_parent = self.subscriptions.parents.is_parent(stripe, id);
-        let is_expected = self.subscriptions.parents.is_supplier(stripe, id)
+        self.subscriptions.record_block(now, stripe, id);
+        let is_expected = self.subscriptions.is_stripe_supplier(stripe, id)
             || self.downloads.is_source(id, chunk, stripe);
         if !is_expected && endpoint.get_connections()[id].get_idle_time(now) > CHUNK_DURATION {
             // The message that released the stripe may have been lost.
@@ -119,12 +120,16 @@ impl Reception {
                         .neighbours
                         .get_advertisement(id)
                         .and_then(|parent| parent.get_lag(stripe));
-                    let hop = attachment.round_trip + CHUNK_DURATION / 2;
+                    let hop =
+                        attachment.round_trip - endpoint.get_uplink_delay() + CHUNK_DURATION / 2;
                     relay.availability.reset_lag(stripe, lag.unwrap_or_default() + hop);
                 }
                 attachment.map(|attachment| attachment.round_trip)
             }
             Message::Revoke { stripe, is_draining } => {
+                if stripe == 0 {
+                    self.subscriptions.remove_backup(id);
+                }
                 let round_trip = self.subscriptions.parents.handle_revocation(
                     now,
                     id,

@@ -85,6 +85,7 @@ impl Reception {
 
     pub fn remove_neighbour(&mut self, now: Instant, id: SessionId, key: PublicKey) {
         self.subscriptions.parents.remove_supplier(now, id, key);
+        self.subscriptions.remove_backup(id);
         self.downloads.remove_source(now, id);
     }
 

@@ -14,6 +14,12 @@ use crate::session::SessionId;
 use crate::wire::Reachability;
 use crate::{CHUNK_DURATION, Duration, Instant, LAYER_COUNT, Suite};
 
+/// The downlink that two base subscriptions need, as a multiple of the rate of one.
+const BACKUP_CAPACITY_FACTOR: f64 = 2.5;
+/// The longest time without a question. A flow in slow start adds 1 s of queue per second, and the
+/// bid for a backup must leave before a request would miss the horizon.
+const UPLINK_PROBE_INTERVAL: Duration = Duration::from_millis(800);
+
 impl RelayState for Relay {
     fn get_subtree_size(&self, stripe: usize) -> u16 {
         self.allocator.get_subtree_size(stripe)
@@ -60,11 +66,34 @@ impl Reception {
             .and_then(|_| subscriptions.update_upgrade(&context, random));
         subscriptions.update_forwarding(&context);
         subscriptions.update_needs(&context);
+        self.update_backup(endpoint, &context);
         self.try_switch_parent(endpoint, stream, &mut context, random);
         self.finish_round(endpoint, stream, &mut context);
         self.subscriptions.update_unmet_need(upgrade, stream.get_base_layer(now).is_silent());
         let has_parent = self.subscriptions.parents.has_working_parent(0);
         self.recovery.record_base_parent(now, has_parent || !context.mechanisms.push);
+    }
+
+    /// Measures the uplink's queue, and holds a second base subscription while it is long.
+    fn update_backup<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        context: &SchedulingContext<'_>,
+    ) {
+        let (now, base_rate) = (context.now, get_stripe_wire_rate(&context.layout, 0));
+        let has_room = context.mechanisms.push
+            && !self.window.is_closed()
+            && context.downlink_capacity >= base_rate.scale_by(BACKUP_CAPACITY_FACTOR);
+        if has_room
+            && endpoint.get_question_idle_time(now) >= UPLINK_PROBE_INTERVAL
+            && let Some(parent) = self.subscriptions.parents.get_parent(0)
+        {
+            endpoint.send_probe(now, parent.id);
+        }
+        let has_queue = context.uplink_delay > Duration::ZERO;
+        self.subscriptions.update_backup(context, has_room && has_queue, |id| {
+            endpoint.get_connections()[id].get_kind() == PeerKind::Origin
+        });
     }
 
     /// Starts a round of decisions, once the clock is known.
@@ -88,6 +117,7 @@ impl Reception {
             downlink_capacity: link.get_downlink_capacity(),
             downlink_limit: link.get_downlink_limit(),
             is_capped: link.get_subscription_cap().is_some(),
+            uplink_delay: endpoint.get_uplink_delay().max(endpoint.get_uplink_lag(now)),
             spare: relay.get_spare(),
             is_behind_symmetric_nat: relay.advertisement.reachability == Reachability::Symmetric,
             is_refused: self.recovery.is_refused(),
@@ -124,9 +154,10 @@ impl Reception {
         let (answer_lag, base) = (endpoint.get_answer_lag(now), stream.get_base_layer(now));
         let cross_traffic_delay = endpoint.get_link().get_cross_traffic_delay(now);
         let tolerance = endpoint.get_link().get_delay_tolerance(now);
+        let downlink_lag = answer_lag - endpoint.get_uplink_lag(now);
         // A parent is silent once it has missed two heartbeats.
         let max_silence = HEARTBEAT_INTERVAL * 5 / 2
-            + self.window.get_queue_delay().max(answer_lag).max(tolerance);
+            + self.window.get_queue_delay().max(downlink_lag).max(tolerance);
         let suppliers = &mut context.suppliers;
         self.epochs.set_base_epoch(stream.get_store().get_epoch_tag(), base.age);
         suppliers.retain(|other| self.epochs.admit_supplier(now, other.advertisement.epoch));
@@ -149,7 +180,7 @@ impl Reception {
         }
     }
 
-    /// Looks for a cheaper supply of a random stripe, unless the downlink would delay the answer.
+    /// Looks for a cheaper supply of a random stripe, unless the link would delay the answer.
     fn try_switch_parent<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
@@ -161,6 +192,7 @@ impl Reception {
             && self.subscriptions.get_received_stripes().contains(need.stripe)
             && !self.window.is_queued()
             && !self.window.is_closed()
+            && context.uplink_delay == Duration::ZERO
             && !stream.get_base_layer(context.now).is_silent()
         {
             self.place_bid(endpoint, context, &need);
@@ -211,6 +243,7 @@ impl Reception {
         self.downloads.set_link_state(LinkState {
             is_catching_up,
             answer_lag,
+            uplink_lag: endpoint.get_uplink_lag(now),
             min_base_window_bytes: (!self.subscriptions.is_pushed(0))
                 .then(compute_min_window_bytes),
             base_holder: select_base_holder(endpoint, now, base, &context.suppliers),
@@ -226,7 +259,8 @@ impl Reception {
             blocked_layer: blocked_stripe.map(|stripe| layout.get_layer(stripe)),
             is_queued: self.window.is_queued(),
             is_window_closed: self.window.is_closed(),
-            has_cross_traffic: self.window.has_cross_traffic() && !is_catching_up,
+            has_cross_traffic: (self.window.has_cross_traffic() && !is_catching_up)
+                || endpoint.has_standing_uplink_queue(now),
             recovery: base.state,
         };
         let credit = self.credit.update_credit(now, input);

@@ -1,0 +1,68 @@
+//! A second subscription to the base layer, for a viewer whose requests would arrive too late.
+
+use std::cmp::Reverse;
+
+use super::parent_selector::MIN_BASE_SLOT_COUNT;
+use super::{Need, SchedulingContext, Supplier, value};
+use crate::parameters::{BASE_SILENCE_TIMEOUT, MAX_HORIZON};
+use crate::session::SessionId;
+use crate::wire::Bid;
+use crate::{Duration, Instant};
+
+/// The supplier that pushes the base layer beside its parent.
+#[derive(Debug, Clone, Copy)]
+pub struct BackupParent {
+    pub id: SessionId,
+    /// The chunk that the supplier pushes when the bid arrives.
+    first_chunk: u32,
+    /// When the supplier is replaced, unless it sends a base block.
+    expires_at: Instant,
+}
+
+impl BackupParent {
+    /// The silence after which a backup is replaced. One that recovers its own supply is faster
+    /// than a new bid.
+    const TIMEOUT: Duration = Duration::from_micros(3 * BASE_SILENCE_TIMEOUT.as_micros());
+
+    /// Selects one of `suppliers` for `need`. An origin goes first, because one fault can stop many
+    /// relays.
+    pub fn select_supplier<'a>(
+        context: &SchedulingContext<'_>,
+        need: &Need,
+        suppliers: impl Iterator<Item = &'a Supplier<'a>>,
+        is_origin: impl Fn(SessionId) -> bool,
+    ) -> Option<Self> {
+        let need = Need { value: value::BACKUP_BASE_VALUE, expected_subtree_size: 1.0, ..*need };
+        let sufficient_kbps = need.rate.as_kbps() * MIN_BASE_SLOT_COUNT;
+        let asks = suppliers.filter_map(|supplier| Some((supplier, supplier.get_ask(&need)?)));
+        let (supplier, _) = asks.max_by_key(|&(supplier, ask)| {
+            let budget_kbps = sufficient_kbps.min(supplier.advertisement.budget_kbps.into());
+            (is_origin(supplier.id), budget_kbps, Reverse(ask))
+        })?;
+        Some(Self {
+            id: supplier.id,
+            first_chunk: context.predict_bid_arrival_chunk(),
+            expires_at: context.now + context.uplink_delay.max(MAX_HORIZON) + Self::TIMEOUT,
+        })
+    }
+
+    /// Records a base block from the supplier.
+    pub fn record_block(&mut self, now: Instant) {
+        self.expires_at = self.expires_at.max(now + Self::TIMEOUT);
+    }
+
+    pub fn is_expired(&self, now: Instant) -> bool {
+        now >= self.expires_at
+    }
+
+    /// Returns the bid for `need`. It always has a price, so a renewal replaces a lost bid.
+    pub fn build_bid(&self, need: &Need) -> Bid {
+        Bid {
+            demand: Need { value: value::BACKUP_BASE_VALUE, ..*need }.get_demand(),
+            subtree_size: 1,
+            is_relay: false,
+            max_price: Some(value::BACKUP_BASE_VALUE),
+            first_chunk: Some(self.first_chunk),
+        }
+    }
+}
