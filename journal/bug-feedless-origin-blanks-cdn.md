@@ -12,4 +12,4 @@
 - **Cost:** a player that knows only this origin gets 503 in place of gaps. One of only two origins that loses all UDP cannot tell
   that from the failure of the rest, and still lists gaps.
 - **Test:** `origin_without_the_feed_refuses_playlists_unless_all_origins_lack_it`,
-  `only_a_lasting_local_outage_isolates_until_its_gaps_have_passed`.
+  `origin_with_more_gaps_is_isolated_until_they_have_passed`. [A later fix](bug-resumed-origin-lists-gaps.md) replaced the probes.

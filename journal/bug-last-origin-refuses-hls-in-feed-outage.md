@@ -7,4 +7,4 @@
 - **Fix:** Origins also probe during the feed. Unanswered probes show a partition only if answers arrived until the feed was lost.
 - **Cost:** One probe per second to each other origin. If the publisher and all of several other origins fail within about 3 s, the last
   origin cannot distinguish that from its own partition, and answers 503.
-- **Test:** `last_running_origin_lists_gaps_during_a_feed_outage`, `unanswered_probes_isolate_only_if_the_answers_ended_with_the_feed`.
+- **Test:** `last_running_origin_lists_gaps_during_a_feed_outage`, `silent_origins_isolate_only_if_they_may_have_the_feed`.

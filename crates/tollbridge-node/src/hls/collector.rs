@@ -5,9 +5,8 @@ use std::sync::Arc;
 use tollbridge_proto::stream::{get_chunk_at, get_chunk_time};
 use tollbridge_proto::{Duration, Instant, Peer, StandardSuite};
 
-use super::Hls;
-use super::isolation::{ANSWER_WINDOW, MIN_FEED_AGE};
 use super::window::Chunk;
+use super::{Hls, HlsState};
 use crate::{HlsStatus, NodeStopped, read_clock, read_unix_time};
 
 const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(200);
@@ -23,49 +22,37 @@ struct Snapshot {
     chunks: Vec<Chunk>,
     /// The last chunk of a broadcast that has ended.
     last_chunk: Option<u32>,
-    is_feed_stalled: bool,
+    stream_time: Duration,
 }
 
 /// Runs until the node stops.
 pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
+    let mut outage_age = Duration::ZERO;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let next_chunk = hls.lock_state().window.get_next_chunk();
         let egress = hls.lock_state().pacer.measure_egress(read_clock());
-        let (allowance, snapshot) = (hls.node)
+        let playlist = hls.lock_state().window.build_report();
+        let (allowance, mesh, snapshot) = (hls.node)
             .access_peer(move |peer, now| {
-                (peer.update_egress(egress), read_chunks(peer, now, next_chunk))
+                let mesh = peer.exchange_playlist_report(now, playlist);
+                (peer.update_egress(egress), mesh, read_chunks(peer, now, next_chunk))
             })
             .await?;
+        // One lock covers both updates, so that no request sees a gap that was not yet compared.
+        let state = &mut *hls.lock_state();
         if let Some(snapshot) = snapshot {
-            let is_interrupted = snapshot.is_feed_stalled && snapshot.last_chunk.is_none();
-            store_chunks(&hls, snapshot);
-            update_isolation(&hls, is_interrupted).await?;
+            let stream_time = snapshot.stream_time;
+            store_chunks(&hls, state, snapshot);
+            outage_age = stream_time - get_chunk_time(state.window.get_outage_chunk());
         }
-        let mut state = hls.lock_state();
+        state.isolation.update_state(read_clock(), &state.window, outage_age, &mesh);
         state.pacer.set_allowance(allowance);
         hls.node.set_hls_status(HlsStatus {
             viewer_count: state.audience.count_viewers(read_clock()),
             sent_byte_count: state.pacer.get_sent_byte_count(),
         });
     }
-}
-
-async fn update_isolation(hls: &Hls, is_interrupted: bool) -> Result<(), NodeStopped> {
-    if !is_interrupted {
-        let state = &mut *hls.lock_state();
-        state.isolation.record_feed(read_clock(), state.window.has_recent_gap());
-        if !state.window.is_live() {
-            return Ok(());
-        }
-    }
-    if hls.lock_state().isolation.poll_probe(read_clock(), is_interrupted) {
-        let is_global = (hls.node)
-            .access_peer(|peer, now| peer.probe_feed_outage(now, now - ANSWER_WINDOW))
-            .await?;
-        hls.lock_state().isolation.record_probe(read_clock(), is_interrupted, is_global);
-    }
-    Ok(())
 }
 
 fn read_chunks(
@@ -91,12 +78,11 @@ fn read_chunks(
         first_chunk,
         chunks: (first_chunk..).map_while(read_chunk).collect(),
         last_chunk: peer.has_feed_ended(now).then_some(newest_chunk),
-        is_feed_stalled: stream_time - get_chunk_time(newest_chunk) >= MIN_FEED_AGE,
+        stream_time,
     })
 }
 
-fn store_chunks(hls: &Arc<Hls>, snapshot: Snapshot) {
-    let mut state = hls.lock_state();
+fn store_chunks(hls: &Arc<Hls>, state: &mut HlsState, snapshot: Snapshot) {
     state.window.set_unix_offset(snapshot.unix_offset);
     for (number, chunk) in (snapshot.first_chunk..).zip(snapshot.chunks) {
         if snapshot.last_chunk.is_some_and(|last_chunk| number > last_chunk) {

@@ -1,30 +1,32 @@
-//! Detects that this origin alone lacks the feed, so that a CDN can change to another.
+//! Detects that another origin has, or may have, the newest segments that this one lacks, so that a
+//! CDN can change to it.
 //!
-//! If no origin has the feed, the playlist of gaps stays available: players stop at an error.
+//! If no origin has them, the playlist of gaps stays available: players stop at an error.
 
-use tollbridge_proto::{Duration, Instant};
+use tollbridge_proto::{Duration, Instant, MeshReport, OriginReport, PlaylistReport};
 
-/// The feed is interrupted once the newest chunk is this old. By then the other origins have noticed
-/// an outage that affects them too.
-pub(super) const MIN_FEED_AGE: Duration = Duration::from_millis(1_200);
-/// The answers to the probes of this time count.
-pub(super) const ANSWER_WINDOW: Duration = Duration::from_secs(2);
-const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// Probes during the feed show whether other origins run. It is shorter than [`ANSWER_WINDOW`].
-const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// With [`MIN_FEED_AGE`] it ends before the first gap is listed. It also covers the time by which a
-/// returning feed reaches another origin first.
-const ISOLATION_DELAY: Duration = Duration::from_secs(2);
+use super::window::{SEGMENT_CHUNK_COUNT, START_SEGMENT_COUNT, SegmentWindow};
+
+/// The chunks of the segments that a live player has still to load.
+const COMPARED_CHUNK_COUNT: u32 = (START_SEGMENT_COUNT as u32 + 1) * SEGMENT_CHUNK_COUNT;
+/// An origin has answered this long after a pause of this one, if it can.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
+/// A longer interval between updates is a pause of this origin.
+const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
+/// The last pong of an origin that has failed with the publisher is at most this long before the
+/// first lost chunk. A publisher has stopped counting an origin that failed earlier.
+const MAX_FAILURE_LEAD: Duration = Duration::from_millis(3_500);
+/// A pong this long after the first lost chunk shows whether its origin has lost the feed too.
+const STALL_DETECTION_TIME: Duration = Duration::from_secs(1);
+/// Every player has finished an ended playlist after this time.
+const ENDED_PLAYLIST_DURATION: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub(super) struct IsolationDetector {
-    probe_at: Instant,
-    /// When this origin last had the feed.
-    feed_at: Instant,
-    /// When the probes last had a result.
-    answered_at: Option<Instant>,
-    /// Since when this origin lacks the feed without evidence that the others do.
-    suspected_at: Option<Instant>,
+    updated_at: Instant,
+    resumed_at: Instant,
+    /// When the playlist last had no end.
+    live_at: Instant,
     is_isolated: bool,
 }
 
@@ -33,80 +35,208 @@ impl IsolationDetector {
         self.is_isolated
     }
 
-    /// Returns whether to probe the other origins now.
-    pub fn poll_probe(&mut self, now: Instant, is_interrupted: bool) -> bool {
-        let is_due = now >= self.probe_at;
-        if is_due {
-            self.probe_at =
-                now + if is_interrupted { PROBE_INTERVAL } else { LIVENESS_PROBE_INTERVAL };
+    /// Compares `window` with the other origins. `outage_age` is the age of its outage chunk.
+    pub fn update_state(
+        &mut self,
+        now: Instant,
+        window: &SegmentWindow,
+        outage_age: Duration,
+        mesh: &MeshReport,
+    ) {
+        if now - std::mem::replace(&mut self.updated_at, now) > MAX_UPDATE_INTERVAL {
+            self.resumed_at = now;
         }
-        is_due
+        let is_ended = window.is_ended();
+        if !is_ended {
+            self.live_at = now;
+        }
+        // A single gap is within promise 3, and costs a player less than an error. An isolated
+        // origin waits until it has none, since a CDN returns at once.
+        let tolerance = if is_ended || self.is_isolated { 0 } else { SEGMENT_CHUNK_COUNT as usize };
+        self.is_isolated = window.build_report().is_some_and(|own| {
+            let current_origins = || mesh.origins.iter().filter(|origin| origin.is_current);
+            let is_behind = (current_origins()
+                .filter_map(|origin| Some((origin, origin.playlist?))))
+            .any(|(origin, other)| match other.timeline == own.timeline {
+                true => count_chunk_deficit(own, other, is_ended) > tolerance,
+                false => !origin.is_feed_stalled && (is_ended || count_gap_chunks(own) > tolerance),
+            });
+            let may_be_behind = match is_ended {
+                true => {
+                    now - self.live_at > ENDED_PLAYLIST_DURATION
+                        && mesh.fed_origin_count > 2 * current_origins().count() + 1
+                }
+                false => {
+                    count_gap_chunks(own) > tolerance
+                        && mesh.fed_origin_count > self.count_known_origins(now, outage_age, mesh)
+                }
+            };
+            is_behind || may_be_behind
+        });
     }
 
-    /// Records whether all other origins lack the feed, or `None` if none has answered. That shows
-    /// a partition only if one answered until the feed was lost. Otherwise they are not running.
-    pub fn record_probe(&mut self, now: Instant, is_interrupted: bool, is_global: Option<bool>) {
-        if is_global.is_some() {
-            self.answered_at = Some(now);
-        }
-        if is_interrupted {
-            let is_last_origin =
-                self.answered_at.is_none_or(|at| at + ANSWER_WINDOW < self.feed_at);
-            self.record_outage(now, is_global.unwrap_or(is_last_origin));
-        }
+    /// Counts the origins that cannot have the lost chunks unnoticed: this one, those that answer,
+    /// those that reported the outage before they fell silent, and one that fell silent with the
+    /// feed, since it may have shared the publisher's host.
+    fn count_known_origins(&self, now: Instant, outage_age: Duration, mesh: &MeshReport) -> usize {
+        let (known, silent): (Vec<&OriginReport>, Vec<_>) =
+            (mesh.origins.iter()).partition(|origin| {
+                origin.is_current || (origin.is_feed_stalled && origin.age < outage_age)
+            });
+        let failure_ages = outage_age - STALL_DETECTION_TIME..=outage_age + MAX_FAILURE_LEAD;
+        let has_failed_origin = now - self.resumed_at > ANSWER_TIMEOUT
+            && silent.iter().any(|origin| failure_ages.contains(&origin.age));
+        1 + known.len() + usize::from(has_failed_origin)
     }
+}
 
-    /// Records that this origin lacks the feed, and whether the others are known to lack it too.
-    fn record_outage(&mut self, now: Instant, is_global: bool) {
-        self.suspected_at = (!is_global).then(|| self.suspected_at.unwrap_or(now));
-        self.is_isolated = (self.suspected_at)
-            .is_some_and(|since| self.is_isolated || now - since >= ISOLATION_DELAY);
-    }
+/// Returns how many more of the newest chunks `other` has than `own`. The origin with the most has
+/// no deficit, so one always serves. Live playlists are compared only as far as both reach.
+fn count_chunk_deficit(own: PlaylistReport, other: PlaylistReport, is_ended: bool) -> usize {
+    let newest_chunk = if is_ended { own.last_chunk.max(other.last_chunk) } else { own.last_chunk };
+    let last_chunk = if is_ended { newest_chunk } else { newest_chunk.min(other.last_chunk) };
+    let [own_count, other_count] = [own, other].map(|playlist| {
+        let chunks = iter_compared_chunks(newest_chunk);
+        chunks.filter(|&chunk| chunk <= last_chunk && has_chunk(playlist, chunk)).count()
+    });
+    other_count.saturating_sub(own_count)
+}
 
-    /// Records that this origin has the feed. It stays isolated while `has_recent_gap`, since a CDN
-    /// returns at once, and live players would load that gap.
-    pub fn record_feed(&mut self, now: Instant, has_recent_gap: bool) {
-        self.feed_at = now;
-        self.suspected_at = None;
-        self.is_isolated &= has_recent_gap;
-    }
+fn count_gap_chunks(playlist: PlaylistReport) -> usize {
+    iter_compared_chunks(playlist.last_chunk).filter(|&chunk| !has_chunk(playlist, chunk)).count()
+}
+
+fn iter_compared_chunks(newest_chunk: u32) -> impl Iterator<Item = u32> {
+    newest_chunk.saturating_sub(COMPARED_CHUNK_COUNT - 1)..=newest_chunk
+}
+
+fn has_chunk(playlist: PlaylistReport, chunk: u32) -> bool {
+    chunk <= playlist.last_chunk
+        && (playlist.media_mask)
+            .checked_shr(playlist.last_chunk / SEGMENT_CHUNK_COUNT - chunk / SEGMENT_CHUNK_COUNT)
+            .is_some_and(|mask| mask & 1 == 1)
 }
 
 #[cfg(test)]
 mod tests {
+    use tollbridge_proto::stream::{Timeline, get_chunk_time};
+
+    use super::super::tests::push_chunks;
     use super::*;
 
-    #[test]
-    fn only_a_lasting_local_outage_isolates_until_its_gaps_have_passed() {
-        let mut detector = IsolationDetector::default();
-        let outages = [false, true, true, true, false, false, false];
-        for (second, is_global) in (0..).zip(outages) {
-            detector.record_outage(Instant::ZERO + Duration::from_secs(second), is_global);
-            assert_eq!(detector.is_isolated(), second == 6, "{second}");
+    /// Returns a window of the chunks before `end`, without the `lost` ranges.
+    fn build_window(end: u32, lost: &[(u32, u32)]) -> SegmentWindow {
+        let mut window = SegmentWindow::default();
+        for chunk in 0..end {
+            let is_lost = lost.iter().any(|&(first, end)| (first..end).contains(&chunk));
+            push_chunks(&mut window, chunk..chunk + 1, (!is_lost).then_some(1));
         }
-        for has_recent_gap in [true, false] {
-            detector.record_feed(Instant::ZERO + Duration::from_secs(7), has_recent_gap);
-            assert_eq!(detector.is_isolated(), has_recent_gap);
+        window
+    }
+
+    fn build_ended_window(end: u32, lost: &[(u32, u32)]) -> SegmentWindow {
+        let mut window = build_window(end, lost);
+        window.end_playlist();
+        window
+    }
+
+    fn report_current(window: &SegmentWindow) -> OriginReport {
+        OriginReport {
+            is_current: true,
+            playlist: window.build_report(),
+            ..report_silent(0, false)
+        }
+    }
+
+    fn report_silent(age_s: u64, is_feed_stalled: bool) -> OriginReport {
+        let age = Duration::from_secs(age_s);
+        OriginReport { age, is_current: false, is_feed_stalled, playlist: None }
+    }
+
+    /// Returns the result `uptime_s` after a pause.
+    fn is_isolated_after(
+        uptime_s: u64,
+        window: &SegmentWindow,
+        fed_origin_count: usize,
+        origins: &[OriginReport],
+    ) -> bool {
+        let mut detector = IsolationDetector::default();
+        let mesh = MeshReport { fed_origin_count, origins: origins.to_vec() };
+        let outage_age =
+            get_chunk_time(window.get_next_chunk().unwrap() - window.get_outage_chunk());
+        for second in 10..=10 + uptime_s {
+            let now = Instant::ZERO + Duration::from_secs(second);
+            detector.update_state(now, window, outage_age, &mesh);
+        }
+        detector.is_isolated()
+    }
+
+    fn is_behind(own: &SegmentWindow, other: &SegmentWindow) -> bool {
+        is_isolated_after(10, own, 2, &[report_current(other)])
+    }
+
+    #[test]
+    fn origin_with_more_gaps_is_isolated_until_they_have_passed() {
+        let mut detector = IsolationDetector::default();
+        for end in (51..=121).step_by(10) {
+            let (own, other) = (build_window(end, &[(50, 70)]), build_window(end + 10, &[]));
+            let mesh = MeshReport { fed_origin_count: 2, origins: vec![report_current(&other)] };
+            detector.update_state(Instant::ZERO, &own, Duration::ZERO, &mesh);
+            assert_eq!(detector.is_isolated(), (71..=101).contains(&end), "{end}");
+            assert!(!is_behind(&other, &own), "{end}");
         }
     }
 
     #[test]
-    fn unanswered_probes_isolate_only_if_the_answers_ended_with_the_feed() {
-        for (answer_count, expected) in [(0, false), (5, false), (10, true)] {
-            let mut detector = IsolationDetector::default();
-            for second in 0..20 {
-                let (now, is_interrupted) =
-                    (Instant::ZERO + Duration::from_secs(second), second > 10);
-                if !is_interrupted {
-                    detector.record_feed(now, false);
-                }
-                detector.record_probe(
-                    now,
-                    is_interrupted,
-                    (second < answer_count).then_some(false),
-                );
-            }
-            assert_eq!(detector.is_isolated(), expected, "{answer_count}");
+    fn origin_with_the_fewest_gaps_serves() {
+        let [first, second, third] =
+            [(60, 80), (80, 101), (60, 101)].map(|lost| build_window(101, &[lost]));
+        assert!(!is_behind(&first, &second) && !is_behind(&second, &first));
+        assert!(is_behind(&third, &first) && !is_behind(&third, &third));
+    }
+
+    #[test]
+    fn ended_playlist_yields_to_a_longer_one_and_to_the_next_broadcast() {
+        let ended = build_ended_window(105, &[]);
+        for shorter in [build_ended_window(102, &[]), build_ended_window(105, &[(50, 105)])] {
+            assert!(is_behind(&shorter, &ended) && !is_behind(&ended, &shorter));
         }
+        let next = build_window(301, &[(0, 200)]);
+        assert!(
+            is_behind(&ended, &next) && !is_behind(&next, &ended) && !is_behind(&ended, &ended)
+        );
+
+        let mut origin = report_current(&build_window(51, &[]));
+        origin.playlist.as_mut().unwrap().timeline = Timeline(7);
+        assert!(is_isolated_after(10, &ended, 2, &[origin]));
+        assert!(!is_isolated_after(10, &next, 2, &[origin]));
+        assert!(!is_isolated_after(60, &ended, 2, &[]) && is_isolated_after(100, &ended, 2, &[]));
+        assert!(!is_isolated_after(100, &ended, 3, &[report_current(&ended)]));
+    }
+
+    #[test]
+    fn silent_origins_isolate_only_if_they_may_have_the_feed() {
+        // The outage is 20 s old.
+        let own = build_window(150, &[(50, 150)]);
+        let [before, together, after] = [30, 21, 10].map(|age_s| report_silent(age_s, false));
+        for (case, fed_origin_count, origins, expected) in [
+            ("partition from the origins first", 3, vec![before; 2], true),
+            ("partition from the only other origin first", 2, vec![before], true),
+            ("partition from the publisher first", 3, vec![after; 2], true),
+            ("partition from the publisher first, of two origins", 2, vec![after], true),
+            ("partition of a pair", 4, vec![report_current(&own), together, together], true),
+            ("crash of the origins first", 1, vec![before; 2], false),
+            ("crash of the publisher first", 3, vec![report_silent(10, true); 2], false),
+            ("crash of the publisher's host", 2, vec![together], false),
+        ] {
+            assert_eq!(is_isolated_after(10, &own, fed_origin_count, &origins), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn resumed_origin_waits_for_the_others() {
+        let own = build_window(101, &[(50, 101)]);
+        assert!(is_isolated_after(0, &own, 2, &[report_silent(11, false)]));
+        assert!(!is_isolated_after(0, &own, 1, &[]));
     }
 }

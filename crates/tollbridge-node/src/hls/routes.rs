@@ -113,7 +113,7 @@ fn find_rendition(name: &str) -> Result<usize, Rejection> {
 fn list_playable_segments(hls: &Hls) -> Result<(Vec<Arc<MediaSegment>>, bool), Rejection> {
     let HlsState { window, isolation, .. } = &*hls.lock_state();
     let (segments, is_ended) = (window.list_segments(), window.is_ended());
-    if !is_ended && isolation.is_isolated() {
+    if isolation.is_isolated() {
         return Err(Rejection::from_unavailable("this origin has no feed; use another"));
     }
     if !is_ended && segments.len() < START_SEGMENT_COUNT {

@@ -14,7 +14,7 @@ fn create_source() -> SyntheticSource<StandardSuite> {
 }
 
 /// Pushes `chunks` of `epoch`, with a keyframe at every fifth, or else lost ones.
-fn push_chunks(window: &mut SegmentWindow, chunks: Range<u32>, epoch: Option<u64>) {
+pub(super) fn push_chunks(window: &mut SegmentWindow, chunks: Range<u32>, epoch: Option<u64>) {
     let source = create_source();
     for number in chunks {
         let segments = epoch.map(|epoch| {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use sha2::{Digest, Sha256};
 use tokio::sync::OnceCell;
-use tollbridge_proto::Duration;
-use tollbridge_proto::stream::{Epoch, Segment, get_chunk_time};
+use tollbridge_proto::stream::{Epoch, Segment, Timeline, get_chunk_time};
+use tollbridge_proto::{Duration, PlaylistReport};
 
 use super::RENDITIONS;
 
@@ -29,6 +29,7 @@ pub(super) type Chunk = Vec<Arc<Segment>>;
 /// One entry of the media playlists.
 pub(super) struct MediaSegment {
     pub chunks: Range<u32>,
+    timeline: Timeline,
     /// The publication time of the first chunk.
     pub unix_time: Duration,
     pub discontinuity_sequence: u64,
@@ -51,6 +52,8 @@ pub(super) struct SegmentWindow {
     /// The latest consecutive chunks, from a keyframe.
     run: Vec<Chunk>,
     next_chunk: Option<u32>,
+    /// The first chunk of the latest outage.
+    outage_chunk: u32,
     /// The epoch at the end of the last segment that is no gap.
     epoch: Option<Epoch>,
     discontinuity_sequence: u64,
@@ -72,10 +75,26 @@ impl SegmentWindow {
         self.live_count > 0 || !self.run.is_empty()
     }
 
-    /// Returns whether a gap is among the segments that a live player has still to load.
-    pub fn has_recent_gap(&self) -> bool {
-        let count = self.live_count.min(START_SEGMENT_COUNT + 1);
-        self.iter_newest_segments(count).count() < count
+    pub fn get_outage_chunk(&self) -> u32 {
+        self.outage_chunk
+    }
+
+    /// Describes the playlist, with its unlisted segment, once it is long enough to play.
+    pub fn build_report(&self) -> Option<PlaylistReport> {
+        let segments = match self.is_ended() {
+            true => self.ended_playlist.clone(),
+            false if self.live_count > START_SEGMENT_COUNT => self.list_live_segments(0),
+            false => return None,
+        };
+        // The time before the first segment is no gap.
+        let media_mask = (segments.iter())
+            .fold(u16::MAX, |mask, segment| mask << 1 | u16::from(!segment.input.is_empty()));
+        let newest = segments.last()?;
+        Some(PlaylistReport {
+            timeline: newest.timeline,
+            last_chunk: newest.chunks.end - 1,
+            media_mask,
+        })
     }
 
     pub fn set_unix_offset(&mut self, unix_offset: Duration) {
@@ -94,6 +113,9 @@ impl SegmentWindow {
         // A chunk that only marks the end has no payload.
         let is_decodable = (chunk.first().filter(|base| !base.get_payload().is_empty()))
             .is_some_and(|base| base.get_header().is_decodable_after(run_epoch));
+        if !is_decodable && run_epoch.is_some() {
+            self.outage_chunk = number;
+        }
         self.run.extend(is_decodable.then_some(chunk));
         // A segment waits for the next one's first chunk, which its last audio frame overlaps.
         let segment = (number.checked_sub(SEGMENT_CHUNK_COUNT))
@@ -178,6 +200,7 @@ impl SegmentWindow {
             discontinuity_sequence: self.discontinuity_sequence,
             name: format!("{}-{suffix}.ts", chunks.start / SEGMENT_CHUNK_COUNT),
             chunks,
+            timeline: self.epoch.unwrap_or_default().timeline,
             input,
             outputs: Default::default(),
         }));

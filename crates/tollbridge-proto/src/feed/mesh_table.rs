@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Pong, SignerRank};
+use super::{OriginReport, Pong, SignerRank};
 use crate::session::PublicKey;
 use crate::stream::Epoch;
 use crate::{Duration, Instant};
@@ -38,8 +38,7 @@ impl MeshTable {
     /// Returns the median of the other origins' wall clocks and the `own_times` that are not zero.
     /// Of two middle values, it is the later.
     pub fn get_median_unix_time(&self, now: Instant, own_times: [Duration; 2]) -> Duration {
-        let get_time =
-            |pong: &Pong| Some(pong.unix_time? + (now - (Instant::ZERO + pong.ping_sent_at)));
+        let get_time = |pong: &Pong| Some(pong.unix_time? + get_pong_age(now, pong));
         let own_times = own_times.into_iter().filter(|&time| time > Duration::ZERO);
         let mut times: Vec<_> =
             self.iter_pongs(now).filter_map(get_time).chain(own_times).collect();
@@ -47,8 +46,21 @@ impl MeshTable {
         times.get(times.len() / 2).copied().unwrap_or_default()
     }
 
-    fn iter_pongs(&self, now: Instant) -> impl Iterator<Item = &Pong> {
-        let pongs = self.pongs.values();
-        pongs.filter(move |pong| now - (Instant::ZERO + pong.ping_sent_at) < PONG_LIFETIME)
+    pub fn list_origin_reports(&self, now: Instant) -> Vec<OriginReport> {
+        let build_report = |pong: &Pong| OriginReport {
+            age: get_pong_age(now, pong),
+            is_current: get_pong_age(now, pong) < PONG_LIFETIME,
+            is_feed_stalled: pong.is_feed_stalled,
+            playlist: pong.playlist,
+        };
+        self.pongs.values().map(build_report).collect()
     }
+
+    fn iter_pongs(&self, now: Instant) -> impl Iterator<Item = &Pong> {
+        self.pongs.values().filter(move |pong| get_pong_age(now, pong) < PONG_LIFETIME)
+    }
+}
+
+fn get_pong_age(now: Instant, pong: &Pong) -> Duration {
+    now - (Instant::ZERO + pong.ping_sent_at)
 }

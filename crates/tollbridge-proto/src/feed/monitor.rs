@@ -66,6 +66,7 @@ mod tests {
         has_ended: false,
         ends: Vec::new(),
         signer: None,
+        playlist: None,
         newest_chunk: 0,
         keyframe_mask: 0,
     };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{EndReport, SignerRank};
+use super::{EndReport, PlaylistReport, SignerRank};
 use crate::Duration;
 use crate::clock::ClockReport;
 
@@ -23,6 +23,8 @@ pub struct Pong {
     pub ends: Vec<(EndReport, bool)>,
     /// For another origin, the publisher that is live at the sender.
     pub signer: Option<SignerRank>,
+    /// For another origin, the HLS playlist that the sender has.
+    pub playlist: Option<PlaylistReport>,
     /// The newest chunk that the sender holds.
     pub newest_chunk: u32,
     /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.

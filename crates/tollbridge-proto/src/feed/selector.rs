@@ -6,7 +6,7 @@ use super::mesh_table::MeshTable;
 use super::ownership::OwnerRecord;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
-    EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus,
+    EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus, MeshReport,
     Participation, Pong, Rank, SignerRank, SplitReport,
 };
 use crate::clock::MAX_AGREEING_STEP;
@@ -183,6 +183,15 @@ impl PublisherSelector {
             self.reported_broadcast = ReportedBroadcast::Running;
         }
         self.mesh.record_pong(key, pong);
+    }
+
+    /// Returns what the other origins and the followed publisher have last reported.
+    pub fn build_mesh_report(&self, now: Instant) -> MeshReport {
+        let rank = self.followed.as_ref().map(|own| own.status.rank);
+        MeshReport {
+            fed_origin_count: rank.map_or(0, |rank| rank.origin_count.into()),
+            origins: self.mesh.list_origin_reports(now),
+        }
     }
 
     /// Returns the followed publisher, if it is live and its broadcast continues.

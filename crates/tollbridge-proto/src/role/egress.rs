@@ -6,7 +6,7 @@ use super::{Peer, RoleState};
 use crate::link::LinkLoad;
 use crate::parameters::get_layers_wire_rate;
 use crate::stream::{ChunkHeader, Layout, Segment};
-use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Suite};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT, MeshReport, PlaylistReport, Suite};
 
 const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(20);
 
@@ -43,17 +43,14 @@ impl<S: Suite> Peer<S> {
         matches!(&self.role, RoleState::Origin(origin) if origin.has_feed_ended(now))
     }
 
-    /// At an origin, probes the others. Returns whether the feed is missing everywhere, as far as
-    /// the answers to the probes since `since` show. One silent origin may have failed with the
-    /// publisher. Returns `None` if there are several and none has answered.
-    pub fn probe_feed_outage(&mut self, now: Instant, since: Instant) -> Option<bool> {
-        let mut others = self.endpoint.get_directory().get_origins().to_vec();
-        others.retain(|origin| origin.key != self.endpoint.get_local_key());
-        others.iter().for_each(|&origin| self.endpoint.probe_origin(now, origin));
-        match self.endpoint.get_sessions_mut().has_probed_feed(since) {
-            Some(has_feed) => Some(!has_feed),
-            None => others.iter().all(|origin| origin.key == others[0].key).then_some(true),
-        }
+    /// At an origin, sets the `playlist` that it reports to the others, and returns their reports.
+    pub fn exchange_playlist_report(
+        &mut self,
+        now: Instant,
+        playlist: Option<PlaylistReport>,
+    ) -> MeshReport {
+        let RoleState::Origin(origin) = &mut self.role else { return MeshReport::default() };
+        origin.feed.exchange_playlist_report(now, playlist)
     }
 
     /// Returns the verified segments of the complete layers of `chunk`, in stripe order.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use crate::allocation::{Need, Supplier};
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::{Availability, DownloadScheduler, StreamState, StripePlan};
-use crate::feed::{AudienceClock, EndLedger, FeedStatus, PublisherSelector};
+use crate::feed::{
+    AudienceClock, EndLedger, FeedStatus, MeshReport, PlaylistReport, PublisherSelector,
+};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
 use crate::stream::{InsertOutcome, Segment};
@@ -23,6 +25,7 @@ pub struct OriginFeed {
     unix_time: Option<(Instant, Duration)>,
     /// Whether viewers need the wall clock, to check each other's tokens.
     has_tokens: bool,
+    playlist: Option<PlaylistReport>,
 }
 
 impl OriginFeed {
@@ -33,6 +36,7 @@ impl OriginFeed {
             audience_clock: AudienceClock::default(),
             downloads: DownloadScheduler::new(random),
             unix_time: None,
+            playlist: None,
         }
     }
 
@@ -51,6 +55,15 @@ impl OriginFeed {
 
     pub fn has_ended(&self, now: Instant) -> bool {
         self.selector.has_ended(now)
+    }
+
+    pub fn exchange_playlist_report(
+        &mut self,
+        now: Instant,
+        playlist: Option<PlaylistReport>,
+    ) -> MeshReport {
+        self.playlist = playlist;
+        self.selector.build_mesh_report(now)
     }
 
     /// Returns the session of the followed publisher.
@@ -113,8 +126,13 @@ impl OriginFeed {
                 let ends = ends.into_iter().map(|end| (end, false)).collect();
                 let signer = self.selector.get_live_signer(now, stream.get_clock());
                 let unix_time = self.get_unix_time(now);
-                let pong =
-                    Pong { ends, signer, unix_time, ..self.build_pong(stream, now, sent_at) };
+                let pong = Pong {
+                    ends,
+                    signer,
+                    playlist: self.playlist,
+                    unix_time,
+                    ..self.build_pong(stream, now, sent_at)
+                };
                 endpoint.send_message(now, id, &Message::Pong(pong));
             }
             Message::Pong(pong) => {
@@ -148,6 +166,7 @@ impl OriginFeed {
             has_ended: self.selector.has_ended(now),
             ends: self.selector.list_ends(now),
             signer: None,
+            playlist: None,
             newest_chunk,
             keyframe_mask: (0..u32::BITS)
                 .filter(is_keyframe)

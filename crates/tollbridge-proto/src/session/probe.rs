@@ -41,8 +41,6 @@ struct SentProbe {
     sent_at: Instant,
     /// Present once the probe is answered.
     cookie: Option<Mac>,
-    /// What the answer has said.
-    has_feed: Option<bool>,
 }
 
 /// The recent probes, oldest first.
@@ -77,7 +75,7 @@ impl<S: Suite> Sessions<S> {
         let nonce = self.random.next_u64();
         push_bounded(
             &mut self.prober.probes,
-            SentProbe { contact, nonce, sent_at: now, cookie: None, has_feed: None },
+            SentProbe { contact, nonce, sent_at: now, cookie: None },
         );
         let mut datagram = packet::encode_probe_prefix(WIRE_VERSION, nonce);
         datagram.extend(self.guard.compute_mac1(&contact.key, &datagram));
@@ -87,12 +85,6 @@ impl<S: Suite> Sessions<S> {
     /// Sets [`ProbeAnswer::has_feed`] for the answers of this node.
     pub fn set_has_feed(&mut self, has_feed: bool) {
         self.prober.has_feed = has_feed;
-    }
-
-    /// Returns whether any node that was probed since `since` has the feed, if any has answered.
-    pub fn has_probed_feed(&self, since: Instant) -> Option<bool> {
-        let recent = self.prober.probes.iter().filter(|probe| probe.sent_at >= since);
-        recent.filter_map(|probe| probe.has_feed).max()
     }
 
     /// Returns the next answer to a probe. Each probe has at most one.
@@ -134,7 +126,6 @@ impl<S: Suite> Sessions<S> {
         probe.cookie = Some(reply.cookie);
         self.version_detector.check_version(now, probe.contact.locator, reply.version)?;
         self.handshake_timeout.record_answer(now, probe.sent_at);
-        probe.has_feed = Some(reply.has_feed);
         let answer = ProbeAnswer {
             contact: probe.contact,
             round_trip: now - probe.sent_at,

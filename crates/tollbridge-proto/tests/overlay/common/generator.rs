@@ -330,6 +330,7 @@ impl<'a> Generator<'a, '_> {
             has_ended: self.input.arbitrary()?,
             ends: self.generate_ends()?.into_iter().map(|end| (end, true)).collect(),
             signer: None,
+            playlist: None,
             newest_chunk: self.generate_chunk()?,
             keyframe_mask: self.generate_number()? as u32,
         })

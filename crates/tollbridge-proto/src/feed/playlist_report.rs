@@ -1,0 +1,39 @@
+//! What origins tell each other about their HLS playlists.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Duration;
+use crate::stream::Timeline;
+
+/// The newest segments of an origin's playlist.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlaylistReport {
+    /// The clock on which the chunks are numbered.
+    pub timeline: Timeline,
+    /// The last chunk of the newest segment.
+    pub last_chunk: u32,
+    /// Bit `i` is set if the segment `i` before the newest is no gap.
+    pub media_mask: u16,
+}
+
+/// The latest pong of another origin, of any age.
+#[derive(Debug, Clone, Copy)]
+pub struct OriginReport {
+    /// The time since its ping.
+    pub age: Duration,
+    /// Whether `age` is that of an origin that still answers.
+    pub is_current: bool,
+    /// Whether the origin had stopped receiving chunks.
+    pub is_feed_stalled: bool,
+    /// Absent if the origin had no playlist to serve.
+    pub playlist: Option<PlaylistReport>,
+}
+
+/// What an origin knows about the others.
+#[derive(Debug, Clone, Default)]
+pub struct MeshReport {
+    /// The origins that the followed publisher reached at its latest status, this one included.
+    pub fed_origin_count: usize,
+    /// Every other origin that has ever answered.
+    pub origins: Vec<OriginReport>,
+}
