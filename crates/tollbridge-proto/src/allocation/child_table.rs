@@ -49,6 +49,11 @@ impl Child {
         self.first_chunk.filter(|_| !self.is_silent || self.stripe == 0)
     }
 
+    /// Returns the size of the child's subtree. That of a silent base child has left it.
+    fn count_live_peers(&self) -> u32 {
+        if self.is_silent && self.stripe == 0 { 1 } else { self.subtree_size.into() }
+    }
+
     fn get_key(&self) -> ChildKey {
         ChildKey::new(self.id, self.stripe.into())
     }
@@ -194,7 +199,7 @@ impl ChildTable {
             // Most renewals change no index.
             Some(previous) if get_indexed_fields(&previous) == get_indexed_fields(&child) => {
                 let count = &mut self.totals[stripe].descendant_count;
-                *count = *count - u32::from(previous.subtree_size) + u32::from(child.subtree_size);
+                *count = *count - previous.count_live_peers() + child.count_live_peers();
                 return;
             }
             Some(previous) => self.remove_from_indexes(&previous),
@@ -230,7 +235,7 @@ impl ChildTable {
         self.ranking.insert(self.get_rank(child));
         let totals = &mut self.totals[stripe];
         totals.child_count += 1;
-        totals.descendant_count += u32::from(child.subtree_size);
+        totals.descendant_count += child.count_live_peers();
         if let Some(first_chunk) = child.get_credit() {
             totals.credit_count += 1;
             self.credits.insert((first_chunk, child.get_key()));
@@ -245,7 +250,7 @@ impl ChildTable {
         self.ranking.remove(&self.get_rank(child));
         let totals = &mut self.totals[stripe];
         totals.child_count -= 1;
-        totals.descendant_count -= u32::from(child.subtree_size);
+        totals.descendant_count -= child.count_live_peers();
         if let Some(first_chunk) = child.get_credit() {
             totals.credit_count -= 1;
             self.credits.remove(&(first_chunk, child.get_key()));

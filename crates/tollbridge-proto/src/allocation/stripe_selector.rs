@@ -129,8 +129,11 @@ impl StripeSelector {
         let (layer, rate) = (layout.get_layer(stripe), get_stripe_wire_rate(layout, stripe));
         let subtree_size = context.relay.get_subtree_size(stripe);
         let is_forwarded = self.forwards.is_forwarded(stripe);
+        let is_symmetric_base = stripe == 0 && context.is_behind_symmetric_nat;
         let expected_subtree_size = match is_forwarded {
             true => value::predict_forwarded_subtree_size(subtree_size, context.spare, rate),
+            // Most viewers cannot reach its spare uplink.
+            false if is_symmetric_base => subtree_size.into(),
             false => {
                 value::predict_subtree_size(subtree_size, context.spare, rate, context.is_refused)
             }
@@ -138,9 +141,7 @@ impl StripeSelector {
         let is_playing = subtree_size > 1 || (layers.is_playing(layer) && !context.is_refused);
         let commitment = match is_playing {
             _ if is_forwarded => value::FORWARDING_COMMITMENT,
-            true if stripe == 0 && context.is_behind_symmetric_nat => {
-                value::SYMMETRIC_NAT_COMMITMENT
-            }
+            true if is_symmetric_base => value::SYMMETRIC_NAT_COMMITMENT,
             true => 1.0,
             false => {
                 let stripes = layout.get_stripes(layer);

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::child_table::{Child, ChildTable};
-use super::value::{self, SEED_VALUE};
+use super::value::{self, MAX_ENHANCEMENT_SEED_VALUE, SEED_VALUE};
 use crate::connection::{SessionMap, SessionTimers};
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::SessionId;
@@ -261,13 +261,17 @@ impl UplinkAllocator {
     }
 
     /// Finds the value that a bid must outbid to make room for the stripe with the highest rate.
+    /// A base stripe may need less room, and then gets a lower value that no enhancement reaches.
     fn update_lowest_value(&mut self, budget: Bitrate) {
         let rates =
             (0..LAYER_COUNT).map(|layer| self.get_rate(self.layout.get_stripes(layer).start));
         let rate = rates.max().unwrap_or_default();
-        let outbid = self.select_children(budget.max(self.granted) - rate, u16::MAX);
+        let find_value =
+            |rate| self.select_children(budget.max(self.granted) - rate, u16::MAX).highest_value;
+        let max_value = find_value(self.get_rate(0)).unwrap_or(0).max(MAX_ENHANCEMENT_SEED_VALUE);
+        let outbid_value = find_value(rate).map(|value| value.min(max_value));
         let get_lowest = || self.children.iter_by_value().next().map(|(value, ..)| value);
-        self.lowest_value = outbid.highest_value.or_else(get_lowest).filter(|_| budget >= rate);
+        self.lowest_value = outbid_value.or_else(get_lowest).filter(|_| budget >= rate);
     }
 
     fn create_child(&self, now: Instant, id: SessionId, bid: &Bid) -> Child {

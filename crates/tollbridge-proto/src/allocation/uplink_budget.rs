@@ -17,6 +17,8 @@ pub struct BudgetInput {
     pub debt: Duration,
     /// At an origin, the value of the child that the next grant would displace.
     pub origin_marginal_value: Option<u16>,
+    /// At an origin, its base subscriptions.
+    pub origin_base_load: Option<BaseLoad>,
     pub horizon: Duration,
     /// Whether the link has room for any child. Without it, there is no handover either.
     pub is_enabled: bool,
@@ -26,6 +28,14 @@ pub struct BudgetInput {
     pub max_layer_count: usize,
     /// The unused part of the upload quota.
     pub remaining_quota_bytes: Option<u64>,
+}
+
+/// The base subscriptions of a relay.
+#[derive(Debug, Clone, Copy)]
+pub struct BaseLoad {
+    pub child_count: u32,
+    /// The rate of one subscription.
+    pub rate: Bitrate,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -75,10 +85,13 @@ impl BudgetController {
         }
         self.handover.take_if(|handover| now >= handover.ends_at || !input.is_enabled);
 
-        let link_limit = input.measured.shedding_limit - compute_repayment_rate(input, Some(0));
+        let base_limit = compute_base_limit(input);
+        let link_limit =
+            base_limit.max(input.measured.shedding_limit - compute_repayment_rate(input, Some(0)));
         (self.budget, self.retention_limit) = match input.is_enabled && input.is_allowed {
             true => {
-                (input.measured.admission_limit - compute_repayment_rate(input, None), link_limit)
+                let budget = input.measured.admission_limit - compute_repayment_rate(input, None);
+                (budget.max(base_limit), link_limit)
             }
             false => (Bitrate::ZERO, Bitrate::ZERO),
         };
@@ -118,6 +131,18 @@ pub fn estimate_capacity(measured: UplinkBudget) -> Bitrate {
     (measured.admission_limit + measured.shedding_limit) / 2
 }
 
+/// Returns the rate of an origin's base children and one more, as far as its link carries them. Their
+/// backlogs cause a debt of under half the horizon, which only the enhancements pay. The last slot
+/// may extend beyond the admission limit, up to the shedding limit.
+fn compute_base_limit(input: &BudgetInput) -> Bitrate {
+    let Some(BaseLoad { child_count, rate }) = input.origin_base_load else { return Bitrate::ZERO };
+    let UplinkBudget { admission_limit, shedding_limit } = input.measured;
+    let capacity = shedding_limit - compute_excess_debt_rate(input, input.horizon / 2);
+    let slot_count =
+        admission_limit.as_bps().div_ceil(rate.as_bps()).min(capacity.as_bps() / rate.as_bps());
+    rate * slot_count.min(u64::from(child_count) + 1)
+}
+
 /// Returns the rate that pays, within the horizon, the debt beyond what requests may cause at a
 /// relay whose least valuable child has `lowest_value`.
 fn compute_repayment_rate(input: &BudgetInput, lowest_value: Option<u16>) -> Bitrate {
@@ -125,6 +150,11 @@ fn compute_repayment_rate(input: &BudgetInput, lowest_value: Option<u16>) -> Bit
     let is_last_resort = input.origin_marginal_value.is_some_and(value::exceeds_enhancements);
     let lowest_value = if is_last_resort { Some(0) } else { lowest_value };
     let limit = value::get_debt_limit(2 * value::LAYER_VALUE, lowest_value, input.horizon) * 3 / 2;
+    compute_excess_debt_rate(input, limit)
+}
+
+/// Returns the rate that pays the debt beyond `limit` within the horizon.
+fn compute_excess_debt_rate(input: &BudgetInput, limit: Duration) -> Bitrate {
     let excess_bytes = estimate_capacity(input.measured).get_transfer_bytes(input.debt - limit);
     Bitrate::from_transfer(excess_bytes, input.horizon)
 }

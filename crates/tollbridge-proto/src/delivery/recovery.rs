@@ -73,7 +73,12 @@ impl BaseLayer {
     /// Returns whether the failure that has stopped the base layer may also have hit a neighbour
     /// that has been silent for `silence`.
     pub fn is_neighbour_suspect(self, silence: Duration) -> bool {
-        self.is_silent() && silence + CHUNK_DURATION >= self.age
+        self.is_silent() && silence >= self.get_suspect_silence()
+    }
+
+    /// Returns the time since the first missing segment was due.
+    pub fn get_suspect_silence(self) -> Duration {
+        self.age - CHUNK_DURATION
     }
 }
 

@@ -68,6 +68,8 @@ impl RequestAdmission {
         // A child pays for its stripe, and a few blocks save a whole segment.
         let limit = match (requester.is_child, transfer.is_partial()) {
             (true, true) => repair_limit * 2,
+            // The first pushes to a new child wait behind the backlogs of the earlier ones.
+            (true, false) if self.is_first_base_transfer(now, uplink, transfer) => repair_limit * 2,
             (true, false) | (false, true) => repair_limit,
             (false, false) => value_limit,
         };
@@ -92,6 +94,18 @@ impl RequestAdmission {
 
     pub fn remove_requester(&mut self, id: SessionId) {
         self.debts.remove(id);
+    }
+
+    /// Returns whether `transfer` is the first of the base layer that its receiver is charged for
+    /// within the horizon.
+    fn is_first_base_transfer(
+        &self,
+        now: Instant,
+        uplink: &UplinkState,
+        transfer: &Transfer,
+    ) -> bool {
+        let repaid_at = self.debts.get(transfer.id).copied().unwrap_or_default().base_repaid_at;
+        transfer.segment.get_stripe() == 0 && now - repaid_at >= uplink.horizon
     }
 
     /// Adds `transfer` to its receiver's debt, unless repaying that debt takes a horizon already.

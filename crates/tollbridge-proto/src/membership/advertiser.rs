@@ -2,7 +2,7 @@
 
 use crate::connection::{ConnectionTable, DueSessions, SessionTimers};
 use crate::delivery::Availability;
-use crate::parameters::Deadlines;
+use crate::parameters::{BASE_MISS_TIMEOUT, Deadlines};
 use crate::session::SessionId;
 use crate::wire::{Advertisement, StripeSet};
 use crate::{CHUNK_DURATION, Duration, Instant};
@@ -20,6 +20,8 @@ pub struct Advertiser {
     heartbeats: SessionTimers,
     refreshes: SessionTimers,
     refresh_interval: Option<Duration>,
+    /// When the base layer last took bids.
+    base_subscribable_at: Option<Instant>,
 }
 
 impl Advertiser {
@@ -30,6 +32,7 @@ impl Advertiser {
             heartbeats: SessionTimers::default(),
             refreshes: SessionTimers::default(),
             refresh_interval,
+            base_subscribable_at: None,
         }
     }
 
@@ -62,6 +65,14 @@ impl Advertiser {
             }
         }
         previous - self.stripes.subscribable
+    }
+
+    /// Returns whether the base layer takes bids again, after it took none for [`BASE_MISS_TIMEOUT`].
+    /// The neighbours that the same failure has hit cannot wait for the next periodic advertisement.
+    pub fn poll_base_recovery(&mut self, now: Instant) -> bool {
+        self.stripes.subscribable.contains(0)
+            && (self.base_subscribable_at.replace(now))
+                .is_some_and(|subscribable_at| now - subscribable_at > BASE_MISS_TIMEOUT)
     }
 
     /// Starts the timers of `id`, which is sent an advertisement at `now`, unless they run already.

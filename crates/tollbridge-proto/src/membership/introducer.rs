@@ -22,6 +22,8 @@ const EXPECTED_SILENCE: Duration = Duration::from_micros(2 * ACKNOWLEDGEMENT_INT
 /// What each further millisecond of silence adds to an offer for the base layer. The neighbour may
 /// be beyond a partition, and the asker has no time for a dial that fails.
 const BASE_SILENCE_COST_PER_MS: f32 = 2.0;
+/// The cost of a neighbour that has been silent since the asker's failure. It exceeds every price.
+const SUSPECT_COST: f32 = 10.0 * value::LAYER_VALUE as f32;
 
 /// A neighbour to offer.
 #[derive(Debug)]
@@ -138,7 +140,10 @@ impl Introducer {
                 let uncertainty =
                     UNCERTAINTY_WEIGHT * supplier.sample_uncertainty(&mut self.random);
                 let silence_ms = (supplier.silence - EXPECTED_SILENCE).as_millis() as f32;
-                Some((cost + uncertainty + silence_weight * silence_ms, supplier.id))
+                let is_suspect = (query.suspect_silence_ms)
+                    .is_some_and(|limit_ms| supplier.silence.as_millis() >= limit_ms.into());
+                let risk = silence_weight * silence_ms + SUSPECT_COST * f32::from(is_suspect);
+                Some((cost + uncertainty + risk, supplier.id))
             })
             .collect();
         ranked.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));

@@ -188,6 +188,11 @@ impl<S: Suite> Sessions<S> {
         self.table.get(id).is_some_and(|session| session.current.is_some())
     }
 
+    /// Returns whether the peer of `id` has been sent a response, and has yet to confirm its keys.
+    pub fn has_unconfirmed_handshake(&self, id: SessionId) -> bool {
+        self.table.get(id).is_some_and(|session| !session.state.incoming.is_empty())
+    }
+
     /// Returns the remote key and the current remote address, until `id` is closed.
     pub fn get_contact(&self, id: SessionId) -> Option<Contact> {
         let session = self.table.get(id)?;

@@ -165,6 +165,7 @@ impl Child {
                 subtree_size: 1,
                 reachability: Reachability::Cone,
                 offer_count: 2,
+                suspect_silence_ms: None,
             }),
             Work::Advertisement => {
                 let mut advertisement = Advertisement::default();

@@ -67,7 +67,9 @@ fn assert_indexes(table: &ChildTable, children: &[Child], has_seeds: bool) {
         assert_eq!(child_counts.get(&index).map_or(0, |&count| count as usize), expected.len());
         let credit_count = expected.iter().filter(|child| child.has_credit(CHUNK)).count();
         assert_eq!(credit_counts.get(&index).map_or(0, |&count| count as usize), credit_count);
-        let descendant_count: u32 = expected.iter().map(|c| u32::from(c.subtree_size)).sum();
+        let sizes =
+            expected.iter().map(|c| if c.is_silent && index == 0 { 1 } else { c.subtree_size });
+        let descendant_count: u32 = sizes.map(u32::from).sum();
         assert_eq!(table.get_descendant_count(index), descendant_count);
         assert_eq!(unseeded.contains(index), has_seeds && find_seed(children, stripe).is_none());
     }

@@ -52,7 +52,7 @@ impl Viewer {
         let mut suppliers = Supplier::from_advertisements(&self.advertisements);
         let has_bid =
             self.selector.place_bid(self.now, &deadlines, (&self.need, 0), &mut suppliers);
-        self.selector.get_bid_receiver(STRIPE).filter(|_| has_bid)
+        self.selector.get_bid_receiver(self.need.stripe).filter(|_| has_bid)
     }
 
     fn drain_changed(&mut self) -> Vec<SessionId> {
@@ -90,6 +90,17 @@ fn relay_becomes_a_seed_only_when_it_lacks_a_working_parent() {
     assert_eq!(viewer.place_bid(), None);
     viewer.selector.set_responsive(STRIPE, false);
     assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+}
+
+#[test]
+fn refused_base_bid_is_repeated_sooner_than_another() {
+    for (stripe, expected) in [(0, CHEAP), (STRIPE, EXPENSIVE)] {
+        let mut viewer = Viewer { need: Need::for_leaf(stripe), ..Viewer::new() };
+        assert_eq!(viewer.place_bid(), Some(CHEAP));
+        viewer.selector.handle_revocation(viewer.now, CHEAP, stripe, false);
+        viewer.now += Duration::from_millis(400);
+        assert_eq!(viewer.place_bid(), Some(expected));
+    }
 }
 
 #[test]

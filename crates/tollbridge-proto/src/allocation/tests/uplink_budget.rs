@@ -1,7 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::allocation::{BudgetController, BudgetInput, HANDOVER_DURATION, Need};
+use crate::allocation::{BaseLoad, BudgetController, BudgetInput, HANDOVER_DURATION, Need};
 use crate::link::UplinkBudget;
 use crate::{Bitrate, Duration, Instant};
 
@@ -14,6 +14,7 @@ fn create_input(max_upload_kbps: Option<u64>) -> BudgetInput {
         measured: UplinkBudget { admission_limit: limit * 9 / 10, shedding_limit: limit },
         debt: Duration::ZERO,
         origin_marginal_value: None,
+        origin_base_load: None,
         horizon: Duration::from_secs(3),
         is_enabled: true,
         is_allowed: true,
@@ -48,6 +49,32 @@ fn origin_with_only_base_children_admits_more_until_its_debt_sheds_children() {
     let stripes = [None, Some(1), Some(0)];
     assert_eq!(stripes.map(|stripe| is_budget_whole(stripe, 850)), [false, false, true]);
     assert!(!is_budget_whole(Some(0), 950));
+}
+
+/// Returns the budget and the shedding limit of an origin with `child_count` base children.
+fn compute_origin_limits(child_count: u32, base_kbps: u64, debt_ms: u64) -> (u64, u64) {
+    let input = BudgetInput {
+        debt: Duration::from_millis(debt_ms),
+        origin_marginal_value: Some(Need::for_leaf(0).value),
+        origin_base_load: Some(BaseLoad { child_count, rate: Bitrate::from_kbps(base_kbps) }),
+        ..create_input(None)
+    };
+    let (budget_kbps, limit_kbps, _) = run_tick(&mut BudgetController::default(), 0, input);
+    (budget_kbps, limit_kbps)
+}
+
+#[test]
+fn debt_of_backlogs_costs_an_origin_no_base_slot() {
+    assert_eq!(compute_origin_limits(29, 300, 1_400), (9_000, 9_000));
+    assert!(compute_origin_limits(1, 300, 1_400).1 < 9_000);
+    assert!(compute_origin_limits(29, 300, 2_500).1 < 7_000);
+}
+
+#[test]
+fn last_base_slot_of_an_origin_may_exceed_only_the_admission_limit() {
+    assert_eq!(compute_origin_limits(12, 700, 0), (9_100, LINK_KBPS));
+    assert_eq!(compute_origin_limits(13, 700, 0), (9_100, LINK_KBPS));
+    assert_eq!(compute_origin_limits(7, 1_280, 0), (9_000, LINK_KBPS));
 }
 
 #[test]

@@ -81,10 +81,11 @@ proptest! {
 
 #[test]
 fn only_a_base_answer_for_a_large_subtree_precedes_the_older_answers_to_leaves() {
-    let get_advance = |value| compute_answer_value(value) - value;
+    let get_advance = |value| compute_answer_value(value, false) - value;
     assert_eq!(get_advance(compute_value(0, 1.0, 16.0)), RELAYED_BASE_VALUE);
     assert_eq!(get_advance(compute_max_value(0)), RELAYED_BASE_VALUE);
     assert_eq!(get_advance(compute_value(0, 1.0, 8.0)), 0);
-    assert_eq!(get_advance(compute_value(0, SYMMETRIC_NAT_COMMITMENT, 1.0)), 0);
+    let symmetric_value = compute_value(0, SYMMETRIC_NAT_COMMITMENT, 1.0);
+    assert_eq!(compute_answer_value(symmetric_value, true), symmetric_value);
     assert_eq!(get_advance(compute_max_value(1)), 0);
 }

@@ -97,10 +97,13 @@ impl<S: Suite> Endpoint<S> {
         }
     }
 
-    /// Closes the connections that are silent, or that neither side needs.
+    /// Closes the connections that are silent, or that neither side needs. One whose neighbour has
+    /// just dialled again stays, since that neighbour uses keys which the close would discard.
     pub fn close_expired_connections(&mut self, now: Instant) {
         for id in self.connections.list_expired(now) {
-            self.close_connection(now, id);
+            if !self.sessions.has_unconfirmed_handshake(id) {
+                self.close_connection(now, id);
+            }
         }
     }
 

@@ -2,9 +2,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::{EndpointPair, START};
-use crate::MAX_DATAGRAM_BYTES;
 use crate::connection::ConnectionEvent;
 use crate::wire::{Bids, Message};
+use crate::{Duration, MAX_DATAGRAM_BYTES};
 
 #[test]
 fn close_is_reported_once_at_each_end() {
@@ -18,6 +18,21 @@ fn close_is_reported_once_at_each_end() {
         );
         assert_eq!((end.poll_event(), end.get_connections().get_count()), (None, 0));
     }
+}
+
+#[test]
+fn expiry_of_a_session_keeps_the_handshake_that_replaces_it() {
+    let mut pair = EndpointPair::connect();
+    let contact = pair.ends[0].get_contact(pair.ids[0]).unwrap();
+    pair.ends[0].remove_connection(pair.ids[0]);
+    pair.ends[0].connect(START, contact).unwrap();
+    let mut initiation = Vec::new();
+    pair.ends[0].poll_transmit(START, &mut initiation).unwrap();
+    pair.receive_datagram(1, &mut initiation, |_| ());
+    pair.ends[1].close_expired_connections(START + Duration::from_secs(60));
+    pair.exchange_datagrams();
+    let event = std::iter::from_fn(|| pair.ends[1].poll_event()).last();
+    assert!(matches!(event, Some(ConnectionEvent::Established { .. })), "{event:?}");
 }
 
 #[test]

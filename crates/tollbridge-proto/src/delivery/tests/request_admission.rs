@@ -49,6 +49,20 @@ fn debt_limit_rises_with_the_value_and_for_a_child_or_a_repair() {
 }
 
 #[test]
+fn only_the_first_base_segment_of_a_child_passes_the_backlogs_of_others() {
+    let value = Need::for_leaf(0).value;
+    let uplink =
+        UplinkState { debt: Duration::from_millis(700), lowest_value: Some(value), ..FULL_UPLINK };
+    let (requester, transfer) =
+        (Requester { is_child: true, ..Requester::default() }, create_transfer(0, 0, 0));
+    let mut admission = RequestAdmission::default();
+    let results = [0, 1_000]
+        .map(Instant::from_test_millis)
+        .map(|now| admission.admit_request(now, &uplink, &requester, &transfer, value));
+    assert_eq!(results, [true, false]);
+}
+
+#[test]
 fn mask_that_selects_every_block_is_no_repair() {
     let full_mask = (1 << get_segment(1, 15).get_block_count()) - 1;
     for (is_child, blocks) in [(false, full_mask), (false, 1 << 63), (true, u64::MAX)] {

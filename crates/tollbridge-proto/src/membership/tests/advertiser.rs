@@ -74,3 +74,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn recovery_of_the_base_layer_is_reported_once_and_only_after_a_stall() {
+    let mut advertiser = Advertiser::new(None);
+    let is_reported = |&millis: &u64| {
+        let is_stalled = millis == 300 || (1_000..2_000).contains(&millis);
+        update_stripes(&mut advertiser, if is_stalled { 800 } else { 100 }, [100; 3]);
+        advertiser.poll_base_recovery(Instant::from_test_millis(millis))
+    };
+    assert_eq!((0..3_000).step_by(100).filter(is_reported).collect::<Vec<_>>(), [2_000]);
+}

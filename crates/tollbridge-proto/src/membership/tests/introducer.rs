@@ -21,13 +21,21 @@ struct Fixture {
     connections: ConnectionTable,
     now: Instant,
     ineligible_index: Option<usize>,
+    suspect_silence_ms: Option<u16>,
 }
 
 impl Fixture {
     fn new(advertisements: &[Advertisement]) -> Self {
         let (neighbours, connections) = create_viewers(advertisements);
         let introducer = Introducer::new(fastrand::Rng::with_seed(1));
-        Self { introducer, neighbours, connections, now: START, ineligible_index: None }
+        Self {
+            introducer,
+            neighbours,
+            connections,
+            now: START,
+            ineligible_index: None,
+            suspect_silence_ms: None,
+        }
     }
 
     /// Returns the session indices of the offers for `stripe`.
@@ -48,7 +56,13 @@ impl Fixture {
             },
         };
         let demand = Need::for_leaf(stripe).get_demand();
-        let query = Query { demand, subtree_size: 1, reachability, offer_count: count };
+        let query = Query {
+            demand,
+            subtree_size: 1,
+            reachability,
+            offer_count: count,
+            suspect_silence_ms: self.suspect_silence_ms,
+        };
         let offers = self.introducer.select_offers(&context, &mut self.neighbours, ASKER, &query);
         offers.iter().map(|offer| offer.id.get_index()).collect()
     }
@@ -108,6 +122,17 @@ fn recently_heard_viewer_precedes_a_cheaper_one_for_the_base_layer_only() {
     fixture.connections.insert_established(fixture.now, SessionId::from_index(2), PeerKind::Viewer);
     assert_eq!(fixture.select_offers(0, Reachability::Cone, 2), [2, 1]);
     assert_eq!(fixture.select_offers(1, Reachability::Cone, 2), [1, 2]);
+}
+
+#[test]
+fn viewer_heard_since_the_failure_of_the_asker_precedes_any_cheaper_one() {
+    let mut fixture = Fixture::new(&[0, 0, 8_000].map(Advertisement::for_idle_uplink));
+    fixture.now += Duration::from_secs(1);
+    fixture.connections.insert_established(fixture.now, SessionId::from_index(2), PeerKind::Viewer);
+    for (suspect_silence_ms, expected) in [(800, [2, 1]), (1_200, [1, 2])] {
+        fixture.suspect_silence_ms = Some(suspect_silence_ms);
+        assert_eq!(fixture.select_offers(0, Reachability::Cone, 2), expected);
+    }
 }
 
 proptest! {

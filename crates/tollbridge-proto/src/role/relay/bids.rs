@@ -25,9 +25,12 @@ impl Relay {
         }
         let silent = self.check_receiver(endpoint, now, id);
         let subscribable = self.advertiser.get_subscribable_stripes();
+        let is_symmetric = self.neighbours.is_behind_symmetric_nat(id);
         let mut has_answered = false;
         for bid in bids {
             let stripe = bid.demand.stripe;
+            // The seed of the base layer must be a relay that viewers behind cone NATs can reach.
+            let bid = &Bid { is_relay: bid.is_relay && !(stripe == 0 && is_symmetric), ..*bid };
             let is_subscribable = subscribable.contains(stripe.into());
             let previous = self.allocator.renew_child(now, id, bid);
             // A late renewal keeps its suspended subscription, which resumes if the queue stands.

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 pub use self::introductions::request_dial_backs;
 use crate::allocation::{
-    BudgetController, BudgetInput, CpuLimit, Price, UplinkAllocator, estimate_capacity, value,
+    BaseLoad, BudgetController, BudgetInput, CpuLimit, Price, UplinkAllocator, estimate_capacity,
+    value,
 };
 use crate::audience::aggregation::UplinkSample;
 use crate::connection::Endpoint;
@@ -207,7 +208,8 @@ impl Relay {
         for id in self.feedback.take_due_receivers(now) {
             self.check_receiver(endpoint, now, id);
         }
-        self.update_budget(endpoint, now, elapsed, &deadlines, supply.is_enabled);
+        let base_rate = get_stripe_wire_rate(&stream.get_layout(), 0);
+        self.update_budget(endpoint, now, elapsed, &deadlines, base_rate, supply.is_enabled);
         let budget = self.budget.get_budget();
         let layer_count = if self.is_origin { LAYER_COUNT } else { self.limits.max_layer_count };
         let allowed = StripeSet::from_layers(&stream.get_layout(), layer_count);
@@ -358,6 +360,7 @@ impl Relay {
         now: Instant,
         elapsed: Duration,
         deadlines: &Deadlines,
+        base_rate: Bitrate,
         is_enabled: bool,
     ) {
         let (measured, horizon) = (endpoint.get_uplink_budget(), deadlines.get_horizon());
@@ -375,6 +378,10 @@ impl Relay {
             measured,
             debt: self.uploads.get_debt(),
             origin_marginal_value: self.allocator.get_lowest_value().filter(|_| self.is_origin),
+            origin_base_load: self.is_origin.then(|| BaseLoad {
+                child_count: self.allocator.count_base_children(),
+                rate: base_rate,
+            }),
             horizon,
             is_enabled,
             is_allowed: self.is_relaying_allowed(endpoint),
@@ -406,6 +413,7 @@ impl Relay {
     }
 
     /// Advertises to the idle children, to those of the `withdrawn` stripes, and to those in turn.
+    /// A viewer that has recovered its base layer advertises to every neighbour.
     fn advertise_to_children<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
@@ -416,6 +424,11 @@ impl Relay {
         let mut urgent = self.advertiser.poll_heartbeats(now, endpoint.get_connections());
         let affected = withdrawn.iter().flat_map(|stripe| self.allocator.iter_children(stripe));
         urgent.extend(affected.map(|child| child.id));
+        if !self.is_origin && self.advertiser.poll_base_recovery(now) {
+            let neighbours = endpoint.get_connections().iter();
+            let responsive = neighbours.filter(|other| other.is_responsive());
+            urgent.extend(responsive.map(|other| other.get_id()));
+        }
         urgent.sort_unstable();
         urgent.dedup();
         for id in urgent {

@@ -36,7 +36,7 @@ impl Relay {
             let (uplink, requester) =
                 (self.describe_uplink(stream), self.describe_requester(id, stripe));
             if self.admission.admit_request(now, &uplink, &requester, &transfer, value) {
-                self.uploads.push_extra_transfer(transfer, value::compute_answer_value(value));
+                self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
                 return self.feedback.watch_receiver(now, connection);
             }
         }
@@ -70,9 +70,13 @@ impl Relay {
             let (transfer, uplink) =
                 (Transfer::for_push(id, segment), self.describe_uplink(stream));
             if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {
-                self.uploads.push_extra_transfer(transfer, value::compute_answer_value(value));
+                self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
             }
         }
+    }
+
+    fn get_answer_value(&self, id: SessionId, value: u16) -> u16 {
+        value::compute_answer_value(value, self.neighbours.is_behind_symmetric_nat(id))
     }
 
     fn describe_uplink<S: Suite>(&self, stream: &StreamState<S>) -> UplinkState {

@@ -74,6 +74,7 @@ impl<'a> Generator<'a, '_> {
                 subtree_size: self.generate_number()? as u16,
                 reachability: self.generate_reachability()?,
                 offer_count: self.generate_number()? as u8,
+                suspect_silence_ms: (self.generate_number()? as u16).checked_sub(1),
             }),
             10 => Message::Offer {
                 contact: self.generate_contact()?,

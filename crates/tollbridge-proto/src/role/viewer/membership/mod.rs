@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::allocation::Supplier;
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
-use crate::delivery::StreamState;
+use crate::delivery::{BaseLayer, StreamState};
 use crate::membership::{AddressMonitor, Discovery, OriginSelector, Signalling, Urgency};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
@@ -121,7 +121,14 @@ impl Membership {
                 self.discovery.poll_query(now, state, self.origins.get_primary(), &recent)
                 && let Some(need) = subscriptions.select_query_need(get_price, random)
             {
-                self.send_query(endpoint, now, id, (need.get_demand(), need.subtree_size), urgency);
+                self.send_query(
+                    endpoint,
+                    now,
+                    id,
+                    (need.get_demand(), need.subtree_size),
+                    urgency,
+                    base,
+                );
             }
         }
         self.select_standbys(endpoint, suppliers, standby_count);
@@ -228,6 +235,7 @@ impl Membership {
         id: SessionId,
         (demand, subtree_size): (Demand, u16),
         urgency: Urgency,
+        base: BaseLayer,
     ) {
         let offer_count = self.discovery.record_query(now, id, urgency);
         let query = Query {
@@ -235,6 +243,9 @@ impl Membership {
             subtree_size,
             reachability: self.tester.get_reachability(now),
             offer_count,
+            suspect_silence_ms: u16::try_from(base.get_suspect_silence().as_millis())
+                .ok()
+                .filter(|_| base.is_recovering()),
         };
         endpoint.send_message(now, id, &Message::Query(query));
     }

@@ -136,11 +136,11 @@ impl Membership {
         id: SessionId,
     ) {
         send_ping(endpoint, stream, relay, now, id);
-        if stream.get_base_layer(now).state >= RecoveryState::Late
-            && self.discovery.take_origin_query(now, Urgency::Base)
+        let base = stream.get_base_layer(now);
+        if base.state >= RecoveryState::Late && self.discovery.take_origin_query(now, Urgency::Base)
         {
             let demand = Demand { stripe: 0, value: value::compute_value(0, 0.0, 1.0) };
-            self.send_query(endpoint, now, id, (demand, 1), Urgency::Base);
+            self.send_query(endpoint, now, id, (demand, 1), Urgency::Base, base);
         }
     }
 
