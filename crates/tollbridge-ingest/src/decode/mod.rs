@@ -69,7 +69,7 @@ struct Stream {
     join: Join,
     tags: SequenceTags,
     /// The first in-band SPS of `codec`.
-    sequence_set: Option<Vec<u8>>,
+    sequence_set: Option<nal_units::SequenceHeader>,
 }
 
 pub(crate) struct TrackDecoder<'a> {
@@ -154,15 +154,15 @@ impl<'a> TrackDecoder<'a> {
         results.into_iter().for_each(|result| self.handle_result(stream, result));
     }
 
-    /// Replaces the decoder at a new SPS, because libavcodec keeps the colour tags that it omits.
+    /// Replaces the decoder at a new header, because libavcodec keeps the colour tags that it omits.
     fn follow_sequence_change(&mut self, stream: &mut Stream, packet: &Packet) {
         let data = packet.data().unwrap_or_default();
         if let Some(set) = nal_units::find_sequence_start(&stream.format.parameters, data)
-            && stream.sequence_set.get_or_insert_with(|| set.into()) != set
+            && *stream.sequence_set.get_or_insert_with(|| set.clone()) != set
             && self.sequence_limit.admit_change().is_ok()
             && let Ok(codec) = Codec::open(&stream.format)
         {
-            stream.sequence_set = Some(set.into());
+            stream.sequence_set = Some(set);
             for result in stream.codec.replace(codec).into_iter().flat_map(Codec::drain_frames) {
                 self.handle_result(stream, result);
             }

@@ -5,6 +5,15 @@ use ffmpeg_next::codec::{Id, Parameters};
 use crate::libav;
 
 const START_CODE: [u8; 3] = [0, 0, 1];
+/// The SEI payload type `alternative_transfer_characteristics`.
+const ALTERNATIVE_TRANSFER_TYPE: usize = 147;
+
+/// What decides the colour tags of a coded video sequence.
+#[derive(Clone, PartialEq)]
+pub(super) struct SequenceHeader {
+    parameter_set: Vec<u8>,
+    alternative_transfer: Option<u8>,
+}
 
 /// Returns whether `data` is whole H.264 units, none of which is a slice.
 pub(super) fn has_only_metadata_units(parameters: &Parameters, data: &[u8]) -> bool {
@@ -13,22 +22,48 @@ pub(super) fn has_only_metadata_units(parameters: &Parameters, data: &[u8]) -> b
             .all(|unit| matches!(unit, [header, ..] if header & 0x1f > 5))
 }
 
-/// Returns the SPS of a frame at which a new decoder could start without losing a picture.
-pub(super) fn find_sequence_start<'a>(parameters: &Parameters, data: &'a [u8]) -> Option<&'a [u8]> {
+/// Returns the header of a frame at which a new decoder could start without losing a picture.
+pub(super) fn find_sequence_start(parameters: &Parameters, data: &[u8]) -> Option<SequenceHeader> {
     let id = Some(parameters.id()).filter(|id| matches!(id, Id::H264 | Id::HEVC))?;
-    let (mut sequence_set, mut has_picture_set) = (None, false);
+    let (mut sequence_set, mut has_picture_set, mut alternative_transfer) = (None, false, None);
     for unit in split_units(parameters, data) {
         let header = unit.first()?;
         match (id, if id == Id::H264 { header & 0x1f } else { (header >> 1) & 0x3f }) {
             (Id::H264, 7) | (Id::HEVC, 33) => sequence_set = Some(unit),
             (Id::H264, 8) | (Id::HEVC, 34) => has_picture_set = true,
+            (Id::H264, 6) | (Id::HEVC, 39) if alternative_transfer.is_none() => {
+                let header_bytes = if id == Id::H264 { 1 } else { 2 };
+                alternative_transfer = unit.get(header_bytes..).and_then(find_alternative_transfer);
+            }
             // The slices of an IDR or BLA picture, and then all other slices.
-            (Id::H264, 5) | (Id::HEVC, 16..=20) => return sequence_set.filter(|_| has_picture_set),
+            (Id::H264, 5) | (Id::HEVC, 16..=20) => {
+                let parameter_set = sequence_set.filter(|_| has_picture_set)?.to_vec();
+                return Some(SequenceHeader { parameter_set, alternative_transfer });
+            }
             (Id::H264, ..5) | (Id::HEVC, ..=31) => return None,
             _ => {}
         }
     }
     None
+}
+
+fn find_alternative_transfer(messages: &[u8]) -> Option<u8> {
+    let is_escape = |index: usize| messages[..=index].ends_with(&[0, 0, 3]);
+    let mut bytes =
+        (0..messages.len()).filter(|&index| !is_escape(index)).map(|index| messages[index]);
+    loop {
+        let (kind, length) = (read_sei_number(&mut bytes)?, read_sei_number(&mut bytes)?);
+        if kind == ALTERNATIVE_TRANSFER_TYPE {
+            return bytes.next();
+        }
+        bytes.by_ref().take(length).for_each(drop);
+    }
+}
+
+fn read_sei_number(bytes: &mut impl Iterator<Item = u8>) -> Option<usize> {
+    let mut sum = 0;
+    bytes.inspect(|&byte| sum += usize::from(byte)).find(|&byte| byte != u8::MAX)?;
+    Some(sum)
 }
 
 /// Returns the units of `data`. An empty one stands for bytes that are no unit.

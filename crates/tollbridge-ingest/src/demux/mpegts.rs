@@ -129,7 +129,7 @@ struct TransportReader<'a> {
     /// Whether audio in an unknown codec is a candidate, so that it has its track number.
     counts_unknown_audio: bool,
     router: Router,
-    /// The last timestamp, unwrapped.
+    /// The last timestamp that has played, unwrapped. Other programs have their own clocks.
     last_ticks: i64,
     reported_program: Option<u16>,
     reported_absence: Option<u16>,
@@ -203,11 +203,15 @@ impl TransportReader<'_> {
                 filter.take_loss_count(format.id as u16),
             )
         };
+        let mut last_ticks = self.last_ticks;
         let mut convert_ticks =
-            |ticks| unwrap_ticks(ticks, &mut self.last_ticks).div_euclid(TICKS_PER_MS);
+            |ticks| unwrap_ticks(ticks, &mut last_ticks).div_euclid(TICKS_PER_MS);
         packet.set_dts(packet.dts().map(&mut convert_ticks));
         packet.set_pts(packet.pts().map(&mut convert_ticks));
         let selected = self.selector.select_packets(InputPacket { format, packet, arrival_ms });
+        if !selected.is_empty() {
+            self.last_ticks = last_ticks;
+        }
         report_selection(&mut self.selector, self.output);
         let program = self.selector.get_program();
         if program.is_some() && program != self.reported_program {

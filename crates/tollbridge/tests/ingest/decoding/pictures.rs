@@ -136,3 +136,17 @@ fn alternative_transfer_message_applies_on_every_decoder_thread() {
     let formats = list_video_formats(&decoded);
     assert!(matches!(formats[..], [format] if format.contains("hlg")), "{formats:?}");
 }
+
+#[test]
+fn alternative_transfer_ends_with_its_message_although_the_sps_stays() {
+    for (options, message) in [
+        ("-x264-params keyint=25", ":alternative-transfer=arib-std-b67"),
+        ("-c:v libx265 -x265-params log-level=none", ":atc-sei=18"),
+    ] {
+        let tags = "-color_trc bt2020-10 -color_primaries bt2020 -colorspace bt2020nc -f mpegts";
+        let parts = [message, ""].map(|own| encode_feed(1, &format!("{options}{own} {tags}")));
+        let [changed, plain] = [decode_file(&parts.concat()), decode_file(&parts[1])];
+        assert_eq!(list_video_formats(&changed)[1..], list_video_formats(&plain), "{message}");
+        assert_eq!(changed.list_pictures().len(), 50, "{message}");
+    }
+}

@@ -212,3 +212,19 @@ fn corrupt_hevc_is_reported_and_intact_hevc_is_not() {
         assert!(error_count >= 4, "{options}: {error_count} errors");
     }
 }
+
+#[test]
+fn clocks_of_other_programs_do_not_disturb_the_selected_one() {
+    let options = "-map 0:v -map 1:a -map 0:v -map 0:v -program program_num=1:st=0:st=1 \
+                   -program program_num=2:st=2 -program program_num=3:st=3";
+    let mut packets = encode_packets(3, options);
+    for packet in packets.iter_mut().filter(|packet| packet[1] & 0x40 != 0) {
+        if let pid @ (0x102 | 0x103) = get_pid(packet) {
+            let header_index = packet.windows(4).position(|code| code == [0, 0, 1, 0xe0]).unwrap();
+            // The three highest bits of the PTS, which put the clocks 10 hours apart.
+            packet[header_index + 9] |= (3 * (pid - AUDIO_PID) as u8) << 1;
+        }
+    }
+    decode_packets(&packets, 3).assert_complete(3, "live");
+    decode_file(&packets.concat()).assert_complete(3, "file");
+}
