@@ -11,8 +11,7 @@ use std::time::Duration;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use ipnet::IpNet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use crate::transport::get_client_network;
+use tollbridge_proto::transport::get_client_network;
 
 /// A carrier's NAT puts dozens of fans behind one address, and a browser opens six connections.
 pub(super) const MAX_CLIENT_CONNECTION_COUNT: usize = 256;

@@ -31,16 +31,6 @@ use crate::{DatagramSocket, NodeHandle};
 /// Takes a datagram's arrival time, source and contents.
 type DatagramHandler<'a> = &'a mut dyn FnMut(Instant, Locator, &mut [u8]);
 
-/// Returns the address that limits per client count `ip` under: IPv6 by its /64.
-#[cfg(feature = "webrtc")]
-pub(crate) fn get_client_network(ip: std::net::IpAddr) -> std::net::IpAddr {
-    use std::net::{IpAddr, Ipv6Addr};
-    match ip.to_canonical() {
-        IpAddr::V4(ip) => ip.into(),
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & (u128::MAX << 64)).into(),
-    }
-}
-
 /// A transport with connections, which runs on the event loop.
 pub(crate) trait Transport: Send {
     fn get_properties(&self) -> TransportProperties;

@@ -8,11 +8,13 @@ use std::net::{IpAddr, SocketAddr};
 use str0m::IceCreds;
 use str0m::ice::StunMessage;
 use tollbridge_proto::stream::VerifyingKey;
-use tollbridge_proto::transport::{Signal, Ticket, TransportId, TransportProperties};
+use tollbridge_proto::transport::{
+    Signal, Ticket, TransportId, TransportProperties, get_client_network,
+};
 use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
 
 use super::data_channel::{ChannelOutput, DataChannel};
-use super::{Certificate, DatagramHandler, Transport, get_client_network, is_dtls, stun};
+use super::{Certificate, DatagramHandler, Transport, is_dtls, stun};
 use crate::{DatagramBatch, DatagramSocket};
 
 const MAX_ORIGIN_CONNECTION_COUNT: usize = 8_192;

@@ -1,5 +1,6 @@
 //! The feed side of an origin: follows one publisher, repairs its pushes, and reports the feed's state.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use crate::allocation::{Need, Supplier};
@@ -81,9 +82,9 @@ impl OriginFeed {
         self.downloads.remove_source(now, id);
     }
 
-    /// Records that the clock of the viewer `id` reads `stream_time`.
-    pub fn record_viewer_time(&mut self, now: Instant, id: SessionId, stream_time: Duration) {
-        self.audience_clock.record_reading(now, id, stream_time);
+    /// Records that the clock of a viewer at `address` reads `stream_time`.
+    pub fn record_viewer_time(&mut self, now: Instant, address: IpAddr, stream_time: Duration) {
+        self.audience_clock.record_reading(now, address, stream_time);
     }
 
     /// Handles a message of the publisher `id`. Returns the segment that it completes, if any.
@@ -211,8 +212,12 @@ impl OriginFeed {
             let epoch = answer.epoch.map(|(epoch, _)| epoch.number);
             tracing::info!(publisher = %contact.locator, epoch, "a new epoch has taken over");
         }
-        let viewers =
-            endpoint.get_connections().iter().filter(|other| other.get_kind() == PeerKind::Viewer);
+        let viewers = endpoint
+            .get_connections()
+            .iter()
+            .filter(|other| other.get_kind() == PeerKind::Viewer)
+            .filter_map(|viewer| endpoint.get_contact(viewer.get_id()))
+            .map(|contact| contact.locator.get_address().ip());
         answer.audience_time =
             (status.clock.filter(|report| !report.is_settled)).and_then(|report| {
                 self.audience_clock.get_correction(now, report.stream_time, viewers)

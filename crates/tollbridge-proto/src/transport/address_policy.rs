@@ -1,6 +1,6 @@
 //! Which addresses from the network a peer may send to.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 
 use super::Locator;
 
@@ -55,6 +55,14 @@ fn get_scope(ip: IpAddr) -> Scope {
             _ if ip.is_unique_local() => Scope::Private,
             _ => Scope::Unusable,
         },
+    }
+}
+
+/// Returns the address that limits per client count `ip` under: IPv6 by its /64.
+pub fn get_client_network(ip: IpAddr) -> IpAddr {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => ip.into(),
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & (u128::MAX << 64)).into(),
     }
 }
 

@@ -519,6 +519,23 @@ fn wrong_wall_clock_of_a_publisher_spares_no_process_on_another_timeline() {
     }
 }
 
+/// Known issue: the standby cannot tell this from
+/// `resumed_origin_does_not_end_a_broadcast_on_another_timeline`.
+#[test]
+#[should_panic(expected = "the standby has outlived the end")]
+fn standby_with_a_fast_wall_clock_that_signs_on_another_timeline_ends() {
+    let actions =
+        [(Action::RestartApart { publisher: STANDBY, origin: 3 }, 5.0), (END_REQUEST, 8.0)];
+    let mut run = execute_with_disks(find_partition_seed(), &actions);
+    step_wall_clock(&mut run, STANDBY, 120);
+    [Action::Kill(PRIMARY), Action::Restart(2), Action::Heal]
+        .iter()
+        .for_each(|action| run.apply_action(action));
+    run.run_for(10.0);
+    assert!(run.ends[0].is_confirmed);
+    assert!(run.network.nodes[&STANDBY].has_ended, "the standby has outlived the end");
+}
+
 #[test]
 fn repeated_request_ends_a_viewer_that_started_after_the_first() {
     for (repeat_delay_s, is_standby_restarted) in

@@ -14,12 +14,16 @@ use crate::schedule::{Action, Schedule, WARM_UPS_S};
 
 /// The schedules of an ordinary run. `TOLLBRIDGE_SCHEDULES=FIRST..END` selects other seeds.
 const SEEDS: std::ops::Range<u64> = 0..500;
+/// The seeds in which a timeline is replaced after the shorter warm-up.
+const REPLACED_TIMELINE_SEEDS: [u64; 2] = [265, 329];
 /// After the repair, one publisher feeds every origin within this time.
 const CONVERGENCE_S: f64 = 3.0;
 /// A viewer waits 5 s for a lost timeline, and then a keyframe interval and the playout delay.
 const SETTLING_S: f64 = 12.0;
 /// A process that starts less than this before an end may count as one of the next broadcast.
 const END_MARGIN: Duration = Duration::from_millis(500);
+/// The same if only the wall clocks give the age of the end.
+const REBOOT_MARGIN: Duration = Duration::from_millis(10_500);
 
 type Verdict = Result<(), String>;
 
@@ -37,15 +41,32 @@ fn unsettled_timeline_survives_a_split() {
         (Action::RestartApart { publisher: 1, origin: 3 }, 7.0),
     ];
     let schedule = Schedule { counts: [2; 3], warm_up_s: 2.0, actions, ..Schedule::generate(0) };
-    let mut run = Run::execute(&schedule);
+    assert_timeline_survives(&schedule);
+}
+
+fn assert_timeline_survives(schedule: &Schedule) {
+    let mut run = Run::execute(schedule);
     run.repair_faults();
     run.run_for(SETTLING_S);
     check_running_timeline_survives(&run).unwrap();
 }
 
+fn generate_unsettled_schedule(seed: u64) -> Schedule {
+    Schedule { warm_up_s: WARM_UPS_S[0], ..Schedule::generate(seed) }
+}
+
 #[test]
-fn random_schedules_on_an_unsettled_timeline_keep_the_other_invariants() {
-    check_schedules(|seed| Schedule { warm_up_s: WARM_UPS_S[0], ..Schedule::generate(seed) });
+fn random_schedules_on_an_unsettled_timeline_keep_every_invariant() {
+    check_schedules(generate_unsettled_schedule);
+}
+
+/// Known issue: that of [`unsettled_timeline_survives_a_split`].
+#[test]
+#[should_panic(expected = "a new timeline replaced the running one")]
+fn unsettled_timeline_survives_the_remaining_random_schedules() {
+    for seed in REPLACED_TIMELINE_SEEDS {
+        assert_timeline_survives(&generate_unsettled_schedule(seed));
+    }
 }
 
 #[test]
@@ -93,8 +114,7 @@ fn check_schedule(schedule: &Schedule) -> Verdict {
         check_viewers_play(run, repaired_s)
     })?;
     check_only_ends_stop(&run)?;
-    // For an unsettled timeline, `unsettled_timeline_survives_a_split` shows the known failure.
-    if schedule.warm_up_s >= WARM_UPS_S[1] {
+    if schedule.warm_up_s >= WARM_UPS_S[1] || !REPLACED_TIMELINE_SEEDS.contains(&schedule.seed) {
         check_running_timeline_survives(&run)?;
     }
     check_renumberings(&run, schedule)
@@ -204,13 +224,13 @@ fn check_ends_are_final(run: &mut Run) -> Verdict {
         });
         let ended_at =
             first_ends.map(|other| other.requested_at).fold(end.requested_at, Instant::min);
-        // After a reboot, an end applies only to processes that have met its timeline.
+        // After a reboot, the age is an estimate for processes that have not met the timeline.
         let has_age = held_ends.iter().all(|report| report.age.is_some());
         for (index, node) in &run.network.nodes {
             let is_on_timeline =
                 end.participants.contains(index) && run.network.offsets_s.len() == 1;
             if (is_kept || end.find_report(&held_ends).is_some())
-                && (has_age || is_on_timeline)
+                && (has_age || is_on_timeline || node.started_at + REBOOT_MARGIN < ended_at)
                 && !run.network.topology.origins.contains(index)
                 && node.started_at + END_MARGIN < ended_at
                 && !node.has_ended

@@ -151,7 +151,39 @@ fn viewer_leaves_the_parent_of_another_epoch_in_a_lasting_split() {
         let recent: Vec<_> = network.nodes[&viewer].lines.iter().rev().take(140).collect();
         let is_full = |line: &&Line| line.played.is_some_and(|(_, count)| count >= LAYER_COUNT - 1);
         assert!(recent.iter().all(is_full), "seed {seed}: {recent:?}");
+        let has_all_layers =
+            |line: &&Line| line.played.is_some_and(|(_, count)| count == LAYER_COUNT);
+        assert!(recent[..50].iter().all(has_all_layers), "seed {seed}: {recent:?}");
         assert_eq!(count_parents(&network), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn viewers_play_every_layer_of_one_epoch_in_a_lasting_split() {
+    for seed in 0..8 {
+        let topology =
+            Topology { origin_upload: None, layout: Layout::default(), ..Topology::default() };
+        let mut network = Network::<SimulatedSuite>::new(topology, seed);
+        network.start_origins();
+        network.start_publisher(PRIMARY, DAY_S);
+        network.start_viewers();
+        // Without relays, each stripe has either origin as its parent.
+        let (now, limits) = (network.now, ViewerLimits { relay: false, ..ViewerLimits::default() });
+        VIEWERS.for_each(|viewer| network.get_node(viewer).peer.set_limits(now, limits));
+        network.run_for(3.0);
+        network.start_publisher(STANDBY, 0);
+        network.run_for(15.0);
+        network.cuts.extend([(PRIMARY, ORIGINS.start), (STANDBY, ORIGINS.start + 1)]);
+        network.run_for(50.0);
+        for viewer in VIEWERS {
+            let recent: Vec<_> = network.nodes[&viewer].lines.iter().rev().take(100).collect();
+            let is_full =
+                |line: &&&Line| line.played.is_some_and(|(_, count)| count >= LAYER_COUNT - 1);
+            assert!(
+                recent.iter().filter(is_full).count() >= 95,
+                "seed {seed}, viewer {viewer}: {recent:?}"
+            );
+        }
     }
 }
 

@@ -30,8 +30,6 @@ pub const NODE_COUNT: usize = 4;
 pub const HOSTILE: usize = NODE_COUNT;
 /// Wakes at one instant after which a real event loop would be spinning.
 const MAX_WAKE_COUNT: usize = 10;
-/// The timeline settles within 3 s of its start, which is within 1 s of the swarm's.
-const MAX_SETTLING_DURATION: Duration = Duration::from_secs(4);
 pub const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 const STAMP_TICK_MICROS: u64 = 250;
 const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
@@ -121,12 +119,11 @@ impl Swarm {
         self.foreign_destinations.clear();
         let publisher = &self.nodes[PUBLISHER].peer;
         let stream_time = publisher.get_stream_time(self.now).unwrap_or_default();
-        // Most of an origin's sessions can move a timeline that has not settled.
-        if get_chunk_at(stream_time).abs_diff(self.next_chunk) > 3 {
-            let elapsed = self.now - Instant::ZERO;
-            assert!(elapsed <= MAX_SETTLING_DURATION, "the settled clock jumps after {elapsed:?}");
-            self.next_chunk = get_chunk_at(stream_time);
-        }
+        let elapsed = self.now - Instant::ZERO;
+        assert!(
+            get_chunk_at(stream_time).abs_diff(get_chunk_at(elapsed)) <= 1,
+            "the clock jumps after {elapsed:?}"
+        );
         if stream_time >= get_chunk_time(self.next_chunk)
             && let Some(state) = publisher.get_signing_state(self.now)
             && let SigningPermission::Start(epoch) | SigningPermission::Continue(epoch) =
