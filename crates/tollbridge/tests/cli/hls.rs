@@ -190,7 +190,23 @@ fn origin_without_the_feed_refuses_playlists_unless_all_origins_lack_it() {
         String::from_utf8(playlist).unwrap().matches("#EXT-X-GAP").count() >= 3
     });
 
-    // The next publisher's descriptor has a silent socket in place of origin 0.
+    assert_origin_without_the_next_feed_refuses(&stream, &origins);
+}
+
+#[test]
+fn origin_without_the_next_broadcast_refuses_the_playlist_of_the_previous_one() {
+    let stream = Stream::create(&["127.0.0.1"; 2], "");
+    let origins = [0, 1].map(|index| HlsOrigin::start(&stream, index, "--max-upload 100Mbit"));
+    let mut publisher = start_publisher(&stream);
+    origins[0].wait_for_uris("360p/index.m3u8", "public", 3);
+    assert_eq!(publisher.send_request("POST", "/end", &[], "").status(), 202);
+    publisher.wait_for_exit();
+    assert_origin_without_the_next_feed_refuses(&stream, &origins);
+}
+
+/// Starts a publisher whose descriptor has a silent socket in place of origin 0.
+fn assert_origin_without_the_next_feed_refuses(stream: &Stream, origins: &[HlsOrigin; 2]) {
+    let path = "360p/index.m3u8";
     let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let descriptor = std::fs::read_to_string(stream.get_path("stream.toml")).unwrap();
     let address = descriptor.split('"').find(|text| text.starts_with("127.0.0.1:")).unwrap();
