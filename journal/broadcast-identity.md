@@ -18,11 +18,10 @@ All were rejected by reasoning, not by measurement.
 | **An interval of a timeline** | Chosen. Every node already shares the stream clock, an origin that missed the end still has the right time, and a file needs no clock. |
 
 The age remains for a process that never met the timeline: one that reached no origin before the end, or was on another
-side of a split. After a reboot there is no age, and such a process counts toward the next broadcast. Estimating the age
-from the wall clock would stop it, but a slow wall clock would then stop the next match, which is worse.
+side of a split. After a reboot, one slow wall clock would stop the next match, so [two estimates](bug-unconnected-standby-outlives-end.md) must agree.
 
 One latest end would need an order between timelines, and each candidate (ages, counters, wall clocks) fails under one of the
-faults above. Nodes therefore keep one end per timeline. Its number only decides which timeline is forgotten first.
+faults above. Nodes therefore keep the latest end of each timeline. Its number only decides which timeline is forgotten first.
 
 ## Two ends of one broadcast
 "The earlier request counts" fails when a cut-off publisher got 504, the operator then got 202 from the standby, and the
@@ -35,7 +34,8 @@ conditions for renumbering hold again, a timeline must survive if a surviving pr
 schedule also runs with the original warm-up
 of 2.5 s. Survival fails there in 2 of 500 schedules: a timeline that is split before it settles loses to a younger one that
 settles. Preferring age had failed before ([Publisher handover](publisher-handover.md)), so
-`unsettled_timeline_survives_a_split` shows this as an open fault.
+`unsettled_timeline_survives_a_split` shows this as an open fault. The viewers of one side must renumber either way, and preferring age would let
+a timeline that origins carried for under 3 s displace one that the audience has played for an hour.
 
 In 5 of 3,000 schedules of consecutive broadcasts, a viewer renumbered without any cut. In each, every server was killed, a
 publisher's state was wrong, and viewers restarted. That is the known limit of renumbering, and the invariant permits it.
@@ -44,7 +44,7 @@ Of 100,000 new schedules of consecutive broadcasts (seeds from 200,000), 25 fail
 
 | Count | Kind | State |
 |---|---|---|
-| 21 | Wall clocks up to a day apart, and an end on a timeline that a process had never met. Classified from the schedules, not traced. | Open: the price of raising an age by wall clocks. |
+| 21 | Wall clocks up to a day apart, and an end on a timeline that a process had never met. Classified from the schedules, not traced. | Mostly fixed: see below. |
 | 2 | A viewer renumbered after a publisher and an origin restarted in a split. | Open, as above. |
 | 1 | An older selection outlasted one whose publisher had since ended. | Origins now also take selections from such a publisher. |
-| 1 | An origin returned with a second end of one broadcast after the next had ended, and that replaced the next end. | Open. Comparing `previous_number` would repair it, but would let such an end stop a live match after origins have lost their disks. |
+| 1 | An origin returned with a second end of one broadcast after the next had ended, and that replaced the next end. | Fixed by keeping earlier ends. Comparing only `previous_number` would let such an end stop a live match after origins have lost their disks. |

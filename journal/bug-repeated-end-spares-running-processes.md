@@ -7,8 +7,9 @@ continued.
 
 **Cause.** The end dates from its first request.
 
-**Fix.** Open, and not attempted. Dating it from its delivery would stop a next broadcast that started after the 504.
+**Fix.** A repeated request moves the end to that request, or to its arrival at an origin if that was earlier. It keeps its number, so it is
+still discarded if a standby's end came first. Dating every end from its delivery would stop a next broadcast that nobody asked to end.
 
-**Cost.** None.
+**Cost.** The repeated request waits for the disks again.
 
-**Test.** `repeated_request_ends_a_viewer_that_started_after_the_first` is expected to fail.
+**Test.** `repeated_request_ends_a_viewer_that_started_after_the_first`, `repeated_request_spares_the_next_broadcast`.

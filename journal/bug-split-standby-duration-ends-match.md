@@ -6,8 +6,8 @@ Found by a tester, which is a model, on real processes (`split_standby_duration_
 
 **Cause.** Any publisher that signed could end the broadcast with its source.
 
-**Fix.** One that has stood by needs answers from most origins for that.
+**Fix.** One that has not replaced the previous publisher at all of its origins needs answers from most origins for that.
 
-**Cost.** If half of the origins are down after a takeover, only `POST /end` ends the broadcast.
+**Cost.** See [the end of a source](bug-origin-down-prevents-duration-end.md).
 
 **Test.** `source_of_a_standby_that_signs_in_a_split_does_not_end_the_broadcast`.
