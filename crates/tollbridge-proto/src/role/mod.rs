@@ -317,6 +317,12 @@ impl<S: Suite> Peer<S> {
         self.stream.get_clock().get_time(now)
     }
 
+    /// Returns whether viewers can no longer correct the stream clock, for a testbed.
+    #[doc(hidden)]
+    pub fn is_timeline_settled(&self, now: Instant) -> bool {
+        self.stream.get_clock().get_report(now).is_some_and(|report| report.is_settled)
+    }
+
     /// Returns a snapshot of the peer.
     pub fn get_status(&self, now: Instant) -> Status {
         let mut status = Status::default();

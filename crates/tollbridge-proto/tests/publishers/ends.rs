@@ -327,7 +327,7 @@ fn find_partition_seed() -> u64 {
 }
 
 fn step_wall_clock(run: &mut Run, index: usize, step_s: i64) {
-    let offset = run.network.get_node(index).unix_offset.as_mut().unwrap();
+    let offset = run.network.get_node(index).unix_offset.as_mut().expect("it has a wall clock");
     *offset = Duration::from_micros(offset.as_micros().saturating_add_signed(step_s * 1_000_000));
 }
 
@@ -591,7 +591,7 @@ fn suspend_viewer_across_ends(end_count: usize) -> [u32; 2] {
     network.resume_node(VIEWERS.start);
     network.run_for(6.0);
     assert!(network.nodes[&VIEWERS.start].has_ended);
-    [0, 1].map(|i| network.nodes[&(VIEWERS.start + i)].lines.last().unwrap().chunk)
+    [0, 1].map(|i| network.nodes[&(VIEWERS.start + i)].lines.last().expect("it has played").chunk)
 }
 
 #[test]

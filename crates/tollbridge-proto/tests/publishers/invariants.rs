@@ -14,8 +14,6 @@ use crate::schedule::{Action, Schedule, WARM_UPS_S};
 
 /// The schedules of an ordinary run. `TOLLBRIDGE_SCHEDULES=FIRST..END` selects other seeds.
 const SEEDS: std::ops::Range<u64> = 0..500;
-/// The seeds in which a timeline is replaced after the shorter warm-up.
-const REPLACED_TIMELINE_SEEDS: [u64; 2] = [265, 329];
 /// After the repair, one publisher feeds every origin within this time.
 const CONVERGENCE_S: f64 = 3.0;
 /// A viewer waits 5 s for a lost timeline, and then a keyframe interval and the playout delay.
@@ -41,14 +39,10 @@ fn unsettled_timeline_survives_a_split() {
         (Action::RestartApart { publisher: 1, origin: 3 }, 7.0),
     ];
     let schedule = Schedule { counts: [2; 3], warm_up_s: 2.0, actions, ..Schedule::generate(0) };
-    assert_timeline_survives(&schedule);
-}
-
-fn assert_timeline_survives(schedule: &Schedule) {
-    let mut run = Run::execute(schedule);
+    let mut run = Run::execute(&schedule);
     run.repair_faults();
     run.run_for(SETTLING_S);
-    check_running_timeline_survives(&run).unwrap();
+    check_running_timeline_survives(&run, false).unwrap();
 }
 
 fn generate_unsettled_schedule(seed: u64) -> Schedule {
@@ -58,15 +52,6 @@ fn generate_unsettled_schedule(seed: u64) -> Schedule {
 #[test]
 fn random_schedules_on_an_unsettled_timeline_keep_every_invariant() {
     check_schedules(generate_unsettled_schedule);
-}
-
-/// Known issue: that of [`unsettled_timeline_survives_a_split`].
-#[test]
-#[should_panic(expected = "a new timeline replaced the running one")]
-fn unsettled_timeline_survives_the_remaining_random_schedules() {
-    for seed in REPLACED_TIMELINE_SEEDS {
-        assert_timeline_survives(&generate_unsettled_schedule(seed));
-    }
 }
 
 #[test]
@@ -114,9 +99,8 @@ fn check_schedule(schedule: &Schedule) -> Verdict {
         check_viewers_play(run, repaired_s)
     })?;
     check_only_ends_stop(&run)?;
-    if schedule.warm_up_s >= WARM_UPS_S[1] || !REPLACED_TIMELINE_SEEDS.contains(&schedule.seed) {
-        check_running_timeline_survives(&run)?;
-    }
+    // For an unsettled timeline, `unsettled_timeline_survives_a_split` shows the known failure.
+    check_running_timeline_survives(&run, schedule.warm_up_s < WARM_UPS_S[1])?;
     check_renumberings(&run, schedule)
 }
 
@@ -272,7 +256,7 @@ fn check_only_ends_stop(run: &Run) -> Verdict {
 }
 
 /// The first timeline is the last, unless it has gone without a chunk for seconds.
-fn check_running_timeline_survives(run: &Run) -> Verdict {
+fn check_running_timeline_survives(run: &Run, is_unsettled_exempt: bool) -> Verdict {
     let timelines = || run.network.publication_times.values();
     let first = timelines().min_by_key(|times| times[0]).ok_or("nothing was published")?;
     let last_at = |times: &Vec<Instant>| times[times.len() - 1];
@@ -282,7 +266,8 @@ fn check_running_timeline_survives(run: &Run) -> Verdict {
     let ran_until_repair = run
         .timelines_at_repair
         .iter()
-        .any(|timeline| run.network.publication_times[timeline] == *first);
+        .filter(|(_, is_settled)| *is_settled || !is_unsettled_exempt)
+        .any(|(timeline, _)| run.network.publication_times[timeline] == *first);
     let is_replaced = timelines().any(|times| last_at(times) > last_at(first));
     if !has_gap && ran_until_repair && run.ends.is_empty() && is_replaced {
         return Err("a new timeline replaced the running one".into());

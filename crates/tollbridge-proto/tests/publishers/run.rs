@@ -57,8 +57,9 @@ pub struct Run {
     pub network: Network<SimulatedSuite>,
     pub ends: Vec<End>,
     pub selections: Vec<Selection>,
-    /// The timelines on which a surviving process signed in the second before the repair.
-    pub timelines_at_repair: Vec<Timeline>,
+    /// The timelines on which a surviving process signed in the second before the repair, each with
+    /// whether it was settled at that process.
+    pub timelines_at_repair: Vec<(Timeline, bool)>,
     /// The publishers whose sources have ended or were asked to.
     ending_processes: Vec<Process>,
     disks: BTreeMap<usize, Disk>,
@@ -119,7 +120,7 @@ impl Run {
         self.timelines_at_repair.extend(self.network.nodes.values().filter_map(|node| {
             let (timeline, signed_at) = node.signed?;
             (read_clock(node.clock, self.network.now) - signed_at < Duration::from_secs(1))
-                .then_some(timeline)
+                .then_some((timeline, node.peer.is_timeline_settled(self.network.now)))
         }));
         self.disks.values_mut().for_each(|disk| disk.is_failing = false);
         for index in 0..self.network.topology.viewers.end {
