@@ -48,3 +48,14 @@ Of 100,000 new schedules of consecutive broadcasts (seeds from 200,000), 25 fail
 | 2 | A viewer renumbered after a publisher and an origin restarted in a split. | Open, as above. |
 | 1 | An older selection outlasted one whose publisher had since ended. | Origins now also take selections from such a publisher. |
 | 1 | An origin returned with a second end of one broadcast after the next had ended, and that replaced the next end. | Fixed by keeping earlier ends. Comparing only `previous_number` would let such an end stop a live match after origins have lost their disks. |
+
+Origins and viewers now have correct wall clocks in these schedules, since the ages of ends depend on them. The rules were then tried on new seeds:
+
+| Seeds | Failures | Cause | State |
+|---|---|---|---|
+| 30,000 from 400,000 | 5 | A sole origin raised the age by a publisher's fast wall clock, and viewers never evaluated the end again. | A disputed age is withheld. |
+| | 1 | A publisher with a fast wall clock had connected 0.5 s before the end. | Its first contact lasts one round trip. |
+| | 1 | Simultaneous ends of two timelines replaced each other by their noisy ages, and one was never confirmed (inferred from the trace). | Within 1.5 s, both count. |
+| 60,000 from 430,000 | 2 | A publisher with a fast wall clock signed on another timeline. | [Open](bug-unconnected-standby-outlives-end.md). |
+| | 1 | A viewer renumbered after a publisher and an origin restarted in a split. | Open, as above, and not traced. |
+| 40,000 from 500,000 | 0 | | |

@@ -6,7 +6,7 @@ Found by a tester, which is a model, on real processes (`ended_origin_misses_nex
 
 **Cause.** Only a publisher's status told it of a new broadcast, and an ended playlist was exempt from the check for isolation.
 
-**Fix.** So does another origin that has all of its ends and a live publisher. The playlist is exempt only until then.
+**Fix.** So does another origin that has all of its ends and a live publisher. For HLS, origins [compare their playlists](bug-resumed-origin-lists-gaps.md).
 
 **Cost.** None.
 
