@@ -22,6 +22,8 @@ const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
 /// A client address gets a further connection only while this many are free for each that it holds.
 /// A large NAT can then fill a fifth of an idle origin, and a new address gets the last connection.
 const FREE_COUNT_PER_HELD_CONNECTION: usize = 4;
+/// In a full table, an address below this number of connections replaces one of an address above it.
+const GUARANTEED_CONNECTION_COUNT: usize = 4;
 /// DTLS handshakes run on the event loop, so at most 1,000 start per second, and 32 at once.
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
 const ACCEPT_BURST_COUNT: usize = 32;
@@ -283,10 +285,14 @@ impl WebRtcTransport {
             if self.is_origin { MAX_ORIGIN_CONNECTION_COUNT } else { MAX_VIEWER_CONNECTION_COUNT };
         let client = get_client_network(locator.get_address().ip());
         let held_count = self.counts_by_client.get(&client).copied().unwrap_or(0);
-        if self.connections.len() + held_count * FREE_COUNT_PER_HELD_CONNECTION >= capacity
-            || self.next_accept_at >= now + ACCEPT_INTERVAL * ACCEPT_BURST_COUNT as u64
-            || !peer.admit_transport_handshake(now)
-        {
+        if self.next_accept_at >= now + ACCEPT_INTERVAL * ACCEPT_BURST_COUNT as u64 {
+            return None;
+        }
+        let is_full =
+            self.connections.len() + held_count * FREE_COUNT_PER_HELD_CONNECTION >= capacity;
+        let may_evict = is_full && held_count < GUARANTEED_CONNECTION_COUNT;
+        let evicted = may_evict.then(|| self.find_evicted_connection(now)).flatten();
+        if (is_full && evicted.is_none()) || !peer.admit_transport_handshake(now) {
             return None;
         }
         self.next_accept_at = self.next_accept_at.max(now) + ACCEPT_INTERVAL;
@@ -295,12 +301,23 @@ impl WebRtcTransport {
             DataChannel::accept(now, self.get_certificate().clone(), local.clone(), remote)
                 .inspect_err(|error| tracing::warn!(%error, "cannot create a WebRTC connection"))
                 .ok()?;
-        self.remove_connection(locator);
+        evicted.into_iter().chain([locator]).for_each(|old| self.remove_connection(old));
         self.deadlines.insert((channel.get_deadline(), locator));
         self.locators_by_ufrag.insert(local.ufrag.clone(), locator);
         *self.counts_by_client.entry(client).or_default() += 1;
         let connection = Connection { channel, local, remote_ufrag, addresses: Vec::new() };
         Some(&mut self.connections.entry(locator).or_insert(Box::new(connection)).channel)
+    }
+
+    /// Returns a connection of the address with the most. The search counts as one handshake.
+    fn find_evicted_connection(&mut self, now: Instant) -> Option<Locator> {
+        self.next_accept_at = self.next_accept_at.max(now) + ACCEPT_INTERVAL;
+        let largest = self.counts_by_client.iter().max_by_key(|(_, count)| **count);
+        let (client, _) = largest.filter(|(_, count)| **count > GUARANTEED_CONNECTION_COUNT)?;
+        self.connections
+            .keys()
+            .copied()
+            .find(|own| get_client_network(own.get_address().ip()) == *client)
     }
 
     fn remove_connection(&mut self, locator: Locator) {
@@ -381,15 +398,16 @@ mod tests {
         };
         assert_eq!(count_admitted(|index| format!("192.0.2.1:{index}")), 52);
         assert_eq!(count_admitted(|index| format!("[2001:db8::{index}]:1000")), 41);
-        assert_eq!(count_admitted(|index| format!("[2001:db8:{index}::1]:1000")), 163);
+        // New addresses get the free connections, and then all but four of each address above.
+        assert_eq!(count_admitted(|index| format!("[2001:db8:{index}::1]:1000")), 163 + 48 + 37);
+        assert_eq!(transport.connections.len(), MAX_VIEWER_CONNECTION_COUNT);
+        assert_eq!(transport.counts_by_client.values().max(), Some(&GUARANTEED_CONNECTION_COUNT));
         let locators: Vec<_> = transport.connections.keys().copied().collect();
         locators.into_iter().for_each(|locator| transport.remove_connection(locator));
         assert!(transport.counts_by_client.is_empty());
     }
 
-    /// Known issue: a connection without a session or a token keeps its slot against a new client.
     #[test]
-    #[should_panic(expected = "idle connections have filled the table")]
     fn idle_connections_of_a_few_addresses_leave_room_for_a_new_client() {
         let mut now = read_clock();
         let mut peer = Peer::new(build_config(([192, 0, 2, 99], 1000).into()), [3; 32], now);

@@ -1,13 +1,18 @@
 //! Decides, before any public-key operation, which initiations get a key exchange.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::net::IpAddr;
 
 use super::{Mac, SessionLimits};
 use crate::token_bucket::TokenBucket;
+use crate::transport::get_client_network;
 use crate::{Duration, Instant, Locator};
 
 /// Initiations that one thread accepts at once: under 100 ms of its time.
 const MAX_BURST_COUNT: u32 = 256;
+/// An address without an admission in the current interval may exceed the burst by this fraction.
+const NEW_CLIENT_BURST_DIVISOR: usize = 16;
+const CLIENT_INTERVAL: Duration = Duration::from_secs(1);
 /// While a key exchange has been pending for this long, the workers are behind.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The publishers' own initiations per second. It bounds the cost of replayed ones.
@@ -62,7 +67,7 @@ impl RateLimit {
     }
 }
 
-/// The rates ignore the IP address, which many viewers may share.
+/// One IP address, which many viewers may share, can have the whole rate, but a new one goes first.
 pub(super) struct HandshakeBudget {
     initiations: RateLimit,
     unproven_initiations: RateLimit,
@@ -71,6 +76,9 @@ pub(super) struct HandshakeBudget {
     admission_times: HashMap<InitiationKey, Instant>,
     pending: BTreeSet<(Instant, InitiationKey)>,
     is_overloaded: bool,
+    /// The client networks with an admission in the interval that ends at `clients_expire_at`.
+    recent_clients: HashSet<IpAddr>,
+    clients_expire_at: Instant,
     /// The time at which the last refused initiator is to return.
     retry_at: Instant,
 }
@@ -85,6 +93,8 @@ impl HandshakeBudget {
             admission_times: HashMap::new(),
             pending: BTreeSet::new(),
             is_overloaded: false,
+            recent_clients: HashSet::new(),
+            clients_expire_at: Instant::ZERO,
             retry_at: Instant::ZERO,
         }
     }
@@ -99,8 +109,12 @@ impl HandshakeBudget {
 
     /// Returns whether an initiation with [`Proof::Address`] would be accepted.
     pub fn has_capacity(&self, now: Instant) -> bool {
+        self.has_free_worker(now) && self.initiations.has_token(now)
+    }
+
+    fn has_free_worker(&self, now: Instant) -> bool {
         let is_behind = self.pending.first().is_some_and(|(at, _)| now - *at > MAX_QUEUE_DELAY);
-        !self.is_overloaded && !is_behind && self.initiations.has_token(now)
+        !self.is_overloaded && !is_behind
     }
 
     /// Charges a transport's own handshake as one initiation, if there is capacity for it.
@@ -116,13 +130,23 @@ impl HandshakeBudget {
         proof: Proof,
     ) -> Admission {
         if proof != Proof::Feed || !self.feed_initiations.take_token(now) {
-            if !self.has_capacity(now) {
+            if now >= self.clients_expire_at {
+                (self.recent_clients, self.clients_expire_at) =
+                    (HashSet::new(), now + CLIENT_INTERVAL);
+            }
+            let client = get_client_network(key.1.get_address().ip());
+            let mut burst_count = self.initiations.burst_count;
+            if !self.recent_clients.contains(&client) {
+                burst_count += burst_count / NEW_CLIENT_BURST_DIVISOR;
+            }
+            if !self.has_free_worker(now) || !self.initiations.bucket.has_token(now, burst_count) {
                 return Admission::Refuse { retry_after: self.assign_retry_delay(now) };
             }
             if proof != Proof::Address && !self.unproven_initiations.take_token(now) {
                 return Admission::RequireCookie;
             }
-            self.initiations.take_token(now);
+            self.initiations.bucket.take_token(now, burst_count);
+            self.recent_clients.insert(client);
         }
         self.admission_times.insert(key, now);
         self.pending.insert((now, key));
@@ -183,6 +207,15 @@ mod tests {
     fn flood_without_cookies_leaves_the_rest_of_the_rate_to_proven_addresses() {
         let [unproven_count, proven_count] = count_accepted(1, [Proof::None, Proof::Address]);
         assert!(unproven_count <= 2_256 && proven_count >= 1_900, "{proven_count}");
+    }
+
+    #[test]
+    fn flood_of_one_address_leaves_an_admission_for_another() {
+        let mut budget = HandshakeBudget::new(LIMITS, 1.0);
+        let mut is_accepted =
+            |key| budget.admit_initiation(NOW, key, Proof::Address) == Admission::Accept;
+        assert!(!(0..1_000).all(|number| is_accepted(create_key(number))));
+        assert!(is_accepted(([0; 16], ([192, 0, 2, 2], 1).into())));
     }
 
     #[test]

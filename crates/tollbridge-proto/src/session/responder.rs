@@ -21,6 +21,8 @@ use crate::{Duration, Instant, Locator, Suite};
 const MAX_INCOMING_COUNT: usize = 4;
 /// The inverse of the share of the table that only `connect` and the publishers can use.
 const RESERVE_DIVISOR: u16 = 16;
+/// One address leaves a session free for this many that it holds, and so a fifth of the table.
+const HELD_COUNT_PER_FREE_SESSION: u16 = 4;
 
 impl<S: Suite> Sessions<S> {
     /// Leaves the key exchanges to `worker_count` threads of the caller, each with the rates of
@@ -193,7 +195,11 @@ impl<S: Suite> Sessions<S> {
         let contact = Contact { key: remote_key, locator: request.source };
         let (instance, capacity) = match self.shared_key == Some(remote_key) {
             true => (remote.incarnation, self.limits.capacity),
-            false => (0, self.get_inbound_capacity()),
+            false => {
+                let reserved_count =
+                    self.table.get_client_count(request.source) / HELD_COUNT_PER_FREE_SESSION;
+                (0, self.get_inbound_capacity().saturating_sub(reserved_count))
+            }
         };
         let Some(id) = self.find_or_insert_session(contact, instance, capacity) else {
             self.send_refusal(now, request.source, request.reference, Some(MAX_RETRY_DELAY));

@@ -1,12 +1,15 @@
 //! The state of each session, and the table that holds it.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 
 use super::access::Authorization;
 use super::packet::{InitiationReference, Parameters};
 use super::replay::ReplayWindow;
 use super::{Contact, Mac, PublicKey, SessionCrypto};
+use crate::transport::get_client_network;
 use crate::{Duration, Instant, Locator};
 
 /// Identifies a session until the caller closes it. A rekey does not change it.
@@ -58,6 +61,8 @@ pub(super) struct SessionState<S: SessionCrypto> {
     /// Tells apart the holders of a shared key: their incarnation. A detached session has the local
     /// incarnation, and any other 0.
     pub instance: u64,
+    /// The client network of the first address, which the session counts toward.
+    client: IpAddr,
     /// The value of an unanswered challenge to another address of the remote key.
     pub pending_challenge: Option<u64>,
     pub local_incarnation: u64,
@@ -170,6 +175,7 @@ impl<S: SessionCrypto> Session<S> {
             phase: Phase::Accepting,
             remote_key: contact.key,
             instance,
+            client: get_client_network(contact.locator.get_address().ip()),
             pending_challenge: None,
             local_incarnation,
             local_sequence: 0,
@@ -206,6 +212,7 @@ impl<S: SessionCrypto> Session<S> {
 pub(super) struct Table<S: SessionCrypto> {
     slots: Vec<Option<Session<S>>>,
     free_ids: Vec<SessionId>,
+    counts_by_client: HashMap<IpAddr, u16>,
     /// Every session that is not terminated, by its remote key and its instance.
     pub ids_by_key: HashMap<(PublicKey, u64), SessionId>,
     /// Every established session.
@@ -219,6 +226,7 @@ impl<S: SessionCrypto> Table<S> {
         Self {
             slots: Vec::new(),
             free_ids: Vec::new(),
+            counts_by_client: HashMap::new(),
             ids_by_key: HashMap::new(),
             ids_by_reset_token: HashMap::new(),
             ids_by_initiation: HashMap::new(),
@@ -227,6 +235,12 @@ impl<S: SessionCrypto> Table<S> {
 
     pub fn get_session_count(&self) -> usize {
         self.slots.len() - self.free_ids.len()
+    }
+
+    /// Returns the number of sessions with the client network of `locator`.
+    pub fn get_client_count(&self, locator: Locator) -> u16 {
+        let client = get_client_network(locator.get_address().ip());
+        self.counts_by_client.get(&client).copied().unwrap_or(0)
     }
 
     pub fn list_ids(&self) -> Vec<SessionId> {
@@ -254,6 +268,7 @@ impl<S: SessionCrypto> Table<S> {
             SessionId((self.slots.len() - 1) as u16)
         });
         self.ids_by_key.insert((session.state.remote_key, session.state.instance), id);
+        *self.counts_by_client.entry(session.state.client).or_default() += 1;
         self.slots[id.get_index()] = Some(session);
         Some(id)
     }
@@ -276,6 +291,12 @@ impl<S: SessionCrypto> Table<S> {
 
     /// Frees the slot of the terminated session `id`.
     pub fn release(&mut self, id: SessionId) {
+        let entry = self.counts_by_client.entry(self[id].state.client);
+        if let Entry::Occupied(count) = entry.and_modify(|count| *count -= 1)
+            && *count.get() == 0
+        {
+            count.remove();
+        }
         self.slots[id.get_index()] = None;
         self.free_ids.push(id);
     }

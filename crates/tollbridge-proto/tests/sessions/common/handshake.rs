@@ -271,16 +271,17 @@ fn initiation_rate_is_limited() {
 fn full_table_keeps_reserve_for_connect() {
     let limits = SessionLimits { capacity: 16, ..SessionLimits::VIEWER };
     let mut network = Network::new((0..20).map(|number| create_limited_config(number, limits)));
-    (1..18).for_each(|number| _ = network.connect(number, 0));
+    for number in 1..18 {
+        network.nodes[number].address = ([203, 0, 113, number as u8], 7_000).into();
+        network.connect(number, 0);
+    }
     network.run_for_millis(2_000);
     assert_eq!(network.nodes[0].events.len(), 15);
     assert_eq!(network.connect(0, 18).get_index(), 15);
     assert_eq!(network.try_connect(0, 19), None);
 }
 
-/// Known issue: no limit on sessions counts by IP address.
 #[test]
-#[should_panic(expected = "one host has filled the table")]
 fn keys_of_one_host_leave_a_session_for_another_host() {
     let limits = SessionLimits { capacity: 16, ..SessionLimits::VIEWER };
     let mut network = Network::new((0..18).map(|number| create_limited_config(number, limits)));
