@@ -283,16 +283,31 @@ fn full_table_keeps_reserve_for_connect() {
 
 #[test]
 fn keys_of_one_host_leave_a_session_for_another_host() {
+    check_session_beside_hosts(1);
+}
+
+/// Known issue: each address takes four fifths of the free sessions, and none is evicted.
+#[test]
+#[should_panic(expected = "have filled the table")]
+fn keys_of_a_few_hosts_leave_a_session_for_another_host() {
+    check_session_beside_hosts(4);
+}
+
+fn check_session_beside_hosts(host_count: usize) {
     let limits = SessionLimits { capacity: 16, ..SessionLimits::VIEWER };
     let mut network = Network::new((0..18).map(|number| create_limited_config(number, limits)));
     for number in 1..17 {
-        network.nodes[number].address = ([203, 0, 113, 1], 7_000 + number as u16).into();
+        let host = 1 + (number % host_count) as u8;
+        network.nodes[number].address = ([203, 0, 113, host], 7_000 + number as u16).into();
         network.connect(number, 0);
     }
     network.run_for_millis(1_000);
     let id = network.connect(17, 0);
     network.run_for_millis(1_000);
-    assert!(network.nodes[17].sessions.is_established(id), "one host has filled the table");
+    assert!(
+        network.nodes[17].sessions.is_established(id),
+        "{host_count} hosts have filled the table"
+    );
 }
 
 #[test]
