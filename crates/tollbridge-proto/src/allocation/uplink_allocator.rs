@@ -1,11 +1,13 @@
 //! The transportation step: a relay grants its uplink to the most valuable bids.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use super::child_table::{Child, ChildTable};
-use super::value::{self, MAX_ENHANCEMENT_SEED_VALUE, SEED_VALUE};
+use super::value::{self, MAX_ENHANCEMENT_SEED_VALUE, PROTECTED_FALLBACK_VALUE, SEED_VALUE};
 use crate::connection::{SessionMap, SessionTimers};
-use crate::parameters::get_stripe_wire_rate;
+use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::Layout;
 use crate::wire::{Bid, Demand, StripeSet};
@@ -37,6 +39,11 @@ pub struct UplinkAllocator {
     silent_stripes: SessionMap<StripeSet>,
     /// Whether each session's transport reaches only origins.
     fallback_sessions: SessionMap<bool>,
+    /// Those of them whose base subscription has [`PROTECTED_FALLBACK_VALUE`].
+    protected_sessions: BTreeSet<SessionId>,
+    /// The budget of the last bid or update.
+    budget: Bitrate,
+    is_seeding: bool,
     layout: Layout,
     granted: Bitrate,
     /// The value of the least valuable child, as of the last grant or update.
@@ -52,6 +59,9 @@ impl UplinkAllocator {
             expiries: SessionTimers::default(),
             silent_stripes: SessionMap::default(),
             fallback_sessions: SessionMap::default(),
+            protected_sessions: BTreeSet::new(),
+            budget: Bitrate::ZERO,
+            is_seeding,
             layout: Layout::default(),
             granted: Bitrate::ZERO,
             lowest_value: None,
@@ -146,11 +156,7 @@ impl UplinkAllocator {
     pub fn renew_child(&mut self, now: Instant, id: SessionId, bid: &Bid) -> Option<Child> {
         let previous = *self.children.get_child(id, bid.demand.stripe.into())?;
         let Child { is_silent, grant_number, .. } = previous;
-        self.children.set_child(Child {
-            is_silent,
-            grant_number,
-            ..self.create_child(now, id, bid)
-        });
+        self.store_child(Child { is_silent, grant_number, ..self.create_child(now, id, bid) });
         Some(previous)
     }
 
@@ -164,6 +170,7 @@ impl UplinkAllocator {
         price: u16,
         budget: Bitrate,
     ) -> Option<Revoked> {
+        self.budget = budget;
         let child = self.create_child(now, id, bid);
         let stripe = usize::from(child.stripe);
         let is_seed = child.is_relay && self.get_unseeded_stripes().contains(stripe);
@@ -178,7 +185,7 @@ impl UplinkAllocator {
             self.select_children(limit, max_price.saturating_sub(value::PREEMPTION_MARGIN));
         let revoked = (budget >= rate && outbid.remaining <= limit).then(|| {
             let revoked = self.release_children(outbid.subscriptions);
-            self.children.set_child(child);
+            self.store_child(child);
             self.expiries.schedule_session(id, child.expires_at);
             self.granted += rate;
             self.grant_count = self.grant_count.wrapping_add(1);
@@ -192,6 +199,9 @@ impl UplinkAllocator {
     pub fn release_child(&mut self, id: SessionId, stripe: usize) -> Option<Child> {
         let child = self.children.remove_child(id, stripe)?;
         self.silent_stripes.get_mut(id).remove(stripe);
+        if stripe == 0 {
+            self.protected_sessions.remove(&id);
+        }
         self.granted -= self.get_rate(stripe);
         Some(child)
     }
@@ -217,6 +227,7 @@ impl UplinkAllocator {
         stripes: StripeSet,
         (budget, limit): (Bitrate, Bitrate),
     ) -> Revoked {
+        self.budget = budget;
         if std::mem::replace(&mut self.layout, layout) != layout {
             self.granted = self.sum_rates(self.children.iter_child_counts());
         }
@@ -242,6 +253,23 @@ impl UplinkAllocator {
         revoked.extend(self.release_children(self.list_excess_children(limit)));
         self.update_lowest_value(budget);
         revoked
+    }
+
+    /// Adds or replaces `child`. The base subscriptions of fallback sessions are protected until they
+    /// end, as long as they leave the budget for one seed of each stripe when they start.
+    fn store_child(&mut self, mut child: Child) {
+        if child.stripe == 0 && self.is_fallback(child.id) {
+            let seed_rate =
+                get_layers_wire_rate(&self.layout, LAYER_COUNT) * u64::from(self.is_seeding);
+            let protected_rate = self.get_rate(0) * (self.protected_sessions.len() as u64 + 1);
+            if protected_rate + seed_rate <= self.budget {
+                self.protected_sessions.insert(child.id);
+            }
+            if self.protected_sessions.contains(&child.id) {
+                child.value = PROTECTED_FALLBACK_VALUE;
+            }
+        }
+        self.children.set_child(child);
     }
 
     fn is_fallback(&self, id: SessionId) -> bool {
