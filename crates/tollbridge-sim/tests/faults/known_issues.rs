@@ -46,7 +46,7 @@ fn each_slow_viewer_has_its_first_picture_within_4_s() {
     assert_timely_first_pictures("slow-joins");
 }
 
-/// Known issue: newcomers beyond an origin's handshake budget wait.
+/// Known issue: the newcomers' backlogs exceed the origin's uplink, and none relays before it has caught up.
 #[test]
 #[should_panic(expected = " x time to the first picture")]
 fn each_viewer_of_a_join_burst_has_its_first_picture_within_4_s() {
@@ -89,9 +89,7 @@ fn relay_leaves_nine_tenths_of_its_uplink_to_an_upload_behind_a_short_queue() {
     });
 }
 
-/// Known issue: the newcomers' base bids evict the origin's enhancement subscriptions.
 #[test]
-#[should_panic(expected = " x lost layers")]
 fn viewers_lose_at_most_one_layer_when_the_audience_doubles() {
     check_seeds(&SEEDS, |seed, checks| {
         let mut run = start_scenario("audience-doubling", seed);

@@ -234,7 +234,8 @@ fn crash_keeps_promise_3_on_400_kbps_downlinks() {
 }
 
 /// Nor are they met on every seed when the origin has no slot for some of the direct children.
-/// Known issue: single viewers fail on the seeds below. Every other seed and limit is enforced.
+/// Known issue: the requests can raise the origin's uplink estimate fourfold. Its link then drops the
+/// pushes, and nearly all viewers skip. Every other seed and limit is enforced.
 #[test]
 #[should_panic(expected = "failures: [seed 7: 2829 x unplayed chunks in 31.0..37.0]")]
 fn crash_keeps_promise_3_without_a_skip_behind_a_small_origin() {

@@ -104,6 +104,19 @@ fn refused_base_bid_is_repeated_sooner_than_another() {
 }
 
 #[test]
+fn only_a_new_bid_of_the_own_supplier_crosses() {
+    let mut viewer = Viewer::new();
+    assert_eq!(viewer.place_bid(), Some(CHEAP));
+    let bid = viewer.selector.build_bid(CHEAP, &viewer.need, true).unwrap();
+    assert!(viewer.selector.is_crossing_bid(CHEAP, &bid));
+    assert!(!viewer.selector.is_crossing_bid(EXPENSIVE, &bid));
+    viewer.selector.handle_grant(viewer.now, CHEAP, STRIPE, &TreePath::default());
+    assert!(viewer.selector.is_crossing_bid(CHEAP, &bid));
+    let renewal = viewer.selector.build_bid(CHEAP, &viewer.need, true).unwrap();
+    assert!(!viewer.selector.is_crossing_bid(CHEAP, &renewal));
+}
+
+#[test]
 fn refusal_and_timeout_back_a_supplier_off_for_a_while() {
     let mut viewer = Viewer::new();
     viewer.place_bid();

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::Reception;
+use crate::allocation::value::MIN_SEED_VALUE;
 use crate::allocation::{Need, RelayState, SchedulingContext, Supplier};
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::{
@@ -317,10 +318,33 @@ impl Reception {
         context: &mut SchedulingContext<'_>,
         need: &Need,
     ) {
+        let Some(value) = self.get_max_price(endpoint, context.now, need) else { return };
+        let need = &Need { value, ..*need };
         let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
         if let Some(id) = self.subscriptions.place_bid(context, need, requested_chunk) {
             endpoint.get_counters_mut().bid_count += 1;
             endpoint.expect_answer(context.now, id);
+        }
+    }
+
+    /// Returns the most that a bid for `need` may pay, or `None` if it must wait. A newcomer knows its
+    /// origin before the relays that the origin offers, and would displace seeds there. Requests
+    /// deliver its backlog while it tries those relays.
+    fn get_max_price<S: Suite>(
+        &self,
+        endpoint: &Endpoint<S>,
+        now: Instant,
+        need: &Need,
+    ) -> Option<u16> {
+        let is_newcomer = need.stripe == 0
+            && !self.subscriptions.parents.has_had_parent(0)
+            && !self.recovery.lacks_base_parent(now);
+        let connections = endpoint.get_connections().iter();
+        let mut viewers =
+            connections.filter(|other| other.get_kind() == PeerKind::Viewer).peekable();
+        match is_newcomer && viewers.peek().is_some() {
+            true => viewers.any(|viewer| viewer.is_established()).then_some(MIN_SEED_VALUE),
+            false => Some(need.value),
         }
     }
 
