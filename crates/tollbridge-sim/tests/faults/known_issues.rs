@@ -108,11 +108,11 @@ fn viewers_lose_at_most_one_layer_when_the_audience_doubles() {
     });
 }
 
-/// Known issue: simultaneous moves can form a forwarding loop, which is ended but not prevented.
+/// Known issue: relays that move into each other's subtrees form a loop, which is ended but not prevented.
 #[test]
 #[should_panic(expected = " x viewers in a loop")]
 fn moves_form_no_loop_in_the_base_tree() {
-    check_seeds(&SEEDS, |seed, checks| {
+    check_seeds(&Vec::from_iter(1..=24), |seed, checks| {
         let mut run = BaseLayerRun::new(&build_audience(seed, 300, 41.0), build_options());
         let counts = (1..800).map(|step| {
             let time_s = f64::from(step) / 20.0;

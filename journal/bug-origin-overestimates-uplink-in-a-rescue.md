@@ -1,0 +1,9 @@
+# An origin drops the pushes to a large subtree that it has just taken over
+
+A developer (a model) found it in the simulator, on seed 7 of `crash_keeps_promise_3_without_a_skip_behind_a_small_origin` at ef10c69.
+
+- **Symptom:** After the crash of a relay, 2,829 viewers skipped two chunks.
+- **Cause:** The origin had granted 1 of its 15 Mbit/s. With the first requests, its uplink estimate rose from 14.7 to 63.3 Mbit/s within 200 ms, and stayed
+  above 27 for 1.4 s. Its pushes arrived in parts or not at all, so the leaves sent it over 3,000 requests, and two chunks reached no inner relay in time.
+  It refused and shed no base child. Why the estimate rose was not traced.
+- **Fix:** None. That seed has passed since other changes altered its course.
