@@ -5,7 +5,7 @@ A developer (a model) found it in the [full-size run](full-size-run.md). The fig
 - **Symptom:** When the audience doubled within 1 s, the others played only the base layer for about 4 s, although relays had uplink to spare.
 - **Cause:** A newcomer bid as soon as its origin answered, one round trip before it reached the offered relays. It kept that parent for 2 s.
   In a traced run, 23 of 30 newcomers held origin slots and had displaced every enhancement seed.
-- **Fix:** For at most 800 ms, a newcomer with offers waits for its first relay, and pays less than a seed is worth. Requests deliver its backlog meanwhile.
+- **Fix:** For at most 800 ms, a newcomer with offers pays less than a seed is worth. Requests deliver its backlog meanwhile.
 - **Test:** `viewers_lose_at_most_one_layer_when_the_audience_doubles`.
 
 | Variant | Runs in which viewers lose over one layer on average |
@@ -13,7 +13,8 @@ A developer (a model) found it in the [full-size run](full-size-run.md). The fig
 | None | 8 of 8, by 3.6 to 4 layers |
 | Waiting for the first relay | 1 of 24, by 2.6 |
 | With the limit on the price | 2 of 24, by up to 3.2. Like the row above, this missed the bids of the periodic search for a cheaper parent. |
-| **Both, for every bid** | 1 of 24, by 1.5 (seed 203, untraced); 20 lose nothing |
+| Both, for every bid | 1 of 24, by 1.5. But `slow_viewer_skips_nothing_after_its_first_picture` failed 4 of 48 seeds, against none without it. |
+| **Only the limit, for every bid** | 3 of 24, by up to 3.2 (seeds 9, 13 and 24, untraced); seven more lose exactly one. The slow viewers pass 24 of 24. |
 
 ## A burst into an empty overlay stays open
 

@@ -318,8 +318,7 @@ impl Reception {
         context: &mut SchedulingContext<'_>,
         need: &Need,
     ) {
-        let Some(value) = self.get_max_price(endpoint, context.now, need) else { return };
-        let need = &Need { value, ..*need };
+        let need = &Need { value: self.get_max_price(endpoint, context.now, need), ..*need };
         let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
         if let Some(id) = self.subscriptions.place_bid(context, need, requested_chunk) {
             endpoint.get_counters_mut().bid_count += 1;
@@ -327,25 +326,14 @@ impl Reception {
         }
     }
 
-    /// Returns the most that a bid for `need` may pay, or `None` if it must wait. A newcomer knows its
-    /// origin before the relays that the origin offers, and would displace seeds there. Requests
-    /// deliver its backlog while it tries those relays.
-    fn get_max_price<S: Suite>(
-        &self,
-        endpoint: &Endpoint<S>,
-        now: Instant,
-        need: &Need,
-    ) -> Option<u16> {
-        let is_newcomer = need.stripe == 0
+    /// Returns the most that a bid for `need` may pay. A newcomer knows its origin before the relays
+    /// that the origin offers. It displaces no seed while it tries those, and requests its backlog.
+    fn get_max_price<S: Suite>(&self, endpoint: &Endpoint<S>, now: Instant, need: &Need) -> u16 {
+        let is_trying_relays = need.stripe == 0
             && !self.subscriptions.parents.has_had_parent(0)
-            && !self.recovery.lacks_base_parent(now);
-        let connections = endpoint.get_connections().iter();
-        let mut viewers =
-            connections.filter(|other| other.get_kind() == PeerKind::Viewer).peekable();
-        match is_newcomer && viewers.peek().is_some() {
-            true => viewers.any(|viewer| viewer.is_established()).then_some(MIN_SEED_VALUE),
-            false => Some(need.value),
-        }
+            && !self.recovery.lacks_base_parent(now)
+            && endpoint.get_connections().iter().any(|other| other.get_kind() == PeerKind::Viewer);
+        if is_trying_relays { MIN_SEED_VALUE } else { need.value }
     }
 
     /// Replaces the parent of `need` if it has failed, and returns how its segments will arrive.
