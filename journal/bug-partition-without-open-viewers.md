@@ -9,7 +9,7 @@ In 4 of 5 runs, a viewer had a gap of 3.7 to 10.6 s. In `regressions/partition-s
 
 ## Causes and fixes
 
-Each cause was traced in the simulator.
+Each cause was traced in the simulator, except the expiry, which is inferred from its timing.
 
 | Cause | Fix |
 |---|---|
@@ -47,6 +47,9 @@ Seed 52007 of the last row breaks promise 4 with and without the change.
 The fair share gives the origin's whole uplink to the symmetric NATs, so twelve of them are eligible at 4,000 kbit/s. The cone NATs need one more copy.
 Thirteen copies of 326.6 kbit/s take 106 % of the uplink, and twelve take 98 % before control traffic, which never repays a backlog.
 Rotating the missing slot among the viewers could keep each gap below 3 s, but would make all of them skip for as long as the shortage lasts. It was not built.
+
+On 1 of 16 seeds of the test below, the first packet of a viewer's new session with the origin still does not reach the origin's role, and the viewer
+dials again only 1.6 s later. It is again about 5 s after the old session's last ping. A close that had already started may discard the keys; that is unconfirmed.
 
 ## Tests
 
