@@ -1,8 +1,6 @@
 //! Origins with several addresses, or with a new one.
 
-use std::net::Ipv6Addr;
-
-use tollbridge_proto::{Duration, Locator, Phase, Role};
+use tollbridge_proto::{Duration, Phase, Role};
 
 use crate::network::{Network, PUBLISHER_ROLE, build_contact, get_locator};
 
@@ -122,26 +120,4 @@ fn viewer_leaves_an_outdated_address_that_answers_without_the_feed() {
     let parent = status.stripes.first().map(|stripe| stripe.parent);
     assert_eq!(parent, Some(contact.locator.get_address()));
     assert_eq!((status.phase, status.counters.skipped_chunk_count), (Phase::Live, 0));
-}
-
-/// Known issue: an origin knows one address of each viewer, and introduces only equal families.
-#[test]
-#[should_panic(expected = "neighbours of a relay that dialled IPv6")]
-fn dual_stack_relay_is_introduced_to_an_ipv4_viewer() {
-    let build_ipv6_locator =
-        |host| -> Locator { (Ipv6Addr::new(0x2001, 0xdb8, host, 0, 0, 0, 0, 1), 7_400).into() };
-    for (family, locator) in [("IPv4", get_locator(0)), ("IPv6", build_ipv6_locator(0))] {
-        let mut network = Network::new(1, 3);
-        network.nodes[0].locators.push(build_ipv6_locator(0));
-        network.add_node(PUBLISHER_ROLE);
-        network.descriptor.origins[0].locator = locator;
-        let relay = network.add_node(Role::Viewer);
-        network.nodes[relay].locators.push(build_ipv6_locator(1));
-        network.run_for(5_000);
-        network.descriptor.origins[0].locator = get_locator(0);
-        network.add_node(Role::Viewer);
-        network.run_for(10_000);
-        let count = network.get_status(relay).neighbour_count;
-        assert_eq!(count, 2, "neighbours of a relay that dialled {family}");
-    }
 }

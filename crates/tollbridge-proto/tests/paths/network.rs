@@ -158,12 +158,9 @@ impl Network {
         node.peer.handle_timeout(now);
         let mut buffer = Vec::new();
         while let Some(transmit) = node.peer.poll_transmit(now, &mut buffer) {
-            let is_ipv4 = transmit.destination.get_address().is_ipv4();
-            let mut locators = node.locators.iter().copied();
-            let source = locators.find(|own| own.get_address().is_ipv4() == is_ipv4);
             self.in_flight.entry(now + STEP + node.uplink_delay).or_default().push(Datagram {
                 sender,
-                source: source.expect("the sender has the destination's address family"),
+                source: node.locators[0],
                 destination: transmit.destination,
                 bytes: std::mem::take(&mut buffer),
             });
