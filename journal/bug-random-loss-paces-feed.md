@@ -4,7 +4,6 @@ Found by a tester, which is a model, on real processes at ef10c69, with one orig
 
 - **Symptom:** With 10 % loss and a round trip of 200 ms between the publisher and the origins, all viewers lost one or two layers.
 - **Cause:** Two chunks whose repairs took over 1 s started pacing, and the same loss lowered the uplink estimate.
-- **Fix:** Missing layers start pacing only if the origins request over a third of the pushed bytes again, or lack a layer for 3 s.
-  The repairs of an overflow add to it, and soon pass that share.
-- **Limit:** At 15 % loss with three origins, three of four simulated runs still lose a layer.
+- **Fix:** Open. 5ed16d3 started pacing only once the origins requested a third of the feed again, or lacked a layer for 3 s. That delayed
+  pacing after a collapse to 1,300 kbit/s (70 skips in 32 new runs, against 1), so it was removed. Exempting a missing base layer is untried.
 - **Test:** `random_loss_on_a_long_route_costs_no_layer`.
