@@ -1,12 +1,12 @@
 # Fixes that are in the history but not applied
 
-Each was measured alone, by a developer that is a model, and has not passed the whole test suite. Apply one with `git cherry-pick`.
+Each was measured alone, by a developer that is a model, and has not passed the whole test suite. Apply one with
+`git show 6955715:journal/patches/NAME.patch | git am -3`.
 
-| Commits | Fault | Result (simulator, new seeds) |
+| Name | Fault | Result (simulator, new seeds) |
 |---|---|---|
-| 14c855f | Large PES packets corrupt the demultiplexer's memory | Not simulated |
-| c79f2da | Varying delay, and a download behind 600 ms of buffer | Violators of promise 4 per run: about 16 to 0.2 |
-| e754591 | Dips on narrow, lossy or distant downlinks; short pauses | Violators of promise 4: 164 to 21. Three fault tests fail on single seeds |
-| 4a00e6b to a96d8a3 | Uplinks below one stripe; no skips before a first picture | Violators of promise 3: 203 to 18 |
-| 44a6c1b | Browsers saturate an origin | Violators of promise 3 per run: 34 to 6 |
-| 724bc6e | Weakened tests | Tests only |
+| demultiplexer-and-tests | Large PES packets corrupt the demultiplexer's memory | Not simulated |
+| varying-delay | Varying delay, and a download behind 600 ms of buffer | Violators of promise 4 per run: about 16 to 0.2 |
+| steady-dips | Dips on narrow, lossy or distant downlinks; short pauses | Violators of promise 4: 164 to 21. Three fault tests fail on single seeds |
+| small-uplinks | Uplinks below one stripe; no skips before a first picture | Violators of promise 3: 203 to 18 |
+| browser-origin | Browsers saturate an origin | Violators of promise 3 per run: 34 to 6 |
