@@ -32,7 +32,9 @@ const DEMUXER_OPTIONS: [(&str, &str); 5] = [
     ("max_probe_packets", "1"),
     ("probesize", "65536"),
     // A large picture is passed on in parts, the first of which completes its predecessor.
-    ("max_packet_size", "60000"),
+    // libavformat limits its buffers to this size, but fills them up to a declared PES length, so
+    // a value below the largest such length overflows the heap.
+    ("max_packet_size", "65536"),
 ];
 /// How long a live feed may lack the selected program before that is reported.
 const PROGRAM_TIMEOUT_MS: i64 = 2000;
@@ -47,6 +49,13 @@ struct SharedInput(Arc<Mutex<(Parts, PacketFilter)>>);
 impl SharedInput {
     fn lock_state(&self) -> MutexGuard<'_, (Parts, PacketFilter)> {
         self.0.lock().expect("a panic aborts the process")
+    }
+
+    /// Returns the programs of the current tables, and a demuxer that reads until they change.
+    fn open_demuxer(&self) -> Result<(Vec<Program>, Input), ffmpeg_next::Error> {
+        let programs = self.lock_state().1.restart_output();
+        let io = StreamIo::from_read(self.clone())?;
+        Ok((programs, libav::open_transport_stream(io, libav::build_options(&DEMUXER_OPTIONS))?))
     }
 
     /// Reads until there are tables, and returns whether there are. Fails if they lack `program`.
@@ -149,20 +158,11 @@ impl TransportReader<'_> {
     }
 
     fn read_until_table_change(&mut self) -> Result<(), ffmpeg_next::Error> {
-        let programs = self.input.lock_state().1.restart_output();
-        let io = StreamIo::from_read(self.input.clone())?;
-        let mut demuxer = libav::open_transport_stream(io, libav::build_options(&DEMUXER_OPTIONS))?;
+        let (programs, mut demuxer) = self.input.open_demuxer()?;
         // The format of each stream that has had a packet, by PID. That packet can change its codec.
         let mut formats = BTreeMap::new();
         let mut probes = BTreeMap::<_, CodecProbe>::new();
-        loop {
-            let mut packet = Packet::empty();
-            match packet.read(&mut demuxer) {
-                Ok(()) => {}
-                Err(ffmpeg_next::Error::InvalidData) => continue,
-                Err(ffmpeg_next::Error::Eof) => return Ok(()),
-                Err(error) => return Err(error),
-            }
+        while let Some(packet) = read_packet(&mut demuxer)? {
             let Some(stream) = demuxer.stream(packet.stream()) else { continue };
             let mut parameters = stream.parameters();
             if parameters.id() == Id::BIN_DATA
@@ -182,6 +182,7 @@ impl TransportReader<'_> {
                 self.handle_packet(format, packet);
             }
         }
+        Ok(())
     }
 
     fn declare_streams(&mut self, programs: &[Program], demuxer: &Input) {
@@ -222,6 +223,19 @@ impl TransportReader<'_> {
             self.output.send_report(&Report::Loss { packet_count: lost_count });
         }
         selected.into_iter().for_each(|packet| self.router.route_packet(packet));
+    }
+}
+
+/// Returns the next valid packet, or `None` at the end of the input of `demuxer`.
+fn read_packet(demuxer: &mut Input) -> Result<Option<Packet>, ffmpeg_next::Error> {
+    loop {
+        let mut packet = Packet::empty();
+        match packet.read(demuxer) {
+            Ok(()) => return Ok(Some(packet)),
+            Err(ffmpeg_next::Error::InvalidData) => {}
+            Err(ffmpeg_next::Error::Eof) => return Ok(None),
+            Err(error) => return Err(error),
+        }
     }
 }
 
@@ -281,7 +295,85 @@ fn unwrap_ticks(ticks: i64, last_ticks: &mut i64) -> i64 {
 
 #[cfg(test)]
 mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::super::tables::tests::build_tables;
     use super::*;
+
+    const PID: u8 = 0x41;
+    const PACKET_BYTES: usize = 188;
+    /// The stream types, each with its PES stream ID.
+    const H264: (u8, u8) = (0x1b, 0xe0);
+    const AAC: (u8, u8) = (0x0f, 0xc0);
+
+    /// Returns the tables, and `pes_count` PES packets with a timestamp and `payload`.
+    fn build_stream((stream_type, stream_id): (u8, u8), pes_count: u8, payload: &[u8]) -> Vec<u8> {
+        let (mut bytes, mut counter) = (build_tables(&[(PID, stream_type)]), 0);
+        // A length of 0 is unbounded.
+        let [high, low] = u16::try_from(payload.len() + 8).unwrap_or(0).to_be_bytes();
+        for pes_index in 0..pes_count {
+            let header = [0, 0, 1, stream_id, high, low, 0x80, 0x80, 5, 0x21, 0, 1, pes_index, 1];
+            for (index, part) in [&header, payload].concat().chunks(PACKET_BYTES - 4).enumerate() {
+                let start_flag = if index == 0 { 0x40 } else { 0 };
+                let mut packet = vec![0x47, start_flag, PID, 0x10 | counter];
+                if let Some(adaptation_length) = (PACKET_BYTES - 5).checked_sub(part.len()) {
+                    packet[3] |= 0x20;
+                    packet.extend([adaptation_length as u8, 0]);
+                    packet.resize(PACKET_BYTES - part.len(), 0xff);
+                }
+                bytes.extend([&packet, part].concat());
+                counter = (counter + 1) % 16;
+            }
+        }
+        bytes
+    }
+
+    /// Passes `bytes` in parts of `part_bytes` through the packet filter and libavformat.
+    fn demultiplex_stream(bytes: &[u8], part_bytes: usize) -> Vec<Packet> {
+        ffmpeg_next::log::set_level(ffmpeg_next::log::Level::Quiet);
+        let parts: Vec<_> = bytes.chunks(part_bytes).map(|part| (0, part.to_vec())).collect();
+        let parts: Parts = Box::new(parts.into_iter());
+        let input = SharedInput(Arc::new(Mutex::new((parts, PacketFilter::new(None)))));
+        let mut packets = Vec::new();
+        while input.wait_for_tables(None).unwrap() {
+            let (_, mut demuxer) = input.open_demuxer().unwrap();
+            packets.extend(std::iter::from_fn(|| read_packet(&mut demuxer).unwrap()));
+            if !input.lock_state().1.have_tables_changed() {
+                break;
+            }
+        }
+        packets
+    }
+
+    #[test]
+    fn packet_with_the_largest_declared_length_stays_intact() {
+        let payload = vec![1; usize::from(u16::MAX) - 8];
+        let packets = demultiplex_stream(&build_stream(H264, 3, &payload), 1316);
+        assert!(packets.iter().filter_map(Packet::data).eq([&payload[..]; 3]));
+    }
+
+    proptest! {
+        #[test]
+        fn payload_survives_any_split(payload in vec(any::<u8>(), 1..70_000), part_bytes in 1..3000usize) {
+            let packets = demultiplex_stream(&build_stream(H264, 2, &payload), part_bytes);
+            prop_assert_eq!(packets.iter().filter(|packet| packet.pts().is_some()).count(), 2);
+            let parts: Vec<_> = packets.iter().filter_map(Packet::data).collect();
+            prop_assert!(parts.concat() == payload.repeat(2), "{} bytes differ", payload.len());
+        }
+
+        #[test]
+        fn reading_resumes_after_corruption(errors in vec((any::<usize>(), 0..24usize, any::<u8>()), 1..200)) {
+            let mut bytes = build_stream(AAC, 50, &[1; 300]);
+            let packet_count = bytes.len() / PACKET_BYTES;
+            for (index, offset, value) in errors {
+                bytes[index % packet_count * PACKET_BYTES + offset] = value;
+            }
+            bytes.extend(build_stream(AAC, 1, &[2; 300]));
+            let packets = demultiplex_stream(&bytes, 1316);
+            prop_assert_eq!(packets.last().and_then(Packet::data), Some(&[2; 300][..]));
+        }
+    }
 
     #[test]
     fn timestamps_continue_across_the_wrap() {
