@@ -48,7 +48,9 @@ test("the end outlasts the viewer process, but any other exit is an error", () =
 });
 
 test("the end and errors do not cover media that is still to be played", () => {
-  assert.equal(getChangedState({ phase: "ended" }).name, "live");
+  for (const failure of [null, new Error("no answer")]) {
+    assert.equal(getChangedState({ phase: "ended" }, { failure }).name, "live");
+  }
   for (const mode of /** @type {const} */ (["paused", "rewound"])) {
     const { name, title } = getChangedState({ phase: "ended" }, { mode });
     assert.deepEqual([name, title], [mode, "The broadcast has ended"]);

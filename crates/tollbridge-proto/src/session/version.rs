@@ -238,6 +238,23 @@ mod tests {
     }
 
     #[test]
+    fn dial_to_a_responder_of_the_previous_version_fails() {
+        let (mut node, mut has_detected) = (create_node(0), false);
+        node.connect(START, get_contact(1));
+        for now in (0..40).map(|step| START + Duration::from_millis(50 * step)) {
+            for datagram in take_datagrams(&mut node, now) {
+                if let Some(mut response) = respond_in_previous_version(&datagram, 2) {
+                    let result = node.handle_datagram(now, get_contact(1).locator, &mut response);
+                    has_detected |= result == Err(DropReason::VersionMismatch);
+                }
+            }
+        }
+        assert!(has_detected);
+        let event = node.poll_event();
+        assert!(matches!(event, Some(SessionEvent::ConnectFailed { .. })), "{event:?}");
+    }
+
+    #[test]
     fn second_version_probe_detects_a_responder_of_version_1() {
         let (mut node, now) = (create_node(0), START + MISMATCH_INTERVAL);
         assert_eq!(respond_in_previous_version(&create_version_probe(&mut node), 1), None);

@@ -322,8 +322,7 @@ mod tests {
     }
 
     /// The expected shares are measured on Chromium and str0m; see `journal/browser-model.md`.
-    #[test]
-    fn delivered_share_matches_the_real_implementations() {
+    fn assert_delivered_shares(tolerance: f64) {
         for (path, stripe_count, expected_shares) in [
             ((40, 0.0), 15, [1.0, 1.0]),
             ((40, 0.01), 15, [0.56, 0.58]),
@@ -335,9 +334,24 @@ mod tests {
             let implementations = [&Implementation::CHROMIUM, &Implementation::NATIVE];
             for (implementation, expected) in implementations.into_iter().zip(expected_shares) {
                 let share = run_flow(implementation, path, stripe_count, 1100).delivered_share;
-                assert!((share / expected - 1.0).abs() < 0.25, "{path:?}: {share}, not {expected}");
+                assert!(
+                    (share / expected - 1.0).abs() < tolerance,
+                    "{path:?}: the delivered share is {share}, not {expected}"
+                );
             }
         }
+    }
+
+    #[test]
+    fn delivered_share_matches_the_real_implementations() {
+        assert_delivered_shares(0.25);
+    }
+
+    /// Known issue: the model of Chromium delivers too little on a long, lossy path.
+    #[test]
+    #[should_panic(expected = "(100, 0.02): the delivered share is")]
+    fn delivered_share_is_within_a_fifth_of_the_real_implementations() {
+        assert_delivered_shares(0.2);
     }
 
     #[test]

@@ -8,17 +8,37 @@ use crate::{Bitrate, Duration, Instant};
 const START: Instant = Instant::from_test_millis(0);
 const CAPACITY: Bitrate = Bitrate::from_kbps(1_000);
 
-/// Declines `session_count` neighbours every 5 ms for 12 s. Returns the packets per second after
-/// the first 2 s.
-fn measure_packet_rate(capacity: Bitrate, session_count: u16) -> usize {
+/// Declines `session_count` neighbours every 5 ms for 12 s. Returns the deadline of each packet.
+fn list_deadlines(capacity: Bitrate, session_count: u16) -> Vec<Instant> {
     let mut pacer = DeclinePacer::default();
     let requests = (0..12_000).step_by(5).flat_map(|millis| {
         (0..session_count)
             .map(move |i| (Instant::from_test_millis(millis), SessionId::from_index(i)))
     });
     let packets = requests.filter_map(|(now, id)| pacer.schedule_decline(now, id, capacity));
+    packets.filter(|packet| packet.is_new).map(|packet| packet.deadline).collect()
+}
+
+/// Returns the packets per second of [`list_deadlines`] after the first 2 s.
+fn measure_packet_rate(capacity: Bitrate, session_count: u16) -> usize {
     let measured = Instant::from_test_millis(2_000)..Instant::from_test_millis(12_000);
-    packets.filter(|packet| packet.is_new && measured.contains(&packet.deadline)).count() / 10
+    let deadlines = list_deadlines(capacity, session_count);
+    deadlines.into_iter().filter(|deadline| measured.contains(deadline)).count() / 10
+}
+
+#[test]
+fn initial_burst_adds_at_most_the_packets_of_2_s() {
+    for (capacity, session_count, max_rate) in
+        [(CAPACITY, 1, 51), (CAPACITY, 100, 51), (CAPACITY * 1_000, 1_000, 2_100)]
+    {
+        for (packet_count, deadline) in (1..).zip(list_deadlines(capacity, session_count)) {
+            let elapsed_ms = (deadline - START).as_millis();
+            assert!(
+                packet_count <= max_rate * (elapsed_ms + 2_000) / 1_000,
+                "{packet_count} packets to {session_count} neighbours within {elapsed_ms} ms"
+            );
+        }
+    }
 }
 
 #[test]

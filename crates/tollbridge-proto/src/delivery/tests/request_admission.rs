@@ -104,6 +104,30 @@ fn flood_gets_only_the_share_of_its_neighbour() {
 }
 
 #[test]
+fn flood_of_base_segments_gets_the_share_of_its_neighbour_or_twice_the_base_rate() {
+    let (rate, transfer) = (Bitrate::from_kbps(1_000), create_transfer(0, 0, 0));
+    for (uplink, requester, max_kbps) in [
+        (FULL_UPLINK, Requester::default(), 650),
+        (UplinkState { budget: rate * 32, ..FULL_UPLINK }, Requester::default(), 2_000),
+        (FULL_UPLINK, Requester { pushed_rate: rate, ..Requester::default() }, 650),
+        (FULL_UPLINK, Requester { paused_rate: rate, ..Requester::default() }, 1_325),
+    ] {
+        let [mut requests, mut backfills] = [(); 2].map(|()| RequestAdmission::default());
+        let admit_request =
+            |now| requests.admit_request(now, &uplink, &requester, &transfer, VALUE);
+        let admit_backfill = |now| backfills.admit_backfill(now, &uplink, &requester, &transfer);
+        let rates_kbps = [
+            measure_flood_kbps(admit_request, &transfer),
+            measure_flood_kbps(admit_backfill, &transfer),
+        ];
+        assert!(
+            rates_kbps.iter().all(|kbps| (max_kbps..max_kbps * 103 / 100).contains(kbps)),
+            "requests and backfills get {rates_kbps:?} kbit/s, expected {max_kbps}"
+        );
+    }
+}
+
+#[test]
 fn base_layer_gets_twice_its_rate_whatever_else_its_neighbour_requests() {
     let (base, enhancement) = (create_transfer(0, 0, 0), create_transfer(0, 1, 0));
     let (mut admission, mut enhancement_count) = (RequestAdmission::default(), 0);
