@@ -4,5 +4,8 @@ Found by a tester, which is a model, on real processes at 5b53e60.
 
 - **Symptom:** Behind a queue of 80 ms, 2 of 8 viewers kept skipping.
 - **Cause:** A base segment leaves as one burst that exceeds the queue, so most need repairs, and some of those are late.
-- **Fix:** Open, and not attempted. The sender would have to pace each child's blocks.
-- **Test:** `viewer_at_400_kbps_behind_a_short_queue_skips_nothing`, which is expected to fail.
+- **Fix:** A viewer that loses 15 of 100 blocks asks its suppliers to [pace them](../docs/protocol.md#pacing-for-a-short-queue).
+  Pacing every slow viewer at the estimate, and at least 1.2 times the base layer's rate, still failed 7 of 8 seeds.
+- **Test:** `viewer_at_400_kbps_behind_a_short_queue_skips_nothing` failed on all eight seeds, and passes.
+- **Remaining:** In one run of real processes, one of 8 viewers skipped 1 of 180 chunks, against up to 19 before. That skip is untraced.
+- **Cost:** A new message, and more lag for a paced viewer.

@@ -20,7 +20,7 @@ pub struct Child {
     /// Pushes start at this chunk. Without one, the child requests each segment.
     pub first_chunk: Option<u32>,
     /// Whether the child has stopped acknowledging, so that its credit has expired.
-    pub(super) is_silent: bool,
+    pub is_silent: bool,
     pub(super) is_relay: bool,
     pub(super) subtree_size: u16,
     /// Orders the children by the time of their grant.

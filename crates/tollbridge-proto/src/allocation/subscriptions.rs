@@ -11,10 +11,14 @@ use crate::parameters::{Deadlines, count_fitting_layers, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::{Layout, SegmentStore, StreamCrypto};
 use crate::wire::{Bids, PeerTag, StripeSet, TreePath};
-use crate::{Duration, Instant, LAYER_COUNT};
+use crate::{Bitrate, Duration, Instant, LAYER_COUNT};
 
 /// The share of the horizon that is left of a chunk when the top layer yields a full downlink to it.
 const YIELD_SLACK_SHARE: f64 = 0.6;
+/// The rates of paced suppliers add up to this multiple of the capacity, since few send at once.
+const PACING_GAIN: f64 = 1.3;
+/// A paced supplier sends at least at this multiple of its stripes' rate, for keyframes and repairs.
+const MIN_PACING_FACTOR: f64 = 1.5;
 /// The share of the downlink that pushes take while no pause would reach their parents in time.
 const SAFE_CAPACITY_SHARE: f64 = 0.85;
 
@@ -199,6 +203,19 @@ impl Subscriptions {
         self.get_needs().iter().filter_map(build_bid).collect()
     }
 
+    /// Returns the part of `capacity` that `id` may fill: that of the received stripes which it
+    /// supplies, and at least that of one stripe.
+    pub fn compute_max_rate(&self, id: SessionId, capacity: Bitrate) -> Option<Bitrate> {
+        let stripes = self.get_received_stripes();
+        let received = self.get_needs().iter().filter(|need| stripes.contains(need.stripe));
+        let total_rate: Bitrate = received.clone().map(|need| need.rate).sum();
+        let stripe_rate = received.clone().map(|need| need.rate).max()?;
+        let supplied = received.filter(|need| self.parents.is_supplier(need.stripe, id));
+        let rate = supplied.map(|need| need.rate).sum::<Bitrate>().max(stripe_rate);
+        let factor = capacity.as_bps() as f64 / total_rate.as_bps() as f64;
+        Some(rate.scale_by((factor * PACING_GAIN).max(MIN_PACING_FACTOR)))
+    }
+
     /// Records the `path` that the parent of `stripe` reports.
     pub fn set_path(&mut self, now: Instant, stripe: usize, path: &TreePath) {
         let is_loop =
@@ -302,7 +319,9 @@ impl Subscriptions {
         let (now, layer) = (context.now, self.layers.get_layer_count());
         let fitting_count = count_fitting_layers(&context.layout, context.downlink_limit)
             .min(self.count_safe_layers(context));
-        if layer >= fitting_count.min(context.max_layer_count).min(self.credit.layer_count) {
+        if !self.layers.admit_trial(now, context.downlink_capacity)
+            || layer >= fitting_count.min(context.max_layer_count).min(self.credit.layer_count)
+        {
             self.layers.expire_reservation(now);
             return None;
         }

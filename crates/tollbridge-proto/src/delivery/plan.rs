@@ -11,9 +11,10 @@ const LEAF_WAIT_SHARE: f64 = 0.45;
 const BASE_WAIT_SHARE: f64 = 0.15;
 /// The share of the horizon after which a segment is requested, whatever its parent reports.
 const MAX_OVERDUE_SHARE: f64 = 0.7;
-/// The same for a hedged base segment, which leaves time for a second holder. On the other layers,
-/// such early duplicates load the relays until more segments are late.
+/// The same for a hedged base segment, which leaves time for a second holder.
 const MAX_HEDGED_OVERDUE_SHARE: f64 = 0.55;
+/// The same for a hedged enhancement. Earlier duplicates load the relays until more segments are late.
+const MAX_HEDGED_ENHANCEMENT_OVERDUE_SHARE: f64 = 0.6;
 
 /// A parent's segments may be this much later than its advertisement predicts, for the queue that
 /// a keyframe leaves in its uplink.
@@ -54,8 +55,11 @@ impl StripePlan {
         };
         let wait = (deadlines.get_horizon() - lag).scale_by(wait_share.max(BASE_WAIT_SHARE));
         let min_age = deadlines.scale_horizon(if is_parent_stalled { stall_share } else { 0.0 });
-        let is_early = is_hedged && need.stripe == 0;
-        let max_share = if is_early { MAX_HEDGED_OVERDUE_SHARE } else { MAX_OVERDUE_SHARE };
+        let max_share = match (is_hedged, need.stripe) {
+            (true, 0) => MAX_HEDGED_OVERDUE_SHARE,
+            (true, _) => MAX_HEDGED_ENHANCEMENT_OVERDUE_SHARE,
+            (false, _) => MAX_OVERDUE_SHARE,
+        };
         (lag + wait).max(min_age).min(deadlines.scale_horizon(max_share))
     }
 

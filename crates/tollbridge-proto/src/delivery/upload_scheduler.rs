@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use super::receiver_pacer::ReceiverPacer;
 use crate::connection::{SessionMap, SessionTimers};
 use crate::parameters::get_wire_bytes;
 use crate::session::SessionId;
@@ -15,6 +16,8 @@ const STANDING_DURATION: Duration = Duration::from_millis(2_200);
 const ADVANCE_MS_PER_VALUE: f64 = 0.2;
 /// The debt exceeds the backlog by at most this, since the capacity may be underestimated.
 const MAX_UNQUEUED_DEBT: Duration = Duration::from_millis(500);
+/// The blocks that leave together for a paced receiver. Their spacing still measures both links.
+const PACED_BURST_BLOCK_COUNT: usize = 2;
 
 /// Blocks of one segment for one neighbour.
 #[derive(Debug, Clone)]
@@ -91,6 +94,7 @@ pub struct UploadScheduler {
     /// The candidates for the least recent backlog, by increasing time and size.
     backlog_minima: VecDeque<(Instant, u64)>,
     capacity: Bitrate,
+    pacer: ReceiverPacer,
 }
 
 impl UploadScheduler {
@@ -168,6 +172,13 @@ impl UploadScheduler {
         });
     }
 
+    /// Returns the chunk and the stripe of each waiting push to `id` above the base layer.
+    pub fn iter_enhancement_pushes(&self, id: SessionId) -> impl Iterator<Item = (u32, u8)> {
+        let entries = self.entries_by_receiver.get(id).into_iter().flatten();
+        let pushes = entries.filter(|entry| entry.stripe > 0 && !entry.is_requested);
+        pushes.map(|entry| (entry.chunk, entry.stripe))
+    }
+
     /// Drops the waiting transfers to `id` above the base layer.
     pub fn cancel_enhancements(&mut self, id: SessionId) {
         self.cancel_transfers(id, |entry| entry.stripe > 0);
@@ -188,11 +199,46 @@ impl UploadScheduler {
 
     /// Sets whether the transfers that now wait for `id` above the base layer are passed over.
     pub fn set_deferred(&mut self, id: SessionId, is_deferred: bool) {
+        self.set_stripes_deferred(id, 1, is_deferred);
+    }
+
+    /// Limits the blocks for `id` to `rate` for the next seconds.
+    pub fn set_receiver_rate(&mut self, now: Instant, id: SessionId, rate: Bitrate) {
+        self.pacer.set_rate(now, id, rate);
+    }
+
+    /// Counts a sent block toward the rate of its receiver.
+    pub fn record_packet(&mut self, now: Instant, id: SessionId, wire_bytes: u64) {
+        self.pacer.record_packet(now, id, wire_bytes);
+    }
+
+    /// Defers all transfers to `id` if a burst would exceed its rate, and returns whether it did.
+    pub fn throttle_receiver(&mut self, now: Instant, id: SessionId) -> bool {
+        let is_throttled = self.pacer.throttle_receiver(now, id);
+        if is_throttled {
+            self.set_stripes_deferred(id, 0, true);
+        }
+        is_throttled
+    }
+
+    /// Resumes the transfers to the throttled receivers whose next burst is due.
+    pub fn resume_receivers(&mut self, now: Instant) {
+        while let Some(id) = self.pacer.poll_receiver(now) {
+            self.set_stripes_deferred(id, 0, false);
+        }
+    }
+
+    /// Returns when [`Self::resume_receivers`] is due.
+    pub fn get_resume_time(&self) -> Instant {
+        self.pacer.poll_timeout()
+    }
+
+    fn set_stripes_deferred(&mut self, id: SessionId, first_stripe: u8, is_deferred: bool) {
         if !self.has_waiting_transfers(id) {
             return;
         }
         for entry in self.entries_by_receiver.get_mut(id) {
-            if entry.stripe > 0
+            if entry.stripe >= first_stripe
                 && entry.key.0 != is_deferred
                 && let Some(transfer) = self.waiting.remove(&entry.key)
             {
@@ -213,6 +259,7 @@ impl UploadScheduler {
         self.interrupted.take_if(|transfer| transfer.id == id);
         self.cancel_transfers(id, |_| true);
         self.entries_by_receiver.remove(id);
+        self.pacer.remove_receiver(id);
     }
 
     /// Pays the debt with the part of `capacity` that the `pushed` rate has left for `elapsed`.
@@ -223,9 +270,14 @@ impl UploadScheduler {
         capacity: Bitrate,
         pushed: Bitrate,
     ) {
+        // The transfers to a throttled receiver wait for its downlink, and not for this uplink.
+        let throttled_bytes = (self.pacer.iter_throttled_receivers())
+            .flat_map(|id| self.entries_by_receiver.get(id).into_iter().flatten())
+            .filter_map(|entry| self.waiting.get(&entry.key).map(Transfer::get_wire_bytes));
+        let backlog_bytes = self.waiting_bytes.saturating_sub(throttled_bytes.sum());
         let minima = &mut self.backlog_minima;
-        while minima.pop_back_if(|(_, bytes)| *bytes >= self.waiting_bytes).is_some() {}
-        minima.push_back((now, self.waiting_bytes));
+        while minima.pop_back_if(|(_, bytes)| *bytes >= backlog_bytes).is_some() {}
+        minima.push_back((now, backlog_bytes));
         while minima.pop_front_if(|(time, _)| now - *time > STANDING_DURATION).is_some() {}
         // A standing backlog shows that the pushes exceed their rates, or the capacity its estimate.
         let standing_bytes = minima.front().map_or(0, |(_, bytes)| *bytes);
@@ -257,8 +309,7 @@ impl UploadScheduler {
         self.current.take_if(|transfer| transfer.blocks == 0);
         let is_first = !self.peek_transfer()?.1;
         if is_first {
-            let (key, transfer) = self.waiting.pop_first()?;
-            self.remove_entry(key, &transfer);
+            let transfer = self.pop_burst()?;
             self.interrupted = self.current.replace(transfer).or(self.interrupted.take());
         } else if self.current.is_none() {
             self.current = self.interrupted.take();
@@ -267,6 +318,24 @@ impl UploadScheduler {
         let index = transfer.blocks.trailing_zeros() as usize;
         transfer.blocks &= transfer.blocks - 1;
         Some(OutgoingBlock { index, is_first, is_last: transfer.blocks == 0, transfer })
+    }
+
+    /// Takes the first waiting transfer, or only its first blocks if its receiver is paced.
+    fn pop_burst(&mut self) -> Option<Transfer> {
+        let mut first = self.waiting.first_entry()?;
+        let transfer = first.get_mut();
+        let later_blocks = (0..PACED_BURST_BLOCK_COUNT)
+            .fold(transfer.blocks, |blocks, _| blocks & blocks.wrapping_sub(1));
+        if later_blocks != 0 && self.pacer.is_paced(transfer.id) {
+            let burst = Transfer { blocks: transfer.blocks ^ later_blocks, ..transfer.clone() };
+            self.waiting_bytes -= transfer.get_wire_bytes();
+            transfer.blocks = later_blocks;
+            self.waiting_bytes += transfer.get_wire_bytes();
+            return Some(burst);
+        }
+        let (key, transfer) = first.remove_entry();
+        self.remove_entry(key, &transfer);
+        Some(transfer)
     }
 
     /// Drops the waiting transfers to `id` for which `predicate` holds.

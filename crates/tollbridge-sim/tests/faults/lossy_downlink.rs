@@ -106,9 +106,8 @@ fn two_viewers_that_share_a_deep_queue_skip_nothing() {
     });
 }
 
-/// Known issue: a segment leaves as one burst, so each one overflows the queue and needs repairs.
+/// An unpaced segment overflows this queue.
 #[test]
-#[should_panic(expected = "unplayed chunks")]
 fn viewer_at_400_kbps_behind_a_short_queue_skips_nothing() {
     check_seeds(&SEEDS, |seed, checks| {
         let (mut run, viewers) = join_viewers(seed, 0.0);

@@ -282,7 +282,7 @@ fn late_repair_of_a_hedged_segment_also_goes_to_another_holder_before_its_timeou
 }
 
 #[test]
-fn only_a_hedged_base_segment_of_a_late_parent_is_overdue_earlier() {
+fn hedged_segment_of_a_late_parent_is_overdue_earlier_and_the_base_layer_first() {
     let deadlines = create_deadlines(Duration::ZERO);
     let compute_ages = |stripe, lag_share| {
         let need = Need { lag: deadlines.scale_horizon(lag_share), ..Need::for_leaf(stripe) };
@@ -294,7 +294,7 @@ fn only_a_hedged_base_segment_of_a_late_parent_is_overdue_earlier() {
         (compute_ages(0, 0.1), compute_ages(0, 0.5));
     assert!(hedged_punctual == punctual && hedged_late < late);
     let [enhancement, hedged_enhancement] = compute_ages(1, 0.5);
-    assert_eq!(hedged_enhancement, enhancement);
+    assert!(hedged_late < hedged_enhancement && hedged_enhancement < enhancement);
 }
 
 #[test]
@@ -422,5 +422,20 @@ proptest! {
                 viewer.scheduler.record_decline(viewer.now, id, (chunk, 0), true);
             }
         }
+    }
+}
+
+#[test]
+fn stopped_answer_clock_delays_no_repair_while_media_flows() {
+    for is_flowing in [false, true] {
+        let mut viewer = Viewer::with_parent();
+        let answer_lag = Duration::from_millis(140);
+        viewer.receive_block(PARENT, 0);
+        viewer.scheduler.set_link_state(LinkState {
+            is_flowing,
+            answer_lag,
+            ..LinkState::default()
+        });
+        assert_eq!(viewer.poll_request(140).is_some(), is_flowing);
     }
 }

@@ -23,7 +23,7 @@ impl Relay {
             self.allocator.release_child(id, stripe);
             self.end_subscription(id, stripe as u8);
         }
-        let silent = self.check_receiver(endpoint, now, id);
+        let silent = self.check_receiver(endpoint, stream, now, id);
         let subscribable = self.advertiser.get_subscribable_stripes();
         let is_symmetric = self.neighbours.is_behind_symmetric_nat(id);
         let mut has_answered = false;

@@ -13,7 +13,7 @@ use crate::allocation::{
     value,
 };
 use crate::audience::aggregation::UplinkSample;
-use crate::connection::Endpoint;
+use crate::connection::{Endpoint, SessionMap};
 pub use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
 use crate::delivery::{
     Availability, DeclinePacer, FeedbackMonitor, RequestAdmission, StreamState, Transfer,
@@ -73,6 +73,8 @@ pub struct Relay {
     introducer: Introducer,
     price: Price,
     uploads: UploadScheduler,
+    /// For each silent child, the chunk and the stripe of each push that it has missed.
+    withheld_pushes: SessionMap<Vec<(u32, u8)>>,
     transmitter: Transmitter,
     limits: ViewerLimits,
     is_origin: bool,
@@ -87,6 +89,7 @@ impl Relay {
             limits: config.limits,
             is_draining: false,
             uploads: UploadScheduler::default(),
+            withheld_pushes: SessionMap::default(),
             transmitter: Transmitter::new(true),
             allocator: UplinkAllocator::new(is_origin),
             availability: Availability::default(),
@@ -124,7 +127,9 @@ impl Relay {
 
     /// Returns whether the peer has a child or a waiting transfer.
     pub fn has_receivers(&self) -> bool {
-        self.allocator.get_child_count() > 0 || self.uploads.peek_transfer().is_some()
+        self.allocator.get_child_count() > 0
+            || self.uploads.peek_transfer().is_some()
+            || self.uploads.get_resume_time() != Instant::NEVER
     }
 
     /// See [`StreamState::advance_window`].
@@ -185,6 +190,7 @@ impl Relay {
             self.allocator.release_child(id, stripe);
         }
         self.uploads.remove_receiver(id);
+        self.withheld_pushes.remove(id);
         self.admission.remove_requester(id);
         self.advertiser.remove_child(id);
         self.declines.remove_requester(id);
@@ -206,7 +212,7 @@ impl Relay {
         self.feedback.set_queue_delay(supply.queue_delay);
         self.feedback.set_delay_tolerance(endpoint.get_link().get_delay_tolerance(now));
         for id in self.feedback.take_due_receivers(now) {
-            self.check_receiver(endpoint, now, id);
+            self.check_receiver(endpoint, stream, now, id);
         }
         let base_rate = get_stripe_wire_rate(&stream.get_layout(), 0);
         self.update_budget(endpoint, now, elapsed, &deadlines, base_rate, supply.is_enabled);
@@ -277,6 +283,8 @@ impl Relay {
             if child.has_credit(segment.get_chunk()) {
                 let transfer = Transfer::for_push(child.id, segment);
                 self.uploads.push_transfer(transfer, child.get_push_value());
+            } else if child.is_silent {
+                self.withheld_pushes.get_mut(child.id).push((segment.get_chunk(), child.stripe));
             }
         }
     }
@@ -317,6 +325,13 @@ impl Relay {
             Message::Request { demand, chunk, blocks } => {
                 self.handle_request(endpoint, stream, now, id, (demand, chunk, blocks))
             }
+            Message::MaxRate { kbps } => {
+                // Below the rate of its pushes, a receiver's backlog would grow without limit.
+                let min_rate = (self.allocator.get_held_rates(id).0)
+                    .max(get_stripe_wire_rate(&stream.get_layout(), 0));
+                let rate = Bitrate::from_kbps(kbps.into()).max(min_rate);
+                return self.uploads.set_receiver_rate(now, id, rate);
+            }
             Message::Query(query) => self.handle_query(endpoint, stream, now, id, &query),
             Message::Introduce { key, transport, signal } => {
                 introductions::forward_introduction(endpoint, now, id, &key, transport, signal)
@@ -339,13 +354,22 @@ impl Relay {
     fn check_receiver<S: Suite>(
         &mut self,
         endpoint: &Endpoint<S>,
+        stream: &StreamState<S>,
         now: Instant,
         id: SessionId,
     ) -> StripeSet {
         let Some(receiver) = endpoint.get_connections().get(id) else { return StripeSet::EMPTY };
         let silent = self.feedback.get_silent_stripes(now, receiver);
         self.allocator.set_silent_stripes(id, silent);
-        if !silent.is_empty() {
+        let mut withheld = self.withheld_pushes.remove(id);
+        if silent.is_empty() {
+            self.backfill_withheld_pushes(stream, now, id, &withheld);
+        } else {
+            // After a longer silence, the receiver has requested the segments elsewhere.
+            if !silent.contains(0) {
+                withheld.extend(self.uploads.iter_enhancement_pushes(id));
+                *self.withheld_pushes.get_mut(id) = withheld;
+            }
             self.uploads.cancel_enhancements(id);
         }
         if !self.allocator.get_stripes(id).is_empty() || self.uploads.has_waiting_transfers(id) {

@@ -60,18 +60,43 @@ impl Relay {
     ) {
         let newest_chunk = stream.get_store().get_newest_header().map_or(0, |header| header.chunk);
         let value = self.allocator.limit_value(id, demand, &stream.get_layout());
-        let requester = self.describe_requester(id, demand.stripe);
         for chunk in
             first_chunk.max(newest_chunk.saturating_sub(BACKFILL_CHUNK_COUNT))..=newest_chunk
         {
-            let Some(segment) = stream.get_store().get_segment(chunk, demand.stripe.into()) else {
-                continue;
-            };
-            let (transfer, uplink) =
-                (Transfer::for_push(id, segment), self.describe_uplink(stream));
-            if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {
-                self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
+            self.backfill_segment(stream, now, id, (chunk, demand.stripe), value);
+        }
+    }
+
+    /// Pushes the `withheld` segments that the credit of `id` still covers. The child cannot tell
+    /// them from late ones, and would request them only once they are overdue.
+    pub(super) fn backfill_withheld_pushes<S: Suite>(
+        &mut self,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        withheld: &[(u32, u8)],
+    ) {
+        for &(chunk, stripe) in withheld {
+            let child = self.allocator.iter_children(stripe.into()).find(|child| child.id == id);
+            if let Some(child) = child.filter(|child| child.has_credit(chunk)) {
+                self.backfill_segment(stream, now, id, (chunk, stripe), child.value);
             }
+        }
+    }
+
+    fn backfill_segment<S: Suite>(
+        &mut self,
+        stream: &StreamState<S>,
+        now: Instant,
+        id: SessionId,
+        (chunk, stripe): (u32, u8),
+        value: u16,
+    ) {
+        let Some(segment) = stream.get_store().get_segment(chunk, stripe.into()) else { return };
+        let (transfer, uplink) = (Transfer::for_push(id, segment), self.describe_uplink(stream));
+        let requester = self.describe_requester(id, stripe);
+        if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {
+            self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
         }
     }
 

@@ -16,7 +16,7 @@ use tollbridge_proto::wire::{
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 25;
+pub const MESSAGE_CODE_COUNT: u8 = 26;
 pub const CLOSE_CODE: u8 = 19;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
@@ -100,6 +100,7 @@ impl<'a> Generator<'a, '_> {
             21 => Message::FeedAnswer(Box::new(self.generate_feed_answer(chunk, stripe, flag)?)),
             23 => Message::ServerReports(&[0; StripeSet::CAPACITY][..stripe.into()]),
             24 => Message::Token(Box::new(self.generate_token_message()?)),
+            25 => Message::MaxRate { kbps: self.input.arbitrary()? },
             _ => Message::StreamTime(self.generate_duration()?),
         })
     }

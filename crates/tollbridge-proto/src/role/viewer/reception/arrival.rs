@@ -44,6 +44,7 @@ impl Reception {
         }
         let outcome = stream.insert_block(now, id, block, endpoint.get_counters_mut());
         if is_expected && matches!(outcome, InsertOutcome::Pending | InsertOutcome::Complete(_)) {
+            self.overflow.record_block();
             let remaining_bytes =
                 u64::from(block.block_count - block.index - 1) * MAX_BLOCK_BYTES as u64;
             let answer =

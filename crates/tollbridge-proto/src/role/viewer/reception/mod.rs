@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 use crate::allocation::Subscriptions;
 use crate::connection::Endpoint;
 use crate::delivery::{
-    Availability, CatchUp, CreditController, DownlinkState, DownloadScheduler, ReceiveWindow,
-    Recovery, StreamState,
+    Availability, CatchUp, CreditController, DownlinkState, DownloadScheduler, OverflowDetector,
+    ReceiveWindow, Recovery, StreamState,
 };
 use crate::feed::EpochFilter;
 use crate::session::{PublicKey, SessionId};
@@ -27,6 +27,7 @@ pub struct Reception {
     catch_up: CatchUp,
     credit: CreditController,
     downloads: DownloadScheduler,
+    overflow: OverflowDetector,
     epochs: EpochFilter,
     tag: PeerTag,
     mechanisms: Mechanisms,
@@ -52,6 +53,7 @@ impl Reception {
             catch_up: CatchUp::default(),
             credit: CreditController::default(),
             downloads: DownloadScheduler::new(random.fork()),
+            overflow: OverflowDetector::default(),
             epochs: EpochFilter::default(),
             schedule_at: Instant::NEVER,
         }
@@ -125,8 +127,24 @@ impl Reception {
         id: SessionId,
     ) {
         let message = Message::Bids(self.subscriptions.build_bids(id));
+        self.send_max_rate(endpoint, deadline, id);
         endpoint.send_message(deadline, id, &message);
         endpoint.renew_lease(deadline, id);
+    }
+
+    /// Tells `id` its share of the downlink, if bursts overflow the downlink's queue.
+    fn send_max_rate<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        deadline: Instant,
+        id: SessionId,
+    ) {
+        if self.overflow.needs_pacing(deadline) {
+            let capacity = endpoint.get_link().get_downlink_capacity();
+            let Some(rate) = self.subscriptions.compute_max_rate(id, capacity) else { return };
+            let kbps = rate.as_kbps().try_into().unwrap_or(u16::MAX);
+            endpoint.send_message(deadline, id, &Message::MaxRate { kbps });
+        }
     }
 
     /// Adapts the window to the downlink. `round_trip` is a typical neighbour's.

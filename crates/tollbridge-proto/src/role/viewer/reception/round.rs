@@ -245,6 +245,7 @@ impl Reception {
             is_catching_up,
             answer_lag,
             uplink_lag: endpoint.get_uplink_lag(now),
+            is_flowing: self.is_media_flowing(endpoint, base),
             min_base_window_bytes: (!self.subscriptions.is_pushed(0))
                 .then(compute_min_window_bytes),
             base_holder: select_base_holder(endpoint, now, base, &context.suppliers),
@@ -284,6 +285,13 @@ impl Reception {
         }
     }
 
+    /// Returns whether the base layer arrives, with spare downlink and without a long queue.
+    fn is_media_flowing<S: Suite>(&self, endpoint: &Endpoint<S>, base: BaseLayer) -> bool {
+        let is_full =
+            self.window.is_closed() || self.recovery.is_base_only() || self.catch_up.is_active();
+        !base.is_silent() && !is_full && endpoint.get_uplink_delay() == Duration::ZERO
+    }
+
     /// Requests what is missing of `plans`, and returns the lowest stripe that waits for the window.
     fn send_requests<S: Suite>(
         &mut self,
@@ -301,7 +309,12 @@ impl Reception {
             suppliers,
             limit,
         );
+        // A long queue overflows by the mean rate, which pacing does not lower.
+        if !self.window.is_queued() && !self.window.is_closed() {
+            self.overflow.record_loss(*now, schedule.lost_block_count);
+        }
         for (id, request) in &schedule.requests {
+            self.send_max_rate(endpoint, *now, *id);
             endpoint.send_message(*now, *id, request);
             endpoint.expect_answer(*now, *id);
             endpoint.renew_lease(*now, *id);
@@ -375,7 +388,8 @@ impl Reception {
             &context.deadlines,
             promised_lag,
             is_stalled,
-            is_hedged,
+            // The slowest relays carry the small stripes of the first enhancement.
+            is_hedged || layer == 1,
         );
         let push_start = subscriptions.parents.get_push_start(stripe, parent.is_some());
         let first_chunk = subscriptions.layers.get_first_chunk(layer);
