@@ -35,6 +35,9 @@ pub struct StripePlan {
     pub may_pull: bool,
     /// Whether a late segment is worth duplicate requests, because higher layers depend on it.
     pub is_hedged: bool,
+    /// Whether a pushed segment is overdue as soon as a later one of its stripe is complete. Varying
+    /// delay raises the overdue age, which then leaves no time for a request.
+    pub detects_sequence_gaps: bool,
 }
 
 impl StripePlan {

@@ -313,6 +313,7 @@ impl OriginFeed {
                 };
                 let request_age = lag + CHUNK_DURATION * 2;
                 StripePlan {
+                    detects_sequence_gaps: false,
                     need,
                     first_chunk: 0,
                     parent: publisher,

@@ -66,10 +66,15 @@ fn check_all_layers(round_trip_ms: f64) {
 }
 
 fn check_all_layers_on_link(link: &SharedLink) {
+    check_played_layers(link, 0.0, LAYER_COUNT);
+}
+
+/// Requires `min_layer_count` in every chunk from `offset_s` into the download.
+fn check_played_layers(link: &SharedLink, offset_s: f64, min_layer_count: usize) {
     check_seeds(&SEEDS, |seed, checks| {
         let (mut run, viewers) = start_downloads(seed, link);
         let mut min_counts = vec![LAYER_COUNT; viewers.len()];
-        let mut time_s = DOWNLOAD_S.start + PLAYOUT_DELAY_S;
+        let mut time_s = DOWNLOAD_S.start + offset_s + PLAYOUT_DELAY_S;
         while time_s < DOWNLOAD_S.end + PLAYOUT_DELAY_S {
             run.run_until(time_s);
             for (min_count, &viewer) in min_counts.iter_mut().zip(&viewers) {
@@ -78,7 +83,7 @@ fn check_all_layers_on_link(link: &SharedLink) {
             time_s += CHUNK_DURATION.as_secs_f64();
         }
         let names = viewers.iter().map(|viewer| format!("link {}", viewer.0));
-        checks.check_each("fewest played layers", names.zip(min_counts), LAYER_COUNT..);
+        checks.check_each("fewest played layers", names.zip(min_counts), min_layer_count..);
     });
 }
 
@@ -102,7 +107,14 @@ fn slow_viewer_skips_at_most_2_s_beside_a_download_that_fills_a_deep_buffer() {
     });
 }
 
-/// Known issue: beyond 400 ms of a shared queue, a viewer yields as if the download were a viewer.
+#[test]
+fn viewer_keeps_its_half_of_a_link_with_600_ms_of_buffer_after_a_download_has_started() {
+    let link =
+        SharedLink { rates_kbps: 10_000..=10_000, buffer_bytes: 750_000, round_trip_ms: 30.0 };
+    check_played_layers(&link, 10.0, LAYER_COUNT - 1);
+}
+
+/// Known issue: the download's start resembles an overload, and the paused chunks arrive too late.
 #[test]
 #[should_panic(expected = "fewest played layers")]
 fn viewer_keeps_all_layers_beside_a_download_behind_600_ms_of_buffer() {

@@ -40,7 +40,15 @@ fn promise_3_holds_when_the_downlink_slows_during_an_upload() {
     assert_scenario_gates("downlink-drop-during-upload");
 }
 
-/// Known issue: added delay is taken for a queue.
+#[test]
+fn varying_delay_costs_under_5_percent_of_the_steady_rate() {
+    let (report, _) = evaluate_gates("scenarios/known-issues/long-delay-episodes.toml");
+    let efficiencies = crate::gates::list_metric_values(&report, "steady_efficiency");
+    let mean = efficiencies.iter().sum::<f64>() / efficiencies.len() as f64;
+    assert!(mean > 0.95, "steady_efficiency {efficiencies:?}");
+}
+
+/// Known issue: a segment that is lost deep in a tree leaves no time for a delayed request.
 #[test]
 #[should_panic(expected = " x promise 4")]
 fn promise_4_holds_with_varying_delay() {

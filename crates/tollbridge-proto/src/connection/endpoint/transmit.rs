@@ -99,9 +99,9 @@ impl<S: Suite> Endpoint<S> {
     }
 
     /// Returns whether the answers of several neighbours are overdue for longer than the downlink's
-    /// queue explains. Only essential control packets leave then, so that the uplink drains.
+    /// queue or an episode explains. Only essential control packets leave then, so that the uplink drains.
     fn is_uplink_stalled(&self, now: Instant) -> bool {
-        self.answer_clock.is_stalled(now)
+        self.answer_clock.is_stalled(now - self.link.get_delay_tolerance(now))
             && self.answer_clock.is_stalled(now - self.link.get_downlink_queue_delay(now))
     }
 

@@ -40,6 +40,7 @@ impl Viewer {
             request_age: Duration::ZERO,
             may_pull: true,
             is_hedged: false,
+            detects_sequence_gaps: false,
         };
         Self {
             scheduler: DownloadScheduler::new(fastrand::Rng::with_seed(1)),
@@ -113,6 +114,17 @@ fn repair_waits_for_the_window_only_in_a_catch_up() {
         assert_eq!(viewer.poll_request(140).is_some(), !is_catching_up);
         viewer.receive_segment(1, 0);
         assert_eq!(viewer.poll_request(0).is_some(), is_catching_up);
+    }
+}
+
+#[test]
+fn sequence_gap_makes_a_push_overdue_only_if_the_plan_detects_it() {
+    for (detects_sequence_gaps, expected) in [(false, vec![]), (true, vec![(0, 0)])] {
+        let mut viewer = Viewer::with_parent();
+        viewer.plans[0].detects_sequence_gaps = detects_sequence_gaps;
+        assert_eq!(list_segments(&viewer.schedule_after(250)), []);
+        viewer.receive_segment(1, 0);
+        assert_eq!(list_segments(&viewer.schedule_after(0)), expected);
     }
 }
 

@@ -7,14 +7,14 @@ use super::super::path::Arrival;
 use crate::{Duration, Instant};
 
 /// The least rise of the delay within one gap that is a stall. A packet takes 25 ms at 400 kbit/s.
-const MIN_STALL: Duration = Duration::from_millis(35);
+pub const MIN_STALL: Duration = Duration::from_millis(35);
 /// A packet with less delay than this is punctual.
-const MAX_PUNCTUAL_DELAY: Duration = Duration::from_millis(25);
+pub const MAX_PUNCTUAL_DELAY: Duration = Duration::from_millis(25);
 /// Episodes recur while this number of them have ended within `HISTORY_DURATION`.
 const RECURRING_EPISODE_COUNT: usize = 2;
-const HISTORY_DURATION: Duration = Duration::from_secs(60);
+pub const HISTORY_DURATION: Duration = Duration::from_secs(60);
 /// The time after a stall for which its delay may last. Later, a queue sustains it.
-const MAX_EPISODE_DURATION: Duration = Duration::from_millis(700);
+pub const MAX_EPISODE_DURATION: Duration = Duration::from_millis(700);
 /// Packets that stay late for this long show a standing queue in the link.
 const MAX_LATE_DURATION: Duration = Duration::from_millis(1_500);
 

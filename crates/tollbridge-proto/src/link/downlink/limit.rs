@@ -18,6 +18,9 @@ const UNMEASURED_TRIAL_DELAY: Duration = Duration::from_secs(1);
 const CHANGED_TRIAL_DELAY: Duration = Duration::from_secs(3);
 const UNCHANGED_TRIAL_DELAY: Duration = Duration::from_secs(15);
 const AGREEMENT_FACTOR: f64 = 1.3;
+/// Confirmations postpone a trial for at most this time without congestion, which leaves time for
+/// the upgrade within promise 4's 30 s.
+const MAX_TRIAL_DELAY: Duration = Duration::from_secs(26);
 
 /// Limits upgrades only: a layer is dropped when its chunks are late, whatever the estimate.
 #[derive(Debug, Clone, Default)]
@@ -26,6 +29,8 @@ pub struct UpgradeLimit {
     /// When a queue last showed that the capacity is the downlink's, and that capacity.
     confirmation: Option<(Instant, Bitrate)>,
     margin_end: Instant,
+    /// The rate of the next layer, and since when the link has had no congestion below it.
+    pending_upgrade: Option<(Bitrate, Instant)>,
 }
 
 impl UpgradeLimit {
@@ -62,6 +67,13 @@ impl UpgradeLimit {
                 (capacity, load.next_layer.filter(|_| now >= confirmed_at + trial_delay))
             }
         };
+        self.pending_upgrade = load.next_layer.map(|rate| {
+            self.pending_upgrade
+                .filter(|&(pending, _)| pending == rate && !is_congested)
+                .unwrap_or((rate, now))
+        });
+        let overdue = self.pending_upgrade.filter(|&(_, since)| now >= since + MAX_TRIAL_DELAY);
+        let trial_rate = trial_rate.or(overdue.map(|(rate, _)| rate));
         let share = if now < self.margin_end { CONGESTED_UPGRADE_SHARE } else { UPGRADE_SHARE };
         self.rate = measured_rate.scale_by(share).max(trial_rate.unwrap_or_default());
     }

@@ -28,11 +28,17 @@ pub struct SubscriptionCap {
     lowered_at: Instant,
     next_trial_at: Instant,
     trial_end: Instant,
+    has_failed: bool,
 }
 
 impl SubscriptionCap {
     pub fn get_rate(&self) -> Option<Bitrate> {
         self.rate
+    }
+
+    /// Returns whether a cap applies whose last overload followed a trial.
+    pub fn has_failed_trial(&self) -> bool {
+        self.has_failed && self.rate.is_some()
     }
 
     /// Raises the cap when a trial is due, and removes it once it is far above the load.
@@ -63,8 +69,9 @@ impl SubscriptionCap {
 
     fn lower_rate(&mut self, now: Instant, rate: Bitrate) {
         (self.rate, self.lowered_rate, self.lowered_at) = (Some(rate), rate, now);
-        let has_failed = now < self.trial_end;
-        self.next_trial_at = now + if has_failed { FAILED_TRIAL_INTERVAL } else { TRIAL_INTERVAL };
+        self.has_failed = now < self.trial_end;
+        self.next_trial_at =
+            now + if self.has_failed { FAILED_TRIAL_INTERVAL } else { TRIAL_INTERVAL };
     }
 }
 

@@ -23,6 +23,8 @@ const JITTER_MS: f32 = 8.0;
 const TOLERANCE_FACTOR: f32 = 4.0;
 /// The offset of a burst is a queue once it has lasted for one to two such intervals.
 const EPISODE_INTERVAL: Duration = Duration::from_millis(600);
+/// The same where episodes have plateaus.
+const PLATEAU_INTERVAL: Duration = Duration::from_secs(2);
 /// A smaller offset is an error of the modelled queue, which only that offset corrects.
 const MIN_BURST_OFFSET_MS: f32 = 30.0;
 /// A burst has kept its length if it has grown by less than this share plus this time.
@@ -76,6 +78,8 @@ pub struct DelayNoise {
     scale_ms: f32,
     /// The offset of the burst that is being reported, where an episode may have caused it.
     pub burst_offset_ms: f32,
+    /// Whether the episodes on this peer's network outlast `EPISODE_INTERVAL`.
+    pub has_plateaus: bool,
 }
 
 impl DelayNoise {
@@ -85,7 +89,8 @@ impl DelayNoise {
     /// envelope contains, does not make itself tolerated.
     pub fn record_sample(&mut self, time: Instant, lower_ms: f32, upper_ms: f32) {
         self.envelope.record_sample(time, upper_ms, ENVELOPE_INTERVAL);
-        self.episode_envelope.record_sample(time, upper_ms, EPISODE_INTERVAL);
+        let interval = if self.has_plateaus { PLATEAU_INTERVAL } else { EPISODE_INTERVAL };
+        self.episode_envelope.record_sample(time, upper_ms, interval);
         let is_above = lower_ms - self.envelope.get_minimum_ms() > self.scale_ms;
         let step = SCALE_GAIN * (SCALE_QUANTILE - f32::from(!is_above));
         self.scale_ms =

@@ -405,6 +405,7 @@ impl Reception {
                 false => StripePlan::compute_request_age(need, &context.deadlines),
             },
             is_hedged,
+            detects_sequence_gaps: endpoint.get_link().has_delay_plateaus(context.now),
             may_pull: self.mechanisms.pull,
         })
     }
