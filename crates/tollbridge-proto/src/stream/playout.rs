@@ -5,11 +5,8 @@ use std::sync::Arc;
 use super::{ChunkHeader, Epoch, SegmentStore, StreamCrypto, get_chunk_at, get_chunk_time};
 use crate::{Duration, Event, Instant, LAYER_COUNT, PlayedChunk, SkipReason};
 
-/// A chunk that is overdue by more than this shows a suspension, and starts no playback.
+/// A chunk that is overdue by more than this is not played.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
-/// After a suspension, a held chunk still plays if it is overdue by at most this. A skip would cost
-/// the picture until the next keyframe.
-const MAX_RESUMPTION_LATENESS: Duration = Duration::from_secs(1);
 
 /// Reports every chunk once and in order, from the first keyframe whose base layer is on time.
 ///
@@ -201,10 +198,8 @@ impl Playout {
             true => self.state = State::Ending,
             false => self.next_chunk += 1,
         }
-        let lateness = stream_time - due_time;
-        let skip_reason = if lateness > MAX_LATENESS { SkipReason::Suspended } else { skip_reason };
-        if lateness > MAX_RESUMPTION_LATENESS {
-            return Some(self.skip_chunk(reported_chunk, skip_reason));
+        if stream_time - due_time > MAX_LATENESS {
+            return Some(self.skip_chunk(reported_chunk, SkipReason::Suspended));
         }
         let Some((header, base_received_at)) =
             store.get_header(chunk).zip(store.get_base_received_at(chunk))

@@ -248,8 +248,7 @@ proptest! {
                 let (stripe_mask, switch_mask) = chunks.get(chunk as usize).copied().unwrap_or_default();
                 let due_time = viewer.playout.get_due_time(chunk);
                 prop_assert!(due_time <= stream_time);
-                let max_lateness = Duration::from_millis(if previous.is_some() { 1_000 } else { 250 });
-                let is_on_time = stream_time - due_time <= max_lateness;
+                let is_on_time = stream_time - due_time <= Duration::from_millis(250);
                 prop_assert_eq!(layer_count > 0, is_on_time && stripe_mask & 1 == 1);
                 match previous {
                     Some((previous_chunk, _)) => prop_assert_eq!(chunk, previous_chunk + 1),
