@@ -8,7 +8,8 @@ use crate::{Duration, Event, Instant, LAYER_COUNT, PlayedChunk, SkipReason};
 /// A chunk that is overdue by more than this is not played.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
 
-/// Reports every chunk once and in order, from the first keyframe whose base layer is on time.
+/// Reports every chunk once and in order, from the first keyframe whose base layer is on time, or
+/// from a call of [`start_skipping`](Self::start_skipping).
 ///
 /// The position is a chunk number that only increments, so a correction of the stream clock can
 /// delay a report or turn it into a skip, but cannot repeat or omit one. After a change to another
@@ -25,6 +26,7 @@ pub struct Playout {
     /// Playback does not start before this chunk.
     min_start_chunk: u32,
     state: State,
+    has_played: bool,
     /// The next chunk to report; while waiting, the oldest chunk that is still playable.
     next_chunk: u32,
     /// The reported number of a chunk minus its signed number, modulo 2^32.
@@ -62,6 +64,7 @@ impl Playout {
             start_chunk_count: 1,
             min_start_chunk: 0,
             state: State::WaitingForKeyframe,
+            has_played: false,
             next_chunk: 0,
             chunk_offset: 0,
             decodable_layer_count: 0,
@@ -76,8 +79,8 @@ impl Playout {
     /// Continues with `next_chunk` of another stream clock, which is reported under the number that
     /// was next. Chunks are skipped until a keyframe of that clock is held.
     pub fn switch_clock(&mut self, next_chunk: u32) {
-        let initial =
-            Self { max_layer_count: self.max_layer_count, ..Self::new(self.playout_delay) };
+        let Self { max_layer_count, has_played, .. } = *self;
+        let initial = Self { max_layer_count, has_played, ..Self::new(self.playout_delay) };
         match self.state {
             State::WaitingForKeyframe => *self = initial,
             State::Playing => {
@@ -109,6 +112,27 @@ impl Playout {
         self.min_start_chunk = chunk;
     }
 
+    /// Starts the reports with the next chunk that is due, if the base layer of the one before it is
+    /// missing and no keyframe can start playback. Chunks are then skipped until one can.
+    pub fn start_skipping<S: StreamCrypto>(
+        &mut self,
+        store: &SegmentStore<S>,
+        stream_time: Duration,
+    ) {
+        let due_chunk = get_chunk_at(stream_time - self.playout_delay);
+        if self.state == State::WaitingForKeyframe
+            && self.poll_timeout(store).is_none()
+            && store.get_base_received_at(due_chunk).is_none()
+        {
+            (self.state, self.next_chunk) = (State::Playing, due_chunk.saturating_add(1));
+        }
+    }
+
+    /// Returns whether a chunk has been played.
+    pub fn has_played(&self) -> bool {
+        self.has_played
+    }
+
     /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk. The
     /// greatest counts, because an origin may learn of further chunks after an outage.
     pub fn set_last_chunk(&mut self, chunk: u32) {
@@ -126,14 +150,14 @@ impl Playout {
         self.signed_last_chunk.take_if(|last| *last <= chunk);
     }
 
-    /// Returns the signed number of the next chunk to report, once the first has been played.
+    /// Returns the signed number of the next chunk to report, once the reports have started.
     pub fn get_next_chunk(&self) -> Option<u32> {
         (self.state != State::WaitingForKeyframe).then_some(self.next_chunk)
     }
 
     /// Returns the keyframe chunk with which playback will start, while it waits for its due time.
     pub fn find_start_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
-        (self.state == State::WaitingForKeyframe).then(|| self.find_keyframe(store))?
+        (!self.has_played && !self.is_ended()).then(|| self.find_keyframe(store))?
     }
 
     /// Returns the number of layers that the next chunk can play without a switch point.
@@ -194,6 +218,7 @@ impl Playout {
         if self.state != State::Playing || stream_time < due_time {
             return None;
         }
+        let may_play = self.has_played || self.find_keyframe(store) == Some(chunk);
         match last_chunk == Some(chunk) || chunk.max(reported_chunk) == u32::MAX {
             true => self.state = State::Ending,
             false => self.next_chunk += 1,
@@ -202,7 +227,7 @@ impl Playout {
             return Some(self.skip_chunk(reported_chunk, SkipReason::Suspended));
         }
         let Some((header, base_received_at)) =
-            store.get_header(chunk).zip(store.get_base_received_at(chunk))
+            store.get_header(chunk).zip(store.get_base_received_at(chunk)).filter(|_| may_play)
         else {
             return Some(self.skip_chunk(reported_chunk, skip_reason));
         };
@@ -212,6 +237,7 @@ impl Playout {
         if self.epoch != Some(header.epoch) {
             (self.epoch, self.decodable_layer_count) = (Some(header.epoch), 0);
         }
+        self.has_played = true;
         let received_count = header.layout.count_complete_layers(store.get_playable_mask(chunk));
         let layer_count = self.select_layer_count(header, received_count);
         let stripes = 0..header.layout.get_cumulative_stripe_count(layer_count);

@@ -265,3 +265,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn playout_without_a_first_picture_skips_until_a_keyframe_can_start_it() {
+    let mut viewer = Viewer::new();
+    viewer.playout.set_start_chunk_count(4);
+    viewer.playout.start_skipping(&viewer.store, PLAYOUT_DELAY);
+    viewer.receive_layers("00110110001111");
+    assert_eq!(viewer.play_on_time(9), "000000000");
+    assert!(!viewer.playout.has_played());
+    assert_eq!(viewer.play_on_time(4), "1111");
+}
+
+#[test]
+fn playout_that_only_waits_for_a_keyframe_skips_nothing() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("01111");
+    viewer.playout.start_skipping(&viewer.store, viewer.playout.get_due_time(1));
+    assert_eq!(viewer.play_on_time(4), "");
+}

@@ -3,7 +3,7 @@
 use tollbridge_netem::records::PeerRole;
 use tollbridge_proto::Phase;
 
-use crate::harness::{BaseLayerRun, build_options, check_links, load_audience};
+use crate::harness::{BaseLayerRun, build_audience, build_options, check_links, load_audience};
 use crate::seeds::{Checks, check_seeds};
 
 /// The last is the scenario's own.
@@ -52,5 +52,24 @@ fn check_shortage(seed: u64, min_served_share: f64, checks: &mut Checks) {
         let status = run.get_status(link);
         let is_recent = status.base_age_ms.is_some_and(|age_ms| age_ms < MAX_REPORT_DELAY_MS);
         is_recent || status.phase == Phase::NoCapacity
+    });
+}
+
+#[test]
+fn viewer_that_never_receives_a_chunk_reports_skips() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let mut scenario = build_audience(seed, 12, 25.0);
+        (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 1_500.0);
+        scenario.classes.iter_mut().for_each(|class| class.relay = false);
+        let mut run = BaseLayerRun::new(&scenario, build_options());
+        // The last viewer joins at 5 s, and promise 2 allows it 5 s.
+        let interval_s = 10.0..20.0;
+        run.play_until(interval_s.end);
+        let mut unserved = run.list_links(PeerRole::Viewer);
+        unserved.retain(|&link| run.get_log(link).first_picture_delay.is_none());
+        let counts = unserved.iter().map(|&link| {
+            (format!("link {}", link.0), run.get_log(link).iter_lines(&interval_s).count())
+        });
+        checks.check_each("reported skips", counts, 50..=50);
     });
 }
