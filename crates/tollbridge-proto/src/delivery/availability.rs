@@ -28,6 +28,13 @@ impl Availability {
         }
     }
 
+    /// Records the `age` of a base segment that was requested for lack of a parent. The lag is then
+    /// a low quantile, since neighbours need the early segments while they can still pass them on.
+    pub fn record_pulled_base_age(&mut self, age: Duration) {
+        let lag = &mut self.0[0].lag;
+        *lag = *lag + (age - *lag).min(CHUNK_DURATION) / 8 - (*lag - age) / 4;
+    }
+
     /// Restarts the estimate for a new parent.
     pub fn reset_lag(&mut self, stripe: usize, lag: Duration) {
         self.0[stripe].lag = lag;

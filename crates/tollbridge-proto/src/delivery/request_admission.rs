@@ -75,7 +75,10 @@ impl RequestAdmission {
         };
         let segment_time =
             uplink.budget.get_transfer_time(transfer.segment.get_wire_bytes() as u64);
-        (requester.is_child || segment_time < uplink.horizon / 4)
+        // The slowest uplinks may be the only holders of a base keyframe.
+        let max_segment_time =
+            uplink.horizon / if transfer.segment.get_stripe() == 0 { 2 } else { 4 };
+        (requester.is_child || segment_time < max_segment_time)
             && uplink.debt < limit
             && self.charge_transfer(now, uplink, requester, transfer)
     }

@@ -13,7 +13,7 @@ pub(super) fn create_viewers(advertisements: &[Advertisement]) -> (Neighbours, C
     let (mut neighbours, mut connections) = (Neighbours::new(true), ConnectionTable::default());
     for (id, advertisement) in (0..).map(SessionId::from_index).zip(advertisements) {
         connections.insert_established(START, id, PeerKind::Viewer);
-        neighbours.set_advertisement(id, advertisement.clone());
+        neighbours.set_advertisement(Instant::ZERO, id, advertisement.clone());
     }
     (neighbours, connections)
 }
@@ -34,7 +34,7 @@ fn removed_unresponsive_and_silent_neighbours_are_no_suppliers() {
 #[test]
 fn suppliers_are_the_last_to_advertise_and_the_needed_ones() {
     let (mut neighbours, connections) = create_viewers(&vec![Advertisement::default(); 1_000]);
-    neighbours.set_advertisement(SessionId::from_index(7), Advertisement::default());
+    neighbours.set_advertisement(Instant::ZERO, SessionId::from_index(7), Advertisement::default());
     neighbours.limit_suppliers(|id| id == ID);
     let suppliers = neighbours.list_suppliers(START, &connections);
     let indices: Vec<_> = suppliers.iter().map(|supplier| supplier.id.get_index()).collect();

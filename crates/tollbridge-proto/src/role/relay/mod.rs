@@ -337,7 +337,7 @@ impl Relay {
                 introductions::forward_introduction(endpoint, now, id, &key, transport, signal)
             }
             Message::Advertisement(advertisement) => {
-                return self.neighbours.set_advertisement(id, advertisement);
+                return self.neighbours.set_advertisement(now, id, advertisement);
             }
             _ => return,
         }

@@ -122,7 +122,7 @@ impl Membership {
                 &Message::Introduce { key, transport, signal: &[] },
             );
         }
-        relay.neighbours.set_advertisement(id, advertisement);
+        relay.neighbours.set_advertisement(now, id, advertisement);
     }
 }
 

@@ -69,10 +69,15 @@ impl Reception {
                 if is_pushed {
                     self.subscriptions.record_push(stripe, chunk);
                 }
-                let is_typical =
-                    is_pushed || self.subscriptions.parents.get_parent(stripe).is_none();
+                let has_parent = self.subscriptions.parents.get_parent(stripe).is_some();
+                let is_pulled_base =
+                    stripe == 0 && !has_parent && self.recovery.lacks_base_parent(now);
+                let is_typical = is_pushed || !(has_parent || is_pulled_base);
                 let age = stream.get_deadlines(now).map(|deadlines| deadlines.get_age(chunk));
                 relay.availability.record_segment(stripe, chunk, age.filter(|_| is_typical));
+                if let Some(age) = age.filter(|_| is_pulled_base) {
+                    relay.availability.record_pulled_base_age(age);
+                }
                 relay.forward_segment(&segment);
                 if segment.get_header().is_keyframe() {
                     self.subscriptions.layers.record_keyframe(chunk);

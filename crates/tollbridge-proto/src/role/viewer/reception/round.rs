@@ -7,7 +7,7 @@ use crate::allocation::value::MIN_SEED_VALUE;
 use crate::allocation::{Need, RelayState, SchedulingContext, Supplier};
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::{
-    BaseLayer, CreditInput, LinkState, StreamState, StripePlan, count_resumable_layers,
+    BaseLayer, BasePull, CreditInput, LinkState, StreamState, StripePlan, count_resumable_layers,
 };
 use crate::parameters::{count_fitting_layers, get_layers_wire_rate, get_stripe_wire_rate};
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
@@ -165,6 +165,9 @@ impl Reception {
         suppliers.retain_mut(|supplier| {
             supplier.timeout += segment_time + cross_traffic_delay;
             supplier.round_trip += queue_delay.max(answer_lag);
+            if self.recovery.lacks_base_parent(now) {
+                supplier.extrapolate_debt();
+            }
             // In a shortage, those who are not served may request only what delays no child.
             if context.is_refused && supplier.get_repayment_time(base_rate) >= horizon {
                 supplier.debt = supplier.debt.max(horizon);
@@ -243,6 +246,12 @@ impl Reception {
         };
         self.downloads.set_link_state(LinkState {
             is_catching_up,
+            base_pull: self.recovery.lacks_base_parent(now).then(|| BasePull {
+                is_flowing: !base.is_silent(),
+                is_newest_first: !self.subscriptions.layers.is_playing(0)
+                    && !self.recovery.is_base_only()
+                    && !self.catch_up.is_active(),
+            }),
             answer_lag,
             uplink_lag: endpoint.get_uplink_lag(now),
             is_flowing: self.is_media_flowing(endpoint, base),
