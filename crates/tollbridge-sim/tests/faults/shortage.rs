@@ -1,5 +1,6 @@
 //! Too little uplink for everyone's base layer.
 
+use tollbridge_netem::Scenario;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_proto::Phase;
 
@@ -71,5 +72,23 @@ fn viewer_that_never_receives_a_chunk_reports_skips() {
             (format!("link {}", link.0), run.get_log(link).iter_lines(&interval_s).count())
         });
         checks.check_each("reported skips", counts, 50..=50);
+    });
+}
+
+#[test]
+fn uplinks_below_one_stripe_serve_the_viewers_without_a_parent() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let text = include_str!("../../../../scenarios/known-issues/uplinks-below-one-stripe.toml");
+        let scenario = Scenario { seed, ..Scenario::parse_text(text).unwrap() };
+        let mut run = BaseLayerRun::new(&scenario, build_options());
+        let (interval_s, chunk_count) = (20.0..50.0, 150);
+        run.play_until(interval_s.end);
+        let mut viewers = run.list_links(PeerRole::Viewer);
+        viewers.retain(|&link| run.find_parent(link, 0).is_none());
+        checks.check_value("precondition: viewers without a parent", viewers.len(), 1..);
+        let count_unplayed = |&link| run.get_log(link).count_unplayed_chunks(&interval_s);
+        let unplayed_count: usize = viewers.iter().map(count_unplayed).sum();
+        let share = unplayed_count as f64 / (viewers.len() * chunk_count) as f64;
+        checks.check_value("share of unplayed chunks", share, ..=0.1);
     });
 }
