@@ -246,12 +246,7 @@ impl Reception {
         };
         self.downloads.set_link_state(LinkState {
             is_catching_up,
-            base_pull: self.recovery.lacks_base_parent(now).then(|| BasePull {
-                is_flowing: !base.is_silent(),
-                is_newest_first: !self.subscriptions.layers.is_playing(0)
-                    && !self.recovery.is_base_only()
-                    && !self.catch_up.is_active(),
-            }),
+            base_pull: self.get_base_pull(now, base),
             answer_lag,
             uplink_lag: endpoint.get_uplink_lag(now),
             is_flowing: self.is_media_flowing(endpoint, base),
@@ -299,6 +294,16 @@ impl Reception {
         let is_full =
             self.window.is_closed() || self.recovery.is_base_only() || self.catch_up.is_active();
         !base.is_silent() && !is_full && endpoint.get_uplink_delay() == Duration::ZERO
+    }
+
+    /// Returns how the base layer is requested, while the viewer finds no parent for it.
+    fn get_base_pull(&self, now: Instant, base: BaseLayer) -> Option<BasePull> {
+        self.recovery.lacks_base_parent(now).then(|| BasePull {
+            is_flowing: !base.is_silent(),
+            is_newest_first: !self.subscriptions.layers.is_playing(0)
+                && !self.recovery.is_base_only()
+                && !self.catch_up.is_active(),
+        })
     }
 
     /// Requests what is missing of `plans`, and returns the lowest stripe that waits for the window.
