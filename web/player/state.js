@@ -118,7 +118,7 @@ function getLiveState({ status, failure, problem, picture }) {
     return buildState(phase);
   }
 
-  // A viewer skips no chunks before it has played one, so then only its phase shows an outage.
+  // A viewer that starts in an outage skips no chunks, so only its phase shows that outage.
   const hasPlayed = (status.counters?.played_chunk_count ?? 0) > 0;
   const isOutage = hasPlayed ? status.skip_reason === "no_feed" : phase === "stalled";
   if (isOutage && (!hasPlayed || picture === "none")) return buildState("interrupted");

@@ -97,7 +97,7 @@ fn promise_3_holds_on_cellular_links() {
     assert_scenario_gates("cellular-links");
 }
 
-/// Known issue: only whole stripes are granted.
+/// Known issue: the scenario has no uplink to spare for a wrong estimate.
 #[test]
 #[should_panic(expected = " x promise 3")]
 fn promise_3_holds_with_uplinks_below_one_stripe() {
