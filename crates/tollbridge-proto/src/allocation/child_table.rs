@@ -21,7 +21,7 @@ pub struct Child {
     pub first_chunk: Option<u32>,
     /// Whether the child has stopped acknowledging, so that its credit has expired.
     pub is_silent: bool,
-    pub(super) is_relay: bool,
+    pub is_relay: bool,
     pub(super) subtree_size: u16,
     /// Orders the children by the time of their grant.
     pub(super) grant_number: u32,

@@ -75,6 +75,8 @@ pub struct TransportProperties {
     pub timestamp_precision: Duration,
     /// Whether two viewers can connect over it. Otherwise it reaches only origins.
     pub connects_viewers: bool,
+    /// Whether a datagram costs an origin's event loop many times as much as one over UDP.
+    pub is_cpu_intensive: bool,
 }
 
 impl TransportProperties {
@@ -87,6 +89,7 @@ impl TransportProperties {
         setup_time: Duration::ZERO,
         timestamp_precision: Duration::ZERO,
         connects_viewers: true,
+        is_cpu_intensive: false,
     };
     /// A data channel. A DTLS 1.3 record adds 22 bytes, and SCTP 28. The tickets, ICE, DTLS and SCTP
     /// take about seven round trips. SCTP acknowledges every second packet. Its congestion window
@@ -97,6 +100,7 @@ impl TransportProperties {
         acknowledgement_bytes: 44,
         max_buffered_bytes: 1_200,
         setup_time: Duration::from_millis(700),
+        is_cpu_intensive: true,
         ..Self::UDP
     };
     /// A WebSocket. TCP with timestamps adds 24 bytes to UDP's, a TLS 1.3 record 22, and the frame 4.

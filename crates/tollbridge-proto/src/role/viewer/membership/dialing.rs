@@ -8,6 +8,9 @@ use crate::transport::{AddressPolicy, Locator, Signal, SignalError};
 use crate::wire::{Advertisement, Message, Reachability};
 use crate::{Instant, Suite};
 
+/// The offers that one query follows.
+const MAX_PENDING_SETUP_COUNT: usize = 2;
+
 impl Membership {
     pub fn handle_message<S: Suite>(
         &mut self,
@@ -135,4 +138,17 @@ fn is_dialable_viewer<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact: 
         && endpoint.get_viewer_transports().contains(contact.locator.get_transport())
         && endpoint.find_connection(&contact.key).is_none()
         && !relay.neighbours.is_banned(&contact.key)
+}
+
+/// Returns whether the WebRTC dials of an earlier query may still succeed. They take several query
+/// intervals, and each further one costs the introducer its signals.
+pub(super) fn has_pending_setups<S: Suite>(endpoint: &Endpoint<S>, now: Instant) -> bool {
+    let pending = endpoint.get_connections().iter().filter(|other| {
+        !other.is_established()
+            && other.get_kind() == PeerKind::Viewer
+            && (endpoint.get_contact(other.get_id())).is_some_and(|contact| {
+                now - other.get_opened_at() < endpoint.get_setup_time(contact.locator) * 2
+            })
+    });
+    pending.count() >= MAX_PENDING_SETUP_COUNT
 }

@@ -109,7 +109,10 @@ impl Membership {
         if let Some(duration) = max_duration.or(lacks_suppliers.then(|| stream.get_horizon())) {
             self.origins.limit_primary_duration(now, duration);
         }
-        if !window.is_closed() && (!is_base_only || urgency != Urgency::None) {
+        if !dialing::has_pending_setups(endpoint, now)
+            && !window.is_closed()
+            && (!is_base_only || urgency != Urgency::None)
+        {
             let mut recent = suppliers.clone();
             recent.retain(|other| !base.is_neighbour_suspect(other.silence));
             let get_price =
