@@ -7,6 +7,7 @@ mod failures;
 mod gates;
 mod known_issues;
 mod regression;
+mod saturated_origin;
 mod simulate;
 mod support;
 mod timing;
