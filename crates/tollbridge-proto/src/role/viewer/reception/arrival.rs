@@ -7,7 +7,7 @@ use crate::role::relay::Relay;
 use crate::session::SessionId;
 use crate::stream::{InsertOutcome, MAX_BLOCK_BYTES};
 use crate::wire::{Block, Message};
-use crate::{CHUNK_DURATION, Instant, Suite};
+use crate::{CHUNK_DURATION, Duration, Instant, Suite};
 
 impl Reception {
     /// Stores a block, and returns whether it has completed a segment.
@@ -69,15 +69,8 @@ impl Reception {
                 if is_pushed {
                     self.subscriptions.record_push(stripe, chunk);
                 }
-                let has_parent = self.subscriptions.parents.get_parent(stripe).is_some();
-                let is_pulled_base =
-                    stripe == 0 && !has_parent && self.recovery.lacks_base_parent(now);
-                let is_typical = is_pushed || !(has_parent || is_pulled_base);
                 let age = stream.get_deadlines(now).map(|deadlines| deadlines.get_age(chunk));
-                relay.availability.record_segment(stripe, chunk, age.filter(|_| is_typical));
-                if let Some(age) = age.filter(|_| is_pulled_base) {
-                    relay.availability.record_pulled_base_age(age);
-                }
+                self.record_availability(relay, now, (chunk, stripe), age, is_pushed);
                 relay.forward_segment(&segment);
                 if segment.get_header().is_keyframe() {
                     self.subscriptions.layers.record_keyframe(chunk);
@@ -93,6 +86,24 @@ impl Reception {
             _ => {}
         }
         false
+    }
+
+    /// Tells `relay` of a segment that has completed at `age`.
+    fn record_availability(
+        &self,
+        relay: &mut Relay,
+        now: Instant,
+        (chunk, stripe): (u32, usize),
+        age: Option<Duration>,
+        is_pushed: bool,
+    ) {
+        let has_parent = self.subscriptions.parents.get_parent(stripe).is_some();
+        let is_pulled_base = stripe == 0 && !has_parent && self.recovery.lacks_base_parent(now);
+        let is_typical = is_pushed || !(has_parent || is_pulled_base);
+        relay.availability.record_segment(stripe, chunk, age.filter(|_| is_typical));
+        if let Some(age) = age.filter(|_| is_pulled_base) {
+            relay.availability.record_pulled_base_age(age);
+        }
     }
 
     /// Handles the answer to a bid or a request, or the end of a subscription.
