@@ -15,6 +15,7 @@ use crate::{NodeHandle, generate_random_bytes, read_unix_time};
 /// Another origin's clock may be this far ahead. The ledger would count a later claim as a new one
 /// whenever it has no record of the device.
 const MAX_CLAIM_LEAD_MS: u64 = 30_000;
+const QUERY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
 
 /// The query of a playlist's URL. A stream without tokens ignores it.
 #[derive(Deserialize)]
@@ -32,7 +33,7 @@ impl AccessQuery {
     ) -> Result<Option<String>, Rejection> {
         let Some(token) = self.verify_token(node)? else { return Ok(None) };
         let id = token.get_id::<StandardSuite>();
-        access_ledger(node, move |ledger| ledger.check_revocation(id)).await?;
+        check_revocation(node, id).await?;
         let random = generate_random_bytes().map_err(Rejection::from_unavailable)?;
         let device = DeviceId(std::array::from_fn(|index| random[index]));
         let new_claim = Claim { time_ms: read_unix_time().as_millis(), device };
@@ -48,7 +49,7 @@ impl AccessQuery {
         let Some(token) = self.verify_token(node)? else { return Ok(None) };
         let claim = parse_claim(self.claim.as_deref().unwrap_or_default())?;
         let id = token.get_id::<StandardSuite>();
-        access_ledger(node, move |ledger| ledger.check_revocation(id)).await?;
+        check_revocation(node, id).await?;
         Ok(Some((id, claim)))
     }
 
@@ -74,16 +75,21 @@ pub(super) async fn claim_token(
     Ok(Some(claim.device))
 }
 
+/// Waits for the other servers' answer if this origin lacks part of their revocations.
+async fn check_revocation(node: &NodeHandle, id: TokenId) -> Result<(), Rejection> {
+    let query_token = || node.access_peer(move |peer, now| peer.query_token(now, id));
+    while query_token().await.map_err(Rejection::from_unavailable)? {
+        tokio::time::sleep(QUERY_POLL_INTERVAL).await;
+    }
+    access_ledger(node, move |ledger| ledger.check_revocation(id)).await
+}
+
 async fn access_ledger(
     node: &NodeHandle,
     access: impl FnOnce(&mut TokenLedger) -> Result<(), Refusal> + Send + 'static,
 ) -> Result<(), Rejection> {
-    let result = node.access_peer(|peer, now| {
-        let is_ready = !peer.is_synchronizing_tokens(now);
-        is_ready.then(|| peer.get_token_ledger_mut().map_or(Ok(()), access))
-    });
-    let result = (result.await.map_err(Rejection::from_unavailable)?)
-        .ok_or_else(|| Rejection::from_unavailable("the origin is loading the revoked tokens"))?;
+    let result = node.access_peer(|peer, _| peer.get_token_ledger_mut().map_or(Ok(()), access));
+    let result = result.await.map_err(Rejection::from_unavailable)?;
     result.map_err(|refusal| match refusal {
         Refusal::Displaced => Rejection::new(StatusCode::CONFLICT, refusal),
         Refusal::Revoked => Rejection::new(StatusCode::FORBIDDEN, refusal),

@@ -25,6 +25,8 @@ use crate::session::{PublicKey, TokenId};
 const MAX_CLAIM_COUNT: usize = 8;
 /// The devices in one [`TokenMessage::Check`].
 const MAX_CHECKED_COUNT: usize = 32;
+/// The queries in one [`LedgerUpdate`], which a mask answers.
+const MAX_QUERY_COUNT: usize = u64::BITS as usize;
 
 /// Identifies one run of a viewer, or one HLS player.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +73,8 @@ pub struct LedgerUpdate {
     pub revocations: Vec<TokenId>,
     /// Whether the sender has further revocations that the receiver may lack.
     pub has_more_revocations: bool,
+    /// Tokens in use at the sender, whose revocation it may lack.
+    pub queries: Vec<TokenId>,
     /// Tokens with their claims.
     pub records: Vec<(TokenId, Claims)>,
 }
@@ -99,6 +103,8 @@ pub enum TokenMessage {
         sequence: u32,
         /// The checksum of the sender's revocations, after the update.
         checksum: u64,
+        /// Bit `i` is set if the token of the update's query `i` is revoked.
+        revoked_mask: u64,
     },
 }
 
@@ -107,8 +113,11 @@ impl TokenMessage {
     pub(crate) fn is_valid(&self) -> bool {
         match self {
             Self::Check(uses) | Self::CheckAnswer(uses) => uses.len() <= MAX_CHECKED_COUNT,
-            Self::Update(update) => (update.records.iter())
-                .all(|(_, claims)| (1..=MAX_CLAIM_COUNT).contains(&claims.len())),
+            Self::Update(update) => {
+                update.queries.len() <= MAX_QUERY_COUNT
+                    && (update.records.iter())
+                        .all(|(_, claims)| (1..=MAX_CLAIM_COUNT).contains(&claims.len()))
+            }
             _ => true,
         }
     }

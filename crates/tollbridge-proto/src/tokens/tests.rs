@@ -164,28 +164,25 @@ fn status_differs_between_different_revocations_of_equal_count() {
 #[test]
 fn synchronization_waits_for_each_first_server_for_a_bounded_time() {
     let [first, second, third] = [0, 1, 2].map(crate::session::SessionId::from_index);
+    let [token, other_token] = [1, 2].map(|token| create_use(token, 0).0);
     let get_time = |seconds| Instant::ZERO + Duration::from_secs(seconds);
-    let mut synchronization = Synchronization::default();
-    assert!(!synchronization.is_pending(get_time(0)));
+    let (mut synchronization, mut queried) = (Synchronization::default(), Vec::new());
+    let mut is_pending = |synchronization: &mut Synchronization, seconds, token| {
+        synchronization.query_token(get_time(seconds), token, |id| queried.push(id))
+    };
+    assert!(!is_pending(&mut synchronization, 0, token));
     synchronization.add_session(get_time(0), first, true);
     synchronization.add_session(get_time(1), second, false);
     synchronization.remove_session(first);
-    assert!(synchronization.is_pending(get_time(1)));
+    assert!(is_pending(&mut synchronization, 1, token));
     synchronization.add_session(get_time(2), third, false);
-    assert!(!synchronization.is_pending(get_time(2)));
-}
-
-/// Known issue: the transfer of a long list outlasts the wait of an origin that lacks it.
-#[test]
-#[should_panic(expected = "the oldest revoked token is admitted")]
-fn origin_has_40_000_revocations_after_2_s_of_60_ms_round_trips() {
-    let mut servers = Servers::default();
-    (1..=40_000).for_each(|token| servers.publisher.revoke_token(create_use(token, 0).0));
-    let create_pair = |origin| [origin, &servers.publisher].map(Replicator::new);
-    servers.replicators = servers.origins.iter().map(create_pair).collect();
-    (0..2_000 / 60).for_each(|_| _ = servers.run_round(0));
-    let result = servers.origins[0].check_revocation(create_use(1, 0).0);
-    assert!(result.is_err(), "the oldest revoked token is admitted");
+    synchronization.record_update(get_time(3), second);
+    assert!(!is_pending(&mut synchronization, 3, token), "the query has timed out");
+    assert!(is_pending(&mut synchronization, 3, other_token));
+    synchronization.record_answer(second, other_token);
+    assert!(!is_pending(&mut synchronization, 3, other_token));
+    assert!(!is_pending(&mut synchronization, 5, create_use(3, 0).0), "the server is silent");
+    assert_eq!(queried, [second, third].repeat(3));
 }
 
 /// Known issue: a claim from a slow clock loses unless the holder's is in the origin's future.

@@ -1,12 +1,15 @@
 //! A modified viewer that ignores the origin's refusal of its token.
 
 use tollbridge_proto::link::Stamp;
+use tollbridge_proto::session::TokenId;
 use tollbridge_proto::tokens::{Claim, DeviceId, TokenLedger, TokenMessage};
 use tollbridge_proto::wire::{Demand, Message};
 use tollbridge_proto::{Duration, Instant};
 
 use crate::TestSuite;
-use crate::common::swarm::{HOSTILE, ORIGIN, Swarm, UNIX_TIME, build_plaintext, issue_token};
+use crate::common::swarm::{
+    HOSTILE, ORIGIN, PUBLISHER, Swarm, UNIX_TIME, build_plaintext, issue_token,
+};
 
 const RELAY: usize = 2;
 
@@ -57,6 +60,34 @@ fn displaced_or_revoked_device_gets_no_media_from_an_origin_or_a_relay() {
         let status = swarm.nodes[RELAY].peer.get_status(swarm.now);
         assert!(Duration::from_millis(status.base_age_ms.unwrap()) < Duration::from_secs(1));
         assert_eq!(status.counters.skipped_chunk_count, 0);
+    }
+}
+
+#[test]
+fn origin_refuses_the_oldest_of_100_000_revoked_tokens_before_the_list_has_arrived() {
+    let token = issue_token(HOSTILE as u8).get_id::<TestSuite>();
+    let claim = TokenMessage::Claim { time_ms: UNIX_TIME.as_millis() };
+    for is_claimed_before_the_session in [false, true] {
+        let mut swarm = Swarm::with_tokens(true);
+        let ledger = swarm.nodes[PUBLISHER].peer.get_token_ledger_mut().unwrap();
+        ledger.revoke_token(token);
+        (1..100_000_u64).for_each(|number| ledger.revoke_token(TokenId(number.to_be_bytes())));
+        if is_claimed_before_the_session {
+            let claim =
+                Claim { time_ms: UNIX_TIME.as_millis(), device: swarm.get_hostile_device() };
+            let ledger = swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap();
+            ledger.claim_token(UNIX_TIME, token, claim).unwrap();
+            // An origin that reached no server has admitted the device, until the answer.
+            request_blocks(&mut swarm, ORIGIN, 1);
+        }
+        for _ in 0..8 {
+            send_message(&mut swarm, ORIGIN, &Message::Token(Box::new(claim.clone())));
+            assert_eq!(request_blocks(&mut swarm, ORIGIN, 1), 0, "the revoked token is admitted");
+        }
+        let tokens = swarm.nodes[ORIGIN].peer.get_status(swarm.now).tokens.unwrap();
+        assert!(tokens.revoked_count < 50_000, "the list is too short for this test");
+        let counters = swarm.nodes[RELAY].peer.get_status(swarm.now).counters;
+        assert!(counters.played_chunk_count >= 15 && counters.skipped_chunk_count == 0);
     }
 }
 

@@ -7,7 +7,7 @@ use self::server::ServerTokens;
 use self::viewer::ViewerTokens;
 use super::{Peer, RoleState};
 use crate::connection::{ConnectionEvent, Endpoint};
-use crate::session::SessionId;
+use crate::session::{SessionId, TokenId};
 use crate::tokens::{Refusal, TokenLedger, TokenMessage, TokenUse};
 use crate::wire::Message;
 use crate::{Instant, PeerConfig, Phase, Role, Status, Suite};
@@ -93,10 +93,11 @@ impl<S: Suite> Peer<S> {
         Some(&mut server.ledger)
     }
 
-    /// Returns whether this server, after a start or an outage, is still receiving the revocations of
-    /// the others. It must admit no token meanwhile.
-    pub fn is_synchronizing_tokens(&self, now: Instant) -> bool {
-        matches!(&self.tokens, Tokens::Server(server) if server.synchronization.is_pending(now))
+    /// At a server that is still receiving the others' revocations, asks them about `token`. Returns
+    /// whether its admission must wait for their answer, which it does for at most 2 s.
+    pub fn query_token(&mut self, now: Instant, token: TokenId) -> bool {
+        let Tokens::Server(server) = &mut self.tokens else { return false };
+        server.query_token(now, token)
     }
 
     /// Returns whether this viewer is displaced or revoked, or has no origin that accepts its token.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{get_token_use, send_message};
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
-use crate::session::SessionId;
+use crate::session::{SessionId, TokenId};
 use crate::tokens::{
     Admission, Claim, Refusal, Replicator, Synchronization, TokenLedger, TokenMessage,
 };
@@ -14,7 +14,7 @@ use crate::{Instant, Suite};
 #[derive(Default)]
 pub struct ServerTokens {
     pub ledger: TokenLedger,
-    pub synchronization: Synchronization,
+    synchronization: Synchronization,
     is_publisher: bool,
     /// One for each session with another server.
     replicators: BTreeMap<SessionId, Replicator>,
@@ -25,24 +25,34 @@ impl ServerTokens {
         Self { is_publisher, ..Self::default() }
     }
 
+    /// Asks the servers with further revocations about `token`. Returns whether to wait for them.
+    pub fn query_token(&mut self, now: Instant, token: TokenId) -> bool {
+        self.synchronization.query_token(now, token, |id| {
+            self.replicators.entry(id).and_modify(|replicator| replicator.add_query(token));
+        })
+    }
+
     /// Returns whether the role may handle `message`. A viewer without a claim gets only the clock.
     pub fn admit_message<S: Suite>(
-        &self,
+        &mut self,
         endpoint: &mut Endpoint<S>,
         now: Instant,
         id: SessionId,
         message: &Message<'_>,
     ) -> bool {
-        match get_token_use(endpoint, id).map(|viewer| self.ledger.get_admission(viewer)) {
-            None | Some(Admission::Admitted) => true,
-            Some(Admission::Unclaimed) => {
+        let Some(viewer) = get_token_use(endpoint, id) else { return true };
+        // The viewer may have been admitted before any other server was reachable.
+        self.query_token(now, viewer.0);
+        match self.ledger.get_admission(viewer) {
+            Admission::Admitted => true,
+            Admission::Unclaimed => {
                 send_message(endpoint, now, id, TokenMessage::ClaimRequest);
                 matches!(
                     message,
                     Message::Ping { .. } | Message::Advertisement(_) | Message::StreamTime(_)
                 )
             }
-            Some(Admission::Refused(refusal)) => {
+            Admission::Refused(refusal) => {
                 refuse_viewer(endpoint, now, id, refusal);
                 false
             }
@@ -57,10 +67,10 @@ impl ServerTokens {
         message: &TokenMessage,
     ) {
         match (message, self.replicators.get_mut(&id)) {
-            // The ledger may lack the token's revocation. The viewer is asked for its claim again.
-            (TokenMessage::Claim { .. }, None) if self.synchronization.is_pending(now) => {}
             (&TokenMessage::Claim { time_ms }, None) => {
+                // While its token is queried, the viewer is asked for its claim again.
                 if let Some((token, device)) = get_token_use(endpoint, id)
+                    && !self.query_token(now, token)
                     && let Some(unix_time) = endpoint.get_sessions().get_unix_time(now)
                     && let Err(refusal) =
                         self.ledger.claim_token(unix_time, token, Claim { time_ms, device })
@@ -79,19 +89,32 @@ impl ServerTokens {
             }
             (TokenMessage::Update(update), Some(_)) => {
                 self.ledger.merge_update(update, self.is_publisher);
-                if !update.has_more_revocations {
-                    self.synchronization.remove_session(id);
+                match update.has_more_revocations {
+                    true => self.synchronization.record_update(now, id),
+                    false => self.synchronization.remove_session(id),
                 }
+                let revoked_mask = update.queries.iter().rev().fold(0, |mask, &token| {
+                    mask << 1 | u64::from(self.ledger.check_revocation(token).is_err())
+                });
                 let (sequence, checksum) = (update.sequence, self.ledger.get_checksum());
                 send_message(
                     endpoint,
                     now,
                     id,
-                    TokenMessage::Acknowledgement { sequence, checksum },
+                    TokenMessage::Acknowledgement { sequence, checksum, revoked_mask },
                 );
             }
-            (&TokenMessage::Acknowledgement { sequence, checksum }, Some(replicator)) => {
-                replicator.handle_acknowledgement(&self.ledger, sequence, checksum);
+            (
+                &TokenMessage::Acknowledgement { sequence, checksum, revoked_mask },
+                Some(replicator),
+            ) => {
+                let queries = replicator.handle_acknowledgement(&self.ledger, sequence, checksum);
+                for (index, token) in queries.into_iter().enumerate() {
+                    if revoked_mask >> index & 1 == 1 {
+                        self.ledger.revoke_token(token);
+                    }
+                    self.synchronization.record_answer(id, token);
+                }
                 self.send_updates(endpoint, now);
             }
             _ => {}

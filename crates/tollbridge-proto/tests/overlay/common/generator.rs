@@ -118,9 +118,14 @@ impl<'a> Generator<'a, '_> {
                 sequence: time_ms as u32,
                 revocations: vec![token],
                 has_more_revocations: time_ms.is_multiple_of(2),
+                queries: vec![token],
                 records: vec![(token, [Claim { time_ms, device }].into())],
             }),
-            _ => TokenMessage::Acknowledgement { sequence: time_ms as u32, checksum: time_ms },
+            _ => TokenMessage::Acknowledgement {
+                sequence: time_ms as u32,
+                checksum: time_ms,
+                revoked_mask: time_ms,
+            },
         })
     }
 

@@ -12,6 +12,7 @@ use tollbridge_proto::stream::{
     ChunkHeader, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource, get_chunk_at,
     get_chunk_time, join_layer,
 };
+use tollbridge_proto::tokens::DeviceId;
 use tollbridge_proto::wire::Message;
 use tollbridge_proto::{
     Duration, Event, Instant, MAX_DATAGRAM_BYTES, Mechanisms, Peer, PeerConfig, Role,
@@ -92,6 +93,10 @@ impl Swarm {
     /// Gives the hostile node another key, which evades a ban.
     pub fn restart_hostile_node(&mut self, key_number: u8) {
         self.hostile = create_hostile_sessions(key_number.max(HOSTILE as u8), self.now, false);
+    }
+
+    pub fn get_hostile_device(&self) -> DeviceId {
+        DeviceId::from(&self.hostile.get_local_key())
     }
 
     /// Sends `plaintext` from the hostile node to `target`, or connects if it has no session.
