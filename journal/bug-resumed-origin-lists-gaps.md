@@ -14,7 +14,7 @@
 - **Rejected without a trial:** 503 for any segment that another origin has, since two origins with different gaps would both refuse.
   A majority in place of all origins, since the larger side of a partition would list gaps indefinitely.
 - **Cost:** one byte in a viewer's pong. If the publisher and two origins fail at once, the others answer 503 until their four newest
-  segments have no gap or a new publisher reports. One of only two origins that loses all UDP at once still lists gaps.
+  segments have no gap or a new publisher reports. One of only two origins that loses all UDP is [another bug](bug-partitioned-origin-of-two-lists-gaps.md).
 - **Tests:** `origin_with_more_gaps_is_isolated_until_they_have_passed`, `origin_with_the_fewest_gaps_serves`,
   `ended_playlist_yields_to_a_longer_one_and_to_the_next_broadcast`, `silent_origins_isolate_only_if_they_may_have_the_feed`,
-  `resumed_origin_waits_for_the_others`.
+  `resumed_origin_waits_for_the_others`, `outage_of_one_segment_isolates_no_origin`.

@@ -70,6 +70,7 @@ pub struct Node<S = UdpSocket> {
     woke_at: Instant,
     /// Whether the last read returned a datagram.
     is_receiving: bool,
+    is_token_refused: bool,
     /// The total time outside the wait.
     busy_time: Duration,
     has_unsent_datagrams: bool,
@@ -113,6 +114,7 @@ impl<S: DatagramSocket> Node<S> {
             now,
             woke_at: Instant::ZERO,
             is_receiving: false,
+            is_token_refused: false,
             busy_time: Duration::ZERO,
             has_unsent_datagrams: true,
             is_draining: false,
@@ -347,6 +349,13 @@ impl<S: DatagramSocket> Node<S> {
             self.playout.send_modify(|log| {
                 log.push_event(event);
                 log.is_refused = is_refused;
+            });
+        }
+        let is_refused = self.peer.is_token_refused();
+        if std::mem::replace(&mut self.is_token_refused, is_refused) != is_refused {
+            // A viewer that has not started to play has no skip at which to end.
+            self.playout.send_modify(|log| {
+                log.is_refused = is_refused && (log.is_refused || log.is_empty())
             });
         }
         has_ended

@@ -71,7 +71,7 @@ pub(crate) struct PlayoutLog {
     total_count: usize,
     played_count: usize,
     has_ended: bool,
-    /// Whether the viewer skips because its token is refused. It cannot learn of the end then.
+    /// Whether the viewer plays nothing because its token is refused. It cannot learn of the end then.
     pub(crate) is_refused: bool,
 }
 
@@ -93,6 +93,10 @@ impl PlayoutLog {
             let evicted = self.reports.pop_front();
             self.played_count -= usize::from(matches!(evicted, Some(ChunkReport::Played(_))));
         }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.total_count == 0
     }
 
     /// Returns why the latest chunk was skipped, or `None` if it was played.

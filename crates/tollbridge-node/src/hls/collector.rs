@@ -46,6 +46,9 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
             store_chunks(&hls, state, snapshot);
             outage_age = stream_time - get_chunk_time(state.window.get_outage_chunk());
         }
+        for other in mesh.origins.iter().filter_map(|origin| origin.playlist) {
+            state.window.adopt_discontinuity_sequence(other);
+        }
         state.isolation.update_state(read_clock(), &state.window, outage_age, &mesh);
         state.pacer.set_allowance(allowance);
         hls.node.set_hls_status(HlsStatus {

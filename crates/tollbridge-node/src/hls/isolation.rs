@@ -18,6 +18,8 @@ const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_FAILURE_LEAD: Duration = Duration::from_millis(3_500);
 /// A pong this long after the first lost chunk shows whether its origin has lost the feed too.
 const STALL_DETECTION_TIME: Duration = Duration::from_secs(1);
+/// An origin that has received no UDP packet for this long, not even a viewer's, takes itself for cut off.
+const MAX_UDP_SILENCE: Duration = Duration::from_secs(15);
 /// Every player has finished an ended playlist after this time.
 const ENDED_PLAYLIST_DURATION: Duration = Duration::from_secs(90);
 
@@ -55,12 +57,21 @@ impl IsolationDetector {
         let tolerance = if is_ended || self.is_isolated { 0 } else { SEGMENT_CHUNK_COUNT as usize };
         self.is_isolated = window.build_report().is_some_and(|own| {
             let current_origins = || mesh.origins.iter().filter(|origin| origin.is_current);
-            let is_behind = (current_origins()
-                .filter_map(|origin| Some((origin, origin.playlist?))))
-            .any(|(origin, other)| match other.timeline == own.timeline {
-                true => count_chunk_deficit(own, other, is_ended) > tolerance,
-                false => !origin.is_feed_stalled && (is_ended || count_gap_chunks(own) > tolerance),
-            });
+            let playlists =
+                || current_origins().filter_map(|origin| Some((origin, origin.playlist?)));
+            // The gaps of an outage at every origin must not hide the difference before it.
+            let last_media_chunk = (playlists()
+                .filter(|(_, other)| other.timeline == own.timeline))
+            .fold(own.last_media_chunk, |chunk, (_, other)| chunk.max(other.last_media_chunk));
+            let is_behind =
+                playlists().any(|(origin, other)| match other.timeline == own.timeline {
+                    true => count_chunk_deficit(own, other, last_media_chunk, is_ended) > tolerance,
+                    false if origin.is_feed_stalled => {
+                        let lead = own.idle_chunk_count.saturating_sub(other.idle_chunk_count);
+                        is_ended && !window.is_live() && lead > COMPARED_CHUNK_COUNT
+                    }
+                    false => is_ended || count_gap_chunks(own) > tolerance,
+                });
             let may_be_behind = match is_ended {
                 true => {
                     now - self.live_at > ENDED_PLAYLIST_DURATION
@@ -77,7 +88,7 @@ impl IsolationDetector {
 
     /// Counts the origins that cannot have the lost chunks unnoticed: this one, those that answer,
     /// those that reported the outage before they fell silent, and one that fell silent with the
-    /// feed, since it may have shared the publisher's host.
+    /// feed, since it may have shared the publisher's host. A lasting silence of all UDP shows no such thing.
     fn count_known_origins(&self, now: Instant, outage_age: Duration, mesh: &MeshReport) -> usize {
         let (known, silent): (Vec<&OriginReport>, Vec<_>) =
             (mesh.origins.iter()).partition(|origin| {
@@ -85,15 +96,22 @@ impl IsolationDetector {
             });
         let failure_ages = outage_age - STALL_DETECTION_TIME..=outage_age + MAX_FAILURE_LEAD;
         let has_failed_origin = now - self.resumed_at > ANSWER_TIMEOUT
+            && mesh.udp_silence < MAX_UDP_SILENCE
             && silent.iter().any(|origin| failure_ages.contains(&origin.age));
         1 + known.len() + usize::from(has_failed_origin)
     }
 }
 
-/// Returns how many more of the newest chunks `other` has than `own`. The origin with the most has
-/// no deficit, so one always serves. Live playlists are compared only as far as both reach.
-fn count_chunk_deficit(own: PlaylistReport, other: PlaylistReport, is_ended: bool) -> usize {
-    let newest_chunk = if is_ended { own.last_chunk.max(other.last_chunk) } else { own.last_chunk };
+/// Returns how many more of the chunks up to `last_media_chunk` `other` has than `own`. The origin with
+/// the most has no deficit, so one always serves. Live playlists are compared only as far as both reach.
+fn count_chunk_deficit(
+    own: PlaylistReport,
+    other: PlaylistReport,
+    last_media_chunk: u32,
+    is_ended: bool,
+) -> usize {
+    let newest_chunk =
+        if is_ended { last_media_chunk } else { last_media_chunk.min(own.last_chunk) };
     let last_chunk = if is_ended { newest_chunk } else { newest_chunk.min(other.last_chunk) };
     let [own_count, other_count] = [own, other].map(|playlist| {
         let chunks = iter_compared_chunks(newest_chunk);
@@ -111,9 +129,11 @@ fn iter_compared_chunks(newest_chunk: u32) -> impl Iterator<Item = u32> {
 }
 
 fn has_chunk(playlist: PlaylistReport, chunk: u32) -> bool {
-    chunk <= playlist.last_chunk
+    chunk <= playlist.last_media_chunk
         && (playlist.media_mask)
-            .checked_shr(playlist.last_chunk / SEGMENT_CHUNK_COUNT - chunk / SEGMENT_CHUNK_COUNT)
+            .checked_shr(
+                playlist.last_media_chunk / SEGMENT_CHUNK_COUNT - chunk / SEGMENT_CHUNK_COUNT,
+            )
             .is_some_and(|mask| mask & 1 == 1)
 }
 
@@ -161,7 +181,7 @@ mod tests {
         origins: &[OriginReport],
     ) -> bool {
         let mut detector = IsolationDetector::default();
-        let mesh = MeshReport { fed_origin_count, origins: origins.to_vec() };
+        let mesh = MeshReport { fed_origin_count, origins: origins.to_vec(), ..Default::default() };
         let outage_age =
             get_chunk_time(window.get_next_chunk().unwrap() - window.get_outage_chunk());
         for second in 10..=10 + uptime_s {
@@ -180,7 +200,11 @@ mod tests {
         let mut detector = IsolationDetector::default();
         for end in (51..=121).step_by(10) {
             let (own, other) = (build_window(end, &[(50, 70)]), build_window(end + 10, &[]));
-            let mesh = MeshReport { fed_origin_count: 2, origins: vec![report_current(&other)] };
+            let mesh = MeshReport {
+                fed_origin_count: 2,
+                origins: vec![report_current(&other)],
+                ..Default::default()
+            };
             detector.update_state(Instant::ZERO, &own, Duration::ZERO, &mesh);
             assert_eq!(detector.is_isolated(), (71..=101).contains(&end), "{end}");
             assert!(!is_behind(&other, &own), "{end}");
@@ -230,6 +254,54 @@ mod tests {
             ("crash of the publisher's host", 2, vec![together], false),
         ] {
             assert_eq!(is_isolated_after(10, &own, fed_origin_count, &origins), expected, "{case}");
+        }
+    }
+
+    #[test]
+    fn outage_of_one_segment_isolates_no_origin() {
+        for end in 51..=121 {
+            let (own, other) = (build_window(end, &[(52, 60)]), build_window(end, &[]));
+            assert!(!is_behind(&own, &other), "{end}");
+            assert!(!is_isolated_after(10, &own, 3, &[report_silent(30, false); 2]), "{end}");
+        }
+    }
+
+    #[test]
+    fn outage_at_every_origin_does_not_hide_an_earlier_deficit() {
+        let builders: [fn(u32, &[(u32, u32)]) -> SegmentWindow; 2] =
+            [build_window, build_ended_window];
+        for (build, end) in builders.into_iter().flat_map(|build| [(build, 241), (build, 901)]) {
+            let [own, other] = [50, 170].map(|first_lost| build(end, &[(first_lost, end)]));
+            assert!(is_behind(&own, &other) && !is_behind(&other, &own), "{end}");
+        }
+    }
+
+    #[test]
+    fn ended_playlist_yields_to_a_next_broadcast_that_has_an_outage() {
+        let mut ended = build_ended_window(105, &[]);
+        push_chunks(&mut ended, 105..1_001, None);
+        let next = build_window(1_001, &[(0, 200), (300, 1_001)]);
+        for timeline in [Timeline::default(), Timeline(7)] {
+            for (own, other, expected) in [(&ended, &next, true), (&next, &ended, false)] {
+                let mut origin = OriginReport { is_feed_stalled: true, ..report_current(other) };
+                origin.playlist.as_mut().unwrap().timeline = timeline;
+                assert_eq!(is_isolated_after(10, own, 2, &[origin]), expected, "{timeline:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn origin_of_two_that_receives_no_udp_is_isolated() {
+        let (own, outage_age) = (build_window(150, &[(50, 150)]), Duration::from_secs(20));
+        for (udp_silence, expected) in [(outage_age, true), (Duration::from_secs(2), false)] {
+            let mut detector = IsolationDetector::default();
+            let origins = vec![report_silent(21, false)];
+            let mesh = MeshReport { fed_origin_count: 2, origins, udp_silence };
+            for second in 10..20 {
+                let now = Instant::ZERO + Duration::from_secs(second);
+                detector.update_state(now, &own, outage_age, &mesh);
+            }
+            assert_eq!(detector.is_isolated(), expected, "{udp_silence:?}");
         }
     }
 

@@ -154,17 +154,39 @@ fn window_slides_and_an_origin_that_starts_later_has_the_same_segments() {
     }
 }
 
-/// Known issue: an origin counts only the epochs since its own start.
+/// Pushes `chunks` of `epoch` to both windows, which exchange their reports after each.
+fn push_shared_chunks(windows: &mut [SegmentWindow; 2], chunks: Range<u32>, epoch: u64) {
+    for chunk in chunks {
+        let reports = windows.each_ref().map(SegmentWindow::build_report);
+        for (window, report) in windows.iter_mut().zip(reports.into_iter().rev()) {
+            report.inspect(|&report| window.adopt_discontinuity_sequence(report));
+            push_chunks(window, chunk..chunk + 1, Some(epoch));
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "the discontinuity sequences differ")]
 fn origin_that_starts_after_a_takeover_has_the_same_discontinuity_sequence() {
-    let [mut early, mut late] = [(); 2].map(|()| SegmentWindow::default());
-    push_chunks(&mut early, 0..30, Some(1));
-    let [expected, actual] = [&mut early, &mut late].map(|window| {
-        push_chunks(window, 30..100, Some(2));
-        window.list_segments().last().unwrap().discontinuity_sequence
-    });
-    assert_eq!(actual, expected, "the discontinuity sequences differ");
+    let mut windows = [(); 2].map(|()| SegmentWindow::default());
+    push_chunks(&mut windows[0], 0..30, Some(1));
+    push_chunks(&mut windows[0], 30..53, Some(2));
+    push_shared_chunks(&mut windows, 53..101, 2);
+    let expected = "MEDIA-SEQUENCE:6 DISCONTINUITY-SEQUENCE:1 6 7 8";
+    assert_eq!(summarize_playlist(&windows[1]), expected, "the discontinuity sequences differ");
+    assert!(summarize_playlist(&windows[0]).ends_with(":0 0 1 2 DISCONTINUITY 3 4 5 6 7 8"));
+}
+
+#[test]
+fn origin_that_missed_an_epoch_catches_up_without_renumbering_its_segments() {
+    let mut windows = [(); 2].map(|()| SegmentWindow::default());
+    push_shared_chunks(&mut windows, 0..50, 1);
+    push_chunks(&mut windows[0], 50..70, Some(2));
+    push_chunks(&mut windows[1], 50..70, None);
+    push_shared_chunks(&mut windows, 70..121, 3);
+    let [first, second] = windows.each_ref().map(summarize_playlist);
+    assert!(first.ends_with(":0 0 1 2 3 4 DISCONTINUITY 5 6 DISCONTINUITY 7 8 9 10"), "{first}");
+    let expected = ":0 0 1 2 3 4 GAP 5 GAP 6 DISCONTINUITY 7 DISCONTINUITY 8 9 10";
+    assert!(second.ends_with(expected), "{second}");
 }
 
 #[test]

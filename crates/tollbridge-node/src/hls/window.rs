@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use sha2::{Digest, Sha256};
 use tokio::sync::OnceCell;
-use tollbridge_proto::stream::{Epoch, Segment, Timeline, get_chunk_time};
+use tollbridge_proto::stream::{Epoch, Segment, get_chunk_time};
 use tollbridge_proto::{Duration, PlaylistReport};
 
 use super::RENDITIONS;
@@ -27,12 +27,12 @@ const MAX_RUN_CHUNK_COUNT: usize = 64;
 pub(super) type Chunk = Vec<Arc<Segment>>;
 
 /// One entry of the media playlists.
+#[derive(Clone)]
 pub(super) struct MediaSegment {
     pub chunks: Range<u32>,
-    timeline: Timeline,
     /// The publication time of the first chunk.
     pub unix_time: Duration,
-    pub discontinuity_sequence: u64,
+    pub discontinuity_sequence: u32,
     /// The file name. Its digest covers the chunks of `input`, and is unknown without the stream.
     pub name: String,
     /// Consecutive chunks from a keyframe, which include `chunks`. A gap has none.
@@ -49,6 +49,9 @@ pub(super) struct SegmentWindow {
     live_count: usize,
     /// The entries of the last playlist that has ended, until the live one is long enough to play.
     ended_playlist: Vec<Arc<MediaSegment>>,
+    /// The descriptions of the live playlist and of `ended_playlist`.
+    live_report: PlaylistReport,
+    ended_report: PlaylistReport,
     /// The latest consecutive chunks, from a keyframe.
     run: Vec<Chunk>,
     next_chunk: Option<u32>,
@@ -56,7 +59,8 @@ pub(super) struct SegmentWindow {
     outage_chunk: u32,
     /// The epoch at the end of the last segment that is no gap.
     epoch: Option<Epoch>,
-    discontinuity_sequence: u64,
+    /// The greatest discontinuity sequence number that another origin has reported for this playlist.
+    reported_sequence: u32,
     /// The Unix time of chunk 0.
     unix_offset: Duration,
 }
@@ -81,20 +85,29 @@ impl SegmentWindow {
 
     /// Describes the playlist, with its unlisted segment, once it is long enough to play.
     pub fn build_report(&self) -> Option<PlaylistReport> {
-        let segments = match self.is_ended() {
-            true => self.ended_playlist.clone(),
-            false if self.live_count > START_SEGMENT_COUNT => self.list_live_segments(0),
-            false => return None,
-        };
-        // The time before the first segment is no gap.
-        let media_mask = (segments.iter())
-            .fold(u16::MAX, |mask, segment| mask << 1 | u16::from(!segment.input.is_empty()));
-        let newest = segments.last()?;
-        Some(PlaylistReport {
-            timeline: newest.timeline,
-            last_chunk: newest.chunks.end - 1,
-            media_mask,
-        })
+        match self.is_ended() {
+            true => Some(self.ended_report),
+            false => (self.live_count > START_SEGMENT_COUNT).then_some(self.live_report),
+        }
+    }
+
+    /// Counts the discontinuities that `other` has seen and this origin has not, as before its start.
+    pub fn adopt_discontinuity_sequence(&mut self, other: PlaylistReport) {
+        let live_start = self.segments.len().saturating_sub(self.live_count);
+        let matching = (self.segments.range(live_start..))
+            .find(|own| own.chunks.end - 1 == other.last_chunk)
+            .filter(|_| other.timeline == self.live_report.timeline);
+        let Some(own_sequence) = matching.map(|own| own.discontinuity_sequence) else { return };
+        self.reported_sequence = self.reported_sequence.max(other.discontinuity_sequence);
+        // No player has loaded a playlist that is too short to play, so its numbers can change.
+        let deficit = other.discontinuity_sequence.saturating_sub(own_sequence);
+        if deficit > 0 && self.live_count <= START_SEGMENT_COUNT {
+            let sequences = (self.segments.range_mut(live_start..))
+                .map(|segment| &mut Arc::make_mut(segment).discontinuity_sequence);
+            for sequence in sequences.chain([&mut self.live_report.discontinuity_sequence]) {
+                *sequence = sequence.saturating_add(deficit);
+            }
+        }
     }
 
     pub fn set_unix_offset(&mut self, unix_offset: Duration) {
@@ -108,6 +121,9 @@ impl SegmentWindow {
             self.start_playlist();
         }
         self.next_chunk = number.checked_add(1);
+        for report in [&mut self.live_report, &mut self.ended_report] {
+            report.idle_chunk_count = report.idle_chunk_count.saturating_add(1);
+        }
         let is_last = chunk.first().is_some_and(|base| base.get_header().is_last);
         let run_epoch = self.run.last().map(|chunk| chunk[0].get_header().epoch);
         // A chunk that only marks the end has no payload.
@@ -138,7 +154,8 @@ impl SegmentWindow {
             self.append_segment(last - last % SEGMENT_CHUNK_COUNT..last + 1);
         }
         if self.live_count > 0 {
-            self.ended_playlist = self.list_live_segments(0);
+            (self.ended_playlist, self.ended_report) =
+                (self.list_live_segments(0), self.live_report);
         }
         self.start_playlist();
     }
@@ -167,7 +184,9 @@ impl SegmentWindow {
 
     fn start_playlist(&mut self) {
         self.run.clear();
-        (self.live_count, self.epoch, self.discontinuity_sequence) = (0, None, 0);
+        (self.live_count, self.epoch, self.reported_sequence) = (0, None, 0);
+        // The time before the first segment is no gap.
+        self.live_report = PlaylistReport { media_mask: u16::MAX, ..PlaylistReport::default() };
     }
 
     fn append_segment(&mut self, chunks: Range<u32>) -> Option<Arc<MediaSegment>> {
@@ -192,15 +211,17 @@ impl SegmentWindow {
                 self.epoch = Some(chunk[0].get_header().epoch);
             }
         }
-        self.discontinuity_sequence +=
-            u64::from(previous_epoch.is_some() && previous_epoch != self.epoch);
+        self.update_report(
+            &chunks,
+            is_complete,
+            previous_epoch.is_some() && previous_epoch != self.epoch,
+        );
         let suffix = if is_complete { hex::encode(&digest.finalize()[..16]) } else { "gap".into() };
         self.segments.push_back(Arc::new(MediaSegment {
             unix_time: self.unix_offset + get_chunk_time(chunks.start),
-            discontinuity_sequence: self.discontinuity_sequence,
+            discontinuity_sequence: self.live_report.discontinuity_sequence,
             name: format!("{}-{suffix}.ts", chunks.start / SEGMENT_CHUNK_COUNT),
             chunks,
-            timeline: self.epoch.unwrap_or_default().timeline,
             input,
             outputs: Default::default(),
         }));
@@ -210,5 +231,24 @@ impl SegmentWindow {
         }
         self.segments.drain(..self.segments.len().saturating_sub(RETAINED_SEGMENT_COUNT));
         self.segments.back().cloned()
+    }
+
+    /// Adds the next segment, of `chunks`, to the report of the live playlist.
+    fn update_report(&mut self, chunks: &Range<u32>, has_media: bool, is_new_epoch: bool) {
+        let report = &mut self.live_report;
+        report.timeline = self.epoch.unwrap_or_default().timeline;
+        report.last_chunk = chunks.end - 1;
+        if has_media {
+            let gap_count = match self.live_count {
+                0 => 0,
+                _ => (chunks.start - report.last_media_chunk) / SEGMENT_CHUNK_COUNT,
+            };
+            report.media_mask = report.media_mask.checked_shl(gap_count + 1).unwrap_or(0) | 1;
+            (report.last_media_chunk, report.idle_chunk_count) = (report.last_chunk, 0);
+            // A listed segment keeps its number, so each missed epoch takes a further discontinuity.
+            let is_behind = report.discontinuity_sequence < self.reported_sequence;
+            report.discontinuity_sequence =
+                report.discontinuity_sequence.saturating_add((is_new_epoch || is_behind).into());
+        }
     }
 }

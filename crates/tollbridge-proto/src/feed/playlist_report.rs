@@ -6,14 +6,20 @@ use crate::Duration;
 use crate::stream::Timeline;
 
 /// The newest segments of an origin's playlist.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlaylistReport {
     /// The clock on which the chunks are numbered.
     pub timeline: Timeline,
     /// The last chunk of the newest segment.
     pub last_chunk: u32,
-    /// Bit `i` is set if the segment `i` before the newest is no gap.
+    /// The last chunk of the newest segment that is no gap.
+    pub last_media_chunk: u32,
+    /// Bit `i` is set if the segment `i` before that one is no gap.
     pub media_mask: u16,
+    /// The chunk intervals since that segment. Unlike the numbers, it compares across timelines.
+    pub idle_chunk_count: u32,
+    /// The discontinuity sequence number of the newest segment.
+    pub discontinuity_sequence: u32,
 }
 
 /// The latest pong of another origin, of any age.
@@ -36,4 +42,6 @@ pub struct MeshReport {
     pub fed_origin_count: usize,
     /// Every other origin that has ever answered.
     pub origins: Vec<OriginReport>,
+    /// The time since the last packet of any session over UDP, a viewer's included.
+    pub udp_silence: Duration,
 }

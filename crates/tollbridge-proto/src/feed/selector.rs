@@ -186,11 +186,12 @@ impl PublisherSelector {
     }
 
     /// Returns what the other origins and the followed publisher have last reported.
-    pub fn build_mesh_report(&self, now: Instant) -> MeshReport {
+    pub fn build_mesh_report(&self, now: Instant, udp_silence: Duration) -> MeshReport {
         let rank = self.followed.as_ref().map(|own| own.status.rank);
         MeshReport {
             fed_origin_count: rank.map_or(0, |rank| rank.origin_count.into()),
             origins: self.mesh.list_origin_reports(now),
+            udp_silence,
         }
     }
 

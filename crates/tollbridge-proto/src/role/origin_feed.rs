@@ -62,9 +62,10 @@ impl OriginFeed {
         &mut self,
         now: Instant,
         playlist: Option<PlaylistReport>,
+        udp_silence: Duration,
     ) -> MeshReport {
         self.playlist = playlist;
-        self.selector.build_mesh_report(now)
+        self.selector.build_mesh_report(now, udp_silence)
     }
 
     /// Returns the session of the followed publisher.

@@ -156,3 +156,13 @@ fn chunks_of_a_revoked_viewer_end_with_the_broadcast() {
     // These chunks last longer than the playout delay and the log of past chunks together.
     assert!((0..50).any(|_| player.read_line().is_none()), "skips continue after the end");
 }
+
+#[test]
+fn chunks_of_a_viewer_that_starts_with_a_revoked_token_end() {
+    let stream = Stream::create(&["127.0.0.1"], "--require-token");
+    let (origin, token) = (stream.start_origin(0, ""), stream.issue_token());
+    assert_eq!(origin.send_request("POST", "/tokens/revoke", &[], &token).status(), 200);
+    let viewer = start_viewer(&stream, &token, None);
+    wait_for_phase(&viewer, Phase::Revoked);
+    assert!(Player::read_digests(&viewer).read_line().is_none());
+}

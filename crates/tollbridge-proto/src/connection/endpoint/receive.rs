@@ -5,6 +5,7 @@ use crate::connection::PeerKind;
 use crate::link::Stamp;
 use crate::session::SessionId;
 use crate::stream::count_elided_bytes;
+use crate::transport::TransportId;
 use crate::wire::Message;
 use crate::{Duration, Instant, Locator, MAX_DATAGRAM_BYTES, Suite};
 
@@ -43,6 +44,9 @@ impl<S: Suite> Endpoint<S> {
             );
             return None;
         };
+        if source.get_transport() != TransportId::WEBSOCKET {
+            self.udp_received_at = now;
+        }
         let packet = self.parse_plaintext(now, id, plaintext, packet_bytes);
         self.counters.dropped_datagram_count += u64::from(packet.is_none());
         packet
