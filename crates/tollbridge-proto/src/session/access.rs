@@ -6,7 +6,7 @@ use crate::stream::{StreamCrypto, VerifyingKey};
 use crate::{Duration, Instant};
 
 /// The holder's public key, the expiry, the issuer's signature and the holder's signature.
-pub(super) const CREDENTIAL_BYTES: usize = 32 + 8 + 64 + 64;
+pub(crate) const CREDENTIAL_BYTES: usize = 32 + 8 + 64 + 64;
 
 /// A smaller correction of the Unix time is ignored, because a correction reschedules every timer.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);

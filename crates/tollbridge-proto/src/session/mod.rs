@@ -27,6 +27,7 @@ mod token;
 mod transport;
 mod version;
 
+pub(crate) use access::CREDENTIAL_BYTES;
 pub use config::{InboundPolicy, MAX_WORKER_COUNT, SessionConfig, SessionLimits};
 pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionCrypto};
 pub use event::{CloseReason, DropReason, HandshakeCounters, SessionEvent};
@@ -35,6 +36,7 @@ pub use keys::{Contact, PublicKey, SecretKey};
 pub use probe::ProbeAnswer;
 pub use sessions::{Sender, Sessions};
 pub use table::SessionId;
+pub(crate) use token::verify_statement;
 pub use token::{ParseTokenError, TokenId, ViewerToken};
 
 /// Bytes before the plaintext of a transport packet.

@@ -97,11 +97,16 @@ impl ViewerToken {
 
     /// Returns the public proof that the owner of `session_key` holds this token.
     pub(super) fn create_credential<S: StreamCrypto>(&self, session_key: &PublicKey) -> Vec<u8> {
+        self.sign_statement::<S>(&encode_binding(session_key))
+    }
+
+    /// Returns the certificate and the holder's signature of `statement`, which starts with a label.
+    pub(crate) fn sign_statement<S: StreamCrypto>(&self, statement: &[u8]) -> Vec<u8> {
         [
             &S::derive_verifying_key(&self.holder_key).0[..],
             &self.expiry_seconds.to_be_bytes(),
             &self.issuer_signature,
-            &S::sign_message(&self.holder_key, &encode_binding(session_key)),
+            &S::sign_message(&self.holder_key, statement),
         ]
         .concat()
     }
@@ -109,20 +114,31 @@ impl ViewerToken {
 
 /// Returns the token of `credential` if it is authentic for the three keys.
 pub(super) fn verify_credential<S: StreamCrypto>(
-    mut credential: &[u8],
+    credential: &[u8],
     token_key: &VerifyingKey,
     stream_key: &VerifyingKey,
     session_key: &PublicKey,
 ) -> Option<Authorization> {
+    let (token, expiry) =
+        verify_statement::<S>(credential, token_key, stream_key, &encode_binding(session_key))?;
+    Some(Authorization { token: Some(token), expiry })
+}
+
+/// Returns the token and its expiry if `credential` is an authentic holder's signature of `statement`.
+pub(crate) fn verify_statement<S: StreamCrypto>(
+    mut credential: &[u8],
+    token_key: &VerifyingKey,
+    stream_key: &VerifyingKey,
+    statement: &[u8],
+) -> Option<(TokenId, Duration)> {
     let holder_key = VerifyingKey(take_array(&mut credential)?);
     let expiry_seconds = u64::from_be_bytes(take_array(&mut credential)?);
     let issuer_signature = take_array(&mut credential)?;
     let holder_signature = take_array(&mut credential)?;
     let certificate = encode_certificate(stream_key, &holder_key, expiry_seconds);
     let is_authentic = S::verify_signature(token_key, &certificate, &issuer_signature)
-        && S::verify_signature(&holder_key, &encode_binding(session_key), &holder_signature);
-    let expiry = Duration::from_secs(expiry_seconds);
-    is_authentic.then_some(Authorization { token: Some(holder_key.into()), expiry })
+        && S::verify_signature(&holder_key, statement, &holder_signature);
+    is_authentic.then_some((holder_key.into(), Duration::from_secs(expiry_seconds)))
 }
 
 fn encode_certificate(

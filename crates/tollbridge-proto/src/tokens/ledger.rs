@@ -18,6 +18,9 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 /// A device that started at most this long ago is later than a claim from the origin's future.
 const RECENT_START_AGE: Duration = Duration::from_secs(10);
 
+/// A claim's age omits its time in transit, which is assumed to be less than this.
+const MAX_CLAIM_DELAY: Duration = Duration::from_millis(500);
+
 /// The decision on one device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Admission {
@@ -47,6 +50,8 @@ struct Record {
     claims: Claims,
     /// The record's key in the change log, if it is there.
     version: Option<u64>,
+    /// When this server learned of the holder, by its own Unix time.
+    holder_known_at: Duration,
 }
 
 /// The claims and revocations that one origin or publisher knows.
@@ -76,6 +81,16 @@ impl TokenLedger {
         }
     }
 
+    /// Returns `claim`, with a time after the holder's if this server knew the holder at
+    /// `started_at`. That is the claimant's start by this server's Unix time, so no other clock counts.
+    pub fn order_claim(&self, token: TokenId, claim: Claim, started_at: Duration) -> Claim {
+        let holder = (self.records.get(&token))
+            .filter(|record| record.holder_known_at + MAX_CLAIM_DELAY < started_at)
+            .and_then(|record| record.claims.first());
+        let min_time_ms = holder.map_or(0, |holder| holder.time_ms.saturating_add(1));
+        Claim { time_ms: claim.time_ms.max(min_time_ms), ..claim }
+    }
+
     /// Records the `claim` of a device that has presented `token` to this origin at `unix_time`.
     /// A repeated claim keeps its time.
     pub fn claim_token(
@@ -88,7 +103,7 @@ impl TokenLedger {
         if claims.iter().all(|other| other.device != claim.device) {
             let holder_time_ms = claims.first().map_or(0, |holder| holder.time_ms);
             let time_ms = adjust_claim_time(unix_time, holder_time_ms, claim.time_ms);
-            self.merge_claims(token, &[Claim { time_ms, ..claim }]);
+            self.merge_claims(unix_time, token, &[Claim { time_ms, ..claim }]);
         }
         // Logging an unchanged record lets a new publisher get the active tokens first.
         self.log_record(token);
@@ -129,10 +144,15 @@ impl TokenLedger {
 
     /// Merges `update`. With `is_publisher`, it logs the tokens that several devices have claimed,
     /// unless both sides knew that already. No other origin needs a token's only claim.
-    pub(crate) fn merge_update(&mut self, update: &LedgerUpdate, is_publisher: bool) {
+    pub(crate) fn merge_update(
+        &mut self,
+        unix_time: Duration,
+        update: &LedgerUpdate,
+        is_publisher: bool,
+    ) {
         update.revocations.iter().for_each(|&token| self.revoke_token(token));
         for (token, claims) in &update.records {
-            let previous = self.merge_claims(*token, claims);
+            let previous = self.merge_claims(unix_time, *token, claims);
             let merged = &self.records[token].claims;
             if is_publisher && merged.len() > 1 && (*merged != previous || merged != claims) {
                 self.log_record(*token);
@@ -158,12 +178,12 @@ impl TokenLedger {
 
     /// Returns the claims before the merge. It keeps the latest time of each device, because an
     /// origin with a slow clock lowers the times that it records.
-    fn merge_claims(&mut self, token: TokenId, received: &[Claim]) -> Claims {
+    fn merge_claims(&mut self, unix_time: Duration, token: TokenId, received: &[Claim]) -> Claims {
         if !self.records.contains_key(&token) {
             self.evict_excess_record();
             self.insertion_order.push_back(token);
         }
-        let claims = &mut self.records.entry(token).or_default().claims;
+        let Record { claims, holder_known_at, .. } = self.records.entry(token).or_default();
         let mut merged = [claims, received].concat();
         merged.sort_unstable_by_key(|claim| (claim.device, Reverse(claim.time_ms)));
         merged.dedup_by_key(|claim| claim.device);
@@ -171,6 +191,9 @@ impl TokenLedger {
         merged.truncate(MAX_CLAIM_COUNT);
         let is_takeover = claims.first().is_some_and(|holder| holder.device != merged[0].device);
         self.takeover_count += u64::from(is_takeover);
+        if is_takeover || claims.is_empty() {
+            *holder_known_at = unix_time;
+        }
         std::mem::replace(claims, Claims::from_slice(&merged))
     }
 

@@ -2,24 +2,27 @@
 //!
 //! Each device claims its token at the origins, and the latest claim holds it. Origins exchange
 //! claims and revocations with each other and with the publishers.
-//! A relay asks its primary origin about its
-//! neighbours. Only a known later claim or revocation refuses a device, so no outage does.
+//! A relay asks its primary origin about its neighbours, and passes on the claims that it lacks.
+//! Only a known later claim, a revocation or a withheld claim refuses a device, so no outage does.
 
 mod ledger;
 mod neighbour_checker;
 mod replicator;
+mod signed_claim;
 mod synchronization;
 #[cfg(test)]
 mod tests;
 
 pub use ledger::{Admission, TokenLedger, TokenStatus};
-pub(crate) use neighbour_checker::NeighbourChecker;
+pub(crate) use neighbour_checker::{NeighbourChecker, UnclaimedAction};
 pub(crate) use replicator::Replicator;
 use serde::{Deserialize, Serialize};
+pub(crate) use signed_claim::ClaimVerifier;
+pub use signed_claim::SignedClaim;
 use smallvec::SmallVec;
 pub(crate) use synchronization::Synchronization;
 
-use crate::session::{PublicKey, TokenId};
+use crate::session::{CREDENTIAL_BYTES, PublicKey, TokenId};
 
 /// The latest claims that are kept for each token.
 const MAX_CLAIM_COUNT: usize = 8;
@@ -82,19 +85,26 @@ pub struct LedgerUpdate {
 /// A message of a stream with tokens. The order of the variants is their code on the wire.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TokenMessage {
-    /// From an origin that has no claim of the receiver.
+    /// From an origin that has no claim of the receiver, or from a viewer whose origin has none.
     ClaimRequest,
     /// A viewer's claim to the token of its session.
     Claim {
         /// As in [`Claim`].
         time_ms: u64,
+        /// The time since the viewer's start.
+        age_ms: u32,
     },
     /// From an origin, which then closes the session.
     Refusal(Refusal),
     /// Asks an origin about neighbours of the sender.
     Check(Vec<TokenUse>),
-    /// Those of a [`Self::Check`] that the origin refuses, if there are any.
-    CheckAnswer(Vec<TokenUse>),
+    /// Those of a [`Self::Check`] that the origin does not admit, if there are any.
+    CheckAnswer {
+        /// The displaced and revoked ones.
+        refused: Vec<TokenUse>,
+        /// Those of which it has no claim.
+        unclaimed: Vec<TokenUse>,
+    },
     /// Between two servers, repeated until it is acknowledged.
     Update(LedgerUpdate),
     /// Acknowledges an update.
@@ -106,13 +116,19 @@ pub enum TokenMessage {
         /// Bit `i` is set if the token of the update's query `i` is revoked.
         revoked_mask: u64,
     },
+    /// Answers a viewer's [`Self::ClaimRequest`]. That viewer passes it on to its origin.
+    SignedClaim(SignedClaim),
 }
 
 impl TokenMessage {
     /// Checks the lengths of the lists.
     pub(crate) fn is_valid(&self) -> bool {
         match self {
-            Self::Check(uses) | Self::CheckAnswer(uses) => uses.len() <= MAX_CHECKED_COUNT,
+            Self::Check(uses) => uses.len() <= MAX_CHECKED_COUNT,
+            Self::CheckAnswer { refused, unclaimed } => {
+                refused.len() + unclaimed.len() <= MAX_CHECKED_COUNT
+            }
+            Self::SignedClaim(signed) => signed.credential.len() == CREDENTIAL_BYTES,
             Self::Update(update) => {
                 update.queries.len() <= MAX_QUERY_COUNT
                     && (update.records.iter())

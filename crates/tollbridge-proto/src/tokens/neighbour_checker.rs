@@ -1,6 +1,6 @@
 //! A viewer's questions to its primary origin about the tokens of its neighbours.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{MAX_CHECKED_COUNT, TokenUse};
 use crate::{Duration, Instant};
@@ -8,6 +8,20 @@ use crate::{Duration, Instant};
 /// The interval between two checks of one neighbour.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REFUSED_COUNT: usize = 256;
+/// Twice a viewer's sessions.
+const MAX_UNCLAIMED_COUNT: usize = 2_048;
+/// The answer at which a claim is requested. At the first, it is usually still being replicated.
+const REQUESTING_ANSWER_COUNT: u8 = 2;
+/// The answer at which three requests have failed.
+const CLOSING_ANSWER_COUNT: u8 = 5;
+
+/// What to do about a neighbour of which the origin has no claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UnclaimedAction {
+    Wait,
+    RequestClaim,
+    Close,
+}
 
 /// Checks each neighbour when it connects and then periodically, and remembers the refused ones.
 #[derive(Debug, Default)]
@@ -16,6 +30,8 @@ pub struct NeighbourChecker {
     pending: Vec<TokenUse>,
     listed_at: Option<Instant>,
     refused: VecDeque<TokenUse>,
+    /// The answers without a claim since the neighbour last sent one, and the time of the last.
+    unclaimed: BTreeMap<TokenUse, (u8, Instant)>,
 }
 
 impl NeighbourChecker {
@@ -44,6 +60,36 @@ impl NeighbourChecker {
     pub fn record_refusal(&mut self, neighbour: TokenUse) {
         self.refused.push_front(neighbour);
         self.refused.truncate(MAX_REFUSED_COUNT);
+    }
+
+    /// Records the origin's answer that it has no claim of `neighbour`.
+    pub fn record_unclaimed(&mut self, now: Instant, neighbour: TokenUse) -> UnclaimedAction {
+        let previous_count = self.unclaimed.get(&neighbour).map_or(0, |&(count, _)| count);
+        self.unclaimed.insert(neighbour, (previous_count.saturating_add(1), now));
+        if self.unclaimed.len() > MAX_UNCLAIMED_COUNT
+            && let Some((&oldest, _)) = self.unclaimed.iter().min_by_key(|(_, (_, time))| *time)
+        {
+            self.unclaimed.remove(&oldest);
+        }
+        match previous_count.saturating_add(1) {
+            ..REQUESTING_ANSWER_COUNT => UnclaimedAction::Wait,
+            REQUESTING_ANSWER_COUNT..CLOSING_ANSWER_COUNT => UnclaimedAction::RequestClaim,
+            CLOSING_ANSWER_COUNT.. => UnclaimedAction::Close,
+        }
+    }
+
+    pub fn is_unclaimed(&self, neighbour: TokenUse) -> bool {
+        self.unclaimed.contains_key(&neighbour)
+    }
+
+    /// Records that `neighbour` has sent an authentic claim.
+    pub fn record_claim(&mut self, neighbour: TokenUse) {
+        self.unclaimed.remove(&neighbour);
+    }
+
+    /// Returns whether `neighbour` must send its claim before anything else.
+    pub fn is_claim_overdue(&self, neighbour: TokenUse) -> bool {
+        self.unclaimed.get(&neighbour).is_some_and(|&(count, _)| count >= CLOSING_ANSWER_COUNT)
     }
 
     pub fn is_refused(&self, neighbour: TokenUse) -> bool {

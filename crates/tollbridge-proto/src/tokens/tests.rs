@@ -55,7 +55,7 @@ impl Servers {
                 };
                 assert!(postcard::to_stdvec(&update).unwrap().len() <= MAX_UPDATE_BYTES + 8);
                 if loss_mask & 1 == 0 {
-                    receiver.merge_update(&update, is_publisher);
+                    receiver.merge_update(UNIX_TIME, &update, is_publisher);
                 }
                 if loss_mask & 3 == 0 {
                     replicators[direction].handle_acknowledgement(
@@ -185,16 +185,19 @@ fn synchronization_waits_for_each_first_server_for_a_bounded_time() {
     assert_eq!(queried, [second, third].repeat(3));
 }
 
-/// Known issue: a claim from a slow clock loses unless the holder's is in the origin's future.
 #[test]
-#[should_panic(expected = "the device that started last is refused")]
 fn device_with_the_time_of_a_slow_origin_holds_the_token_at_another() {
-    let mut ledger = TokenLedger::default();
-    claim_token(&mut ledger, 1, 1).unwrap();
+    let mut servers = Servers::default();
+    servers.restart_publisher();
+    (0..=1).for_each(|device| claim_token(&mut servers.origins[0], 1, device).unwrap());
+    servers.run_until_idle();
     let (token, device) = create_use(1, 2);
     let claim = Claim { time_ms: UNIX_TIME.as_millis() - 600_000, device };
-    let result = ledger.claim_token(UNIX_TIME + Duration::from_secs(5), token, claim);
+    let (ledger, unix_time) = (&mut servers.origins[1], UNIX_TIME + Duration::from_secs(5));
+    let result = ledger.claim_token(unix_time, token, ledger.order_claim(token, claim, unix_time));
     assert!(result.is_ok(), "the device that started last is refused");
+    servers.run_until_idle();
+    assert_eq!(servers.origins[0].claim_token(unix_time, token, claim), Ok(()));
 }
 
 #[test]

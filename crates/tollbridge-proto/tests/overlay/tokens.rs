@@ -2,7 +2,7 @@
 
 use tollbridge_proto::link::Stamp;
 use tollbridge_proto::session::TokenId;
-use tollbridge_proto::tokens::{Claim, DeviceId, TokenLedger, TokenMessage};
+use tollbridge_proto::tokens::{Claim, DeviceId, SignedClaim, TokenLedger, TokenMessage};
 use tollbridge_proto::wire::{Demand, Message};
 use tollbridge_proto::{Duration, Instant};
 
@@ -46,7 +46,7 @@ fn displaced_or_revoked_device_gets_no_media_from_an_origin_or_a_relay() {
         send_message(
             &mut swarm,
             ORIGIN,
-            &Message::Token(Box::new(TokenMessage::Claim { time_ms })),
+            &Message::Token(Box::new(TokenMessage::Claim { time_ms, age_ms: 6_000 })),
         );
         for target in [ORIGIN, RELAY] {
             assert!(request_blocks(&mut swarm, target, 2) > 0, "node {target}");
@@ -66,7 +66,7 @@ fn displaced_or_revoked_device_gets_no_media_from_an_origin_or_a_relay() {
 #[test]
 fn origin_refuses_the_oldest_of_100_000_revoked_tokens_before_the_list_has_arrived() {
     let token = issue_token(HOSTILE as u8).get_id::<TestSuite>();
-    let claim = TokenMessage::Claim { time_ms: UNIX_TIME.as_millis() };
+    let claim = TokenMessage::Claim { time_ms: UNIX_TIME.as_millis(), age_ms: 0 };
     for is_claimed_before_the_session in [false, true] {
         let mut swarm = Swarm::with_tokens(true);
         let ledger = swarm.nodes[PUBLISHER].peer.get_token_ledger_mut().unwrap();
@@ -91,9 +91,22 @@ fn origin_refuses_the_oldest_of_100_000_revoked_tokens_before_the_list_has_arriv
     }
 }
 
-/// Known issue: a relay refuses only the devices that its origin knows to be displaced or revoked.
 #[test]
-#[should_panic(expected = "a second device gets media")]
+fn device_with_the_time_of_a_slow_origin_holds_the_token_only_if_it_started_last() {
+    let token = issue_token(HOSTILE as u8).get_id::<TestSuite>();
+    for (age_ms, expected) in [(1_000, true), (6_000, false)] {
+        let mut swarm = Swarm::with_tokens(true);
+        let holder = Claim { time_ms: UNIX_TIME.as_millis(), device: DeviceId([9; 8]) };
+        let ledger = swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap();
+        ledger.claim_token(UNIX_TIME, token, holder).unwrap();
+        request_blocks(&mut swarm, ORIGIN, 5);
+        let claim = TokenMessage::Claim { time_ms: holder.time_ms - 600_000, age_ms };
+        send_message(&mut swarm, ORIGIN, &Message::Token(Box::new(claim)));
+        assert_eq!(request_blocks(&mut swarm, ORIGIN, 2) > 0, expected, "age_ms {age_ms}");
+    }
+}
+
+#[test]
 fn device_that_makes_no_claim_gets_no_media_from_a_relay() {
     let mut swarm = Swarm::with_tokens(true);
     let claim = Claim { time_ms: UNIX_TIME.as_millis(), device: DeviceId([9; 8]) };
@@ -101,4 +114,66 @@ fn device_that_makes_no_claim_gets_no_media_from_a_relay() {
     ledger.claim_token(UNIX_TIME, issue_token(HOSTILE as u8).get_id::<TestSuite>(), claim).unwrap();
     request_blocks(&mut swarm, RELAY, 10);
     assert_eq!(request_blocks(&mut swarm, RELAY, 4), 0, "a second device gets media");
+}
+
+#[test]
+fn device_that_reaches_no_origin_claims_its_token_through_a_relay() {
+    let token = issue_token(HOSTILE as u8);
+    let holder = Claim { time_ms: UNIX_TIME.as_millis(), device: DeviceId([9; 8]) };
+    for (case, time_ms, signed_time_ms, expected) in [
+        ("later", holder.time_ms + 1, holder.time_ms + 1, true),
+        ("earlier", holder.time_ms - 1, holder.time_ms - 1, false),
+        ("altered", holder.time_ms + 1, holder.time_ms - 1, false),
+    ] {
+        let mut swarm = Swarm::with_tokens(true);
+        let ledger = swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap();
+        ledger.claim_token(UNIX_TIME, token.get_id::<TestSuite>(), holder).unwrap();
+        request_blocks(&mut swarm, RELAY, 12);
+        let claim = Claim { time_ms: signed_time_ms, device: swarm.get_hostile_device() };
+        let signed = SignedClaim {
+            claim: Claim { time_ms, ..claim },
+            ..SignedClaim::new::<TestSuite>(&token, claim)
+        };
+        let message = Message::Token(Box::new(TokenMessage::SignedClaim(signed)));
+        for _ in 0..3 {
+            send_message(&mut swarm, RELAY, &message);
+            request_blocks(&mut swarm, RELAY, 1);
+        }
+        request_blocks(&mut swarm, RELAY, 10);
+        assert_eq!(request_blocks(&mut swarm, RELAY, 4) > 0, expected, "{case}");
+        let tokens = swarm.nodes[ORIGIN].peer.get_status(swarm.now).tokens.unwrap();
+        assert_eq!(tokens.takeover_count, u64::from(expected), "{case}");
+    }
+}
+
+#[test]
+fn viewer_signs_its_claim_for_a_neighbour_and_an_origin_records_no_forged_one() {
+    let mut swarm = Swarm::with_tokens(true);
+    let claim = TokenMessage::Claim { time_ms: UNIX_TIME.as_millis(), age_ms: 0 };
+    for target in [ORIGIN, RELAY] {
+        request_blocks(&mut swarm, target, 1);
+        send_message(&mut swarm, target, &Message::Token(Box::new(claim.clone())));
+    }
+    send_message(&mut swarm, RELAY, &Message::Token(Box::new(TokenMessage::ClaimRequest)));
+    let plaintexts: Vec<_> = (0..5).flat_map(|_| swarm.run_step()).collect();
+    let mut messages = plaintexts.iter().flat_map(|(_, plaintext)| {
+        let mut rest = &plaintext[Stamp::BYTES..];
+        std::iter::from_fn(move || Message::decode(&mut rest))
+    });
+    let signed = messages.find_map(|message| match message {
+        Message::Token(token) => match *token {
+            TokenMessage::SignedClaim(signed) => Some(signed),
+            _ => None,
+        },
+        _ => None,
+    });
+    let signed = signed.expect("the relay has sent no claim");
+    assert_eq!(signed.claim.device, DeviceId::from(&swarm.keys[RELAY]));
+    assert_eq!(signed, SignedClaim::new::<TestSuite>(&issue_token(RELAY as u8), signed.claim));
+
+    let forged =
+        SignedClaim { claim: Claim { time_ms: u64::MAX, device: DeviceId([9; 8]) }, ..signed };
+    send_message(&mut swarm, ORIGIN, &Message::Token(Box::new(TokenMessage::SignedClaim(forged))));
+    request_blocks(&mut swarm, ORIGIN, 1);
+    assert_eq!(swarm.nodes[ORIGIN].peer.get_status(swarm.now).tokens.unwrap().takeover_count, 0);
 }

@@ -8,7 +8,7 @@ use self::viewer::ViewerTokens;
 use super::{Peer, RoleState};
 use crate::connection::{ConnectionEvent, Endpoint};
 use crate::session::{SessionId, TokenId};
-use crate::tokens::{Refusal, TokenLedger, TokenMessage, TokenUse};
+use crate::tokens::{ClaimVerifier, Refusal, TokenLedger, TokenMessage, TokenUse};
 use crate::wire::Message;
 use crate::{Instant, PeerConfig, Phase, Role, Status, Suite};
 
@@ -22,10 +22,13 @@ pub enum Tokens {
 
 impl Tokens {
     pub fn new(config: &PeerConfig) -> Self {
+        let Some(token_key) = config.descriptor.token_key else { return Self::Disabled };
+        let verifier = ClaimVerifier { token_key, stream_key: config.descriptor.verifying_key };
         match config.role {
-            _ if config.descriptor.token_key.is_none() => Self::Disabled,
-            Role::Viewer => Self::Viewer(Box::default()),
-            role => Self::Server(Box::new(ServerTokens::new(role != Role::Origin))),
+            Role::Viewer => {
+                Self::Viewer(Box::new(ViewerTokens::new(config.token.clone(), verifier)))
+            }
+            role => Self::Server(Box::new(ServerTokens::new(role != Role::Origin, verifier))),
         }
     }
 
@@ -45,7 +48,8 @@ impl Tokens {
                 viewer.handle_message(endpoint, now, id, message)
             }
             (Self::Server(server), _) => return server.admit_message(endpoint, now, id, message),
-            (Self::Viewer(_) | Self::Disabled, _) => return true,
+            (Self::Viewer(viewer), _) => return viewer.admit_message(endpoint, now, id),
+            (Self::Disabled, _) => return true,
         }
         false
     }

@@ -5,24 +5,38 @@ use std::collections::BTreeMap;
 use super::{get_token_use, send_message};
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
 use crate::session::{SessionId, TokenId};
+use crate::token_bucket::TokenBucket;
 use crate::tokens::{
-    Admission, Claim, Refusal, Replicator, Synchronization, TokenLedger, TokenMessage,
+    Admission, Claim, ClaimVerifier, Refusal, Replicator, SignedClaim, Synchronization,
+    TokenLedger, TokenMessage, TokenUse,
 };
 use crate::wire::Message;
-use crate::{Instant, Suite};
+use crate::{Duration, Instant, Suite};
 
-#[derive(Default)]
+/// Two signatures of a forwarded claim are verified on the event loop, at most 200 times a second.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(5);
+const VERIFICATION_BURST_COUNT: usize = 16;
+
 pub struct ServerTokens {
     pub ledger: TokenLedger,
     synchronization: Synchronization,
     is_publisher: bool,
     /// One for each session with another server.
     replicators: BTreeMap<SessionId, Replicator>,
+    verifier: ClaimVerifier,
+    verification_limit: TokenBucket,
 }
 
 impl ServerTokens {
-    pub fn new(is_publisher: bool) -> Self {
-        Self { is_publisher, ..Self::default() }
+    pub fn new(is_publisher: bool, verifier: ClaimVerifier) -> Self {
+        Self {
+            ledger: TokenLedger::default(),
+            synchronization: Synchronization::default(),
+            is_publisher,
+            replicators: BTreeMap::new(),
+            verifier,
+            verification_limit: TokenBucket::new(VERIFICATION_INTERVAL),
+        }
     }
 
     /// Asks the servers with further revocations about `token`. Returns whether to wait for them.
@@ -67,28 +81,29 @@ impl ServerTokens {
         message: &TokenMessage,
     ) {
         match (message, self.replicators.get_mut(&id)) {
-            (&TokenMessage::Claim { time_ms }, None) => {
+            (&TokenMessage::Claim { time_ms, age_ms }, None) => {
                 // While its token is queried, the viewer is asked for its claim again.
                 if let Some((token, device)) = get_token_use(endpoint, id)
                     && !self.query_token(now, token)
                     && let Some(unix_time) = endpoint.get_sessions().get_unix_time(now)
-                    && let Err(refusal) =
-                        self.ledger.claim_token(unix_time, token, Claim { time_ms, device })
                 {
-                    refuse_viewer(endpoint, now, id, refusal);
+                    let started_at = unix_time - Duration::from_millis(age_ms.into());
+                    let claim =
+                        self.ledger.order_claim(token, Claim { time_ms, device }, started_at);
+                    if let Err(refusal) = self.ledger.claim_token(unix_time, token, claim) {
+                        refuse_viewer(endpoint, now, id, refusal);
+                    }
                 }
             }
             (TokenMessage::Check(neighbours), None) => {
-                let mut refused = neighbours.clone();
-                refused.retain(|&other| {
-                    matches!(self.ledger.get_admission(other), Admission::Refused(_))
-                });
-                if !refused.is_empty() {
-                    send_message(endpoint, now, id, TokenMessage::CheckAnswer(refused));
-                }
+                self.answer_check(endpoint, now, id, neighbours)
+            }
+            (TokenMessage::SignedClaim(signed), None) => {
+                self.record_forwarded_claim(endpoint, now, id, signed)
             }
             (TokenMessage::Update(update), Some(_)) => {
-                self.ledger.merge_update(update, self.is_publisher);
+                let unix_time = endpoint.get_sessions().get_unix_time(now).unwrap_or_default();
+                self.ledger.merge_update(unix_time, update, self.is_publisher);
                 match update.has_more_revocations {
                     true => self.synchronization.record_update(now, id),
                     false => self.synchronization.remove_session(id),
@@ -148,6 +163,45 @@ impl ServerTokens {
             if let Some(update) = replicator.poll_update(now, &self.ledger) {
                 send_message(endpoint, now, id, TokenMessage::Update(update));
             }
+        }
+    }
+
+    fn answer_check<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        neighbours: &[TokenUse],
+    ) {
+        let (mut refused, mut unclaimed) = (Vec::new(), Vec::new());
+        for &neighbour in neighbours {
+            match self.ledger.get_admission(neighbour) {
+                Admission::Admitted => {}
+                Admission::Refused(_) => refused.push(neighbour),
+                Admission::Unclaimed => unclaimed.push(neighbour),
+            }
+        }
+        if !refused.is_empty() || !unclaimed.is_empty() {
+            send_message(endpoint, now, id, TokenMessage::CheckAnswer { refused, unclaimed });
+        }
+    }
+
+    fn record_forwarded_claim<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        signed: &SignedClaim,
+    ) {
+        if self.ledger.get_admission(signed.get_token_use()) == Admission::Unclaimed
+            && let Some(unix_time) = endpoint.get_sessions().get_unix_time(now)
+            && self.verification_limit.take_token(now, VERIFICATION_BURST_COUNT)
+            && self.verifier.is_authentic::<S>(signed)
+            && self.ledger.claim_token(unix_time, signed.token, signed.claim).is_err()
+        {
+            // The ledger keeps no claim below a token's latest eight, so no check would refuse it.
+            let (refused, unclaimed) = (vec![signed.get_token_use()], Vec::new());
+            send_message(endpoint, now, id, TokenMessage::CheckAnswer { refused, unclaimed });
         }
     }
 }

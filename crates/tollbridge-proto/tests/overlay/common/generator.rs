@@ -8,7 +8,7 @@ use tollbridge_proto::EndState;
 use tollbridge_proto::audience::AudienceSummary;
 use tollbridge_proto::session::{Contact, PublicKey, TokenId};
 use tollbridge_proto::stream::{Epoch, MAX_BLOCK_BYTES, TREE_PATH_BYTES, Timeline};
-use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, TokenMessage};
+use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, SignedClaim, TokenMessage};
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
@@ -108,18 +108,26 @@ impl<'a> Generator<'a, '_> {
     fn generate_token_message(&mut self) -> Result<TokenMessage> {
         let (token, device) = (TokenId(self.input.arbitrary()?), DeviceId(self.input.arbitrary()?));
         let time_ms = self.generate_number()?;
-        Ok(match self.input.int_in_range(0..=6)? {
+        Ok(match self.input.int_in_range(0..=7)? {
             0 => TokenMessage::ClaimRequest,
-            1 => TokenMessage::Claim { time_ms },
+            1 => TokenMessage::Claim { time_ms, age_ms: time_ms as u32 },
             2 => TokenMessage::Refusal(Refusal::Displaced),
             3 => TokenMessage::Check(vec![(token, device)]),
-            4 => TokenMessage::CheckAnswer(vec![(token, device)]),
+            4 => TokenMessage::CheckAnswer {
+                refused: vec![(token, device)],
+                unclaimed: vec![(token, device)],
+            },
             5 => TokenMessage::Update(LedgerUpdate {
                 sequence: time_ms as u32,
                 revocations: vec![token],
                 has_more_revocations: time_ms.is_multiple_of(2),
                 queries: vec![token],
                 records: vec![(token, [Claim { time_ms, device }].into())],
+            }),
+            6 => TokenMessage::SignedClaim(SignedClaim {
+                token,
+                claim: Claim { time_ms, device },
+                credential: vec![time_ms as u8; 168],
             }),
             _ => TokenMessage::Acknowledgement {
                 sequence: time_ms as u32,
