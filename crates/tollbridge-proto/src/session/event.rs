@@ -89,6 +89,8 @@ pub enum CloseReason {
     TokenExpired,
     /// The keys expired before a new handshake completed.
     RekeyFailed,
+    /// The table was full, and the remote address had more sessions than that of a new peer.
+    Evicted,
 }
 
 /// Why a datagram was dropped.

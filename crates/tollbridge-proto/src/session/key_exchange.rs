@@ -35,6 +35,8 @@ pub(super) struct Request {
     pub transmission: Option<u8>,
     pub received_at: Instant,
     pub is_feed: bool,
+    /// Whether the initiation had the cookie of `source`.
+    pub is_address_proven: bool,
 }
 
 pub(super) enum Step<S: Suite> {

@@ -9,6 +9,7 @@ mod budget;
 mod config;
 mod crypto;
 mod event;
+mod eviction;
 mod guard;
 mod handshake;
 mod handshake_timeout;

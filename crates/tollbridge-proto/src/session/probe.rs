@@ -99,7 +99,8 @@ impl<S: Suite> Sessions<S> {
         version: u8,
         nonce: u64,
     ) -> Result<(), DropReason> {
-        let retry_after = if self.get_session_count() >= self.get_inbound_capacity().into() {
+        let is_full = self.get_session_count() >= self.get_inbound_capacity().into();
+        let retry_after = if is_full && self.find_evicted_session(source).is_none() {
             MAX_RETRY_DELAY
         } else if self.budget.has_capacity(now) {
             Duration::ZERO

@@ -107,7 +107,12 @@ impl<S: Suite> Sessions<S> {
             return Ok(());
         }
         let proof = self.guard.verify_mac2(now, source, initiation);
-        match self.budget.admit_initiation(now, (reference.mac1, source), proof) {
+        // A forged address must not evict a session.
+        let admission = match proof == Proof::None && self.find_evicted_session(source).is_some() {
+            true => Admission::RequireCookie,
+            false => self.budget.admit_initiation(now, (reference.mac1, source), proof),
+        };
+        match admission {
             Admission::RequireCookie => {
                 let cookie = self.guard.compute_cookie(now, source);
                 self.queue_reply(now, source, reference.encode_cookie(&cookie));
@@ -118,9 +123,15 @@ impl<S: Suite> Sessions<S> {
                 Err(DropReason::Overloaded)
             }
             Admission::Accept => {
-                let is_feed = proof == Proof::Feed;
-                let request =
-                    Request { source, reference, transmission, received_at: now, is_feed };
+                let (is_feed, is_address_proven) = (proof == Proof::Feed, proof == Proof::Address);
+                let request = Request {
+                    source,
+                    reference,
+                    transmission,
+                    received_at: now,
+                    is_feed,
+                    is_address_proven,
+                };
                 let step = Step::ReadInitiation {
                     identity,
                     verifier: self.access.get_verifier(),
@@ -195,6 +206,9 @@ impl<S: Suite> Sessions<S> {
         let contact = Contact { key: remote_key, locator: request.source };
         let (instance, capacity) = match self.shared_key == Some(remote_key) {
             true => (remote.incarnation, self.limits.capacity),
+            false if request.is_address_proven && self.evict_session_for(contact) => {
+                (0, self.limits.capacity)
+            }
             false => {
                 let reserved_count =
                     self.table.get_client_count(request.source) / HELD_COUNT_PER_FREE_SESSION;

@@ -73,6 +73,8 @@ pub struct Sessions<S: Suite> {
     pub(super) prober: Prober,
     pub(super) handshake_timeout: HandshakeTimeout,
     pub(super) origin_retransmissions: TokenBucket,
+    /// The first slot of the sessions that are compared for an eviction.
+    pub(super) eviction_index: usize,
 }
 
 impl<S: Suite> Sessions<S> {
@@ -104,6 +106,7 @@ impl<S: Suite> Sessions<S> {
             prober: Prober::default(),
             handshake_timeout: HandshakeTimeout::default(),
             origin_retransmissions: TokenBucket::new(ORIGIN_RETRANSMIT_INTERVAL),
+            eviction_index: 0,
         }
     }
 

@@ -243,6 +243,15 @@ impl<S: SessionCrypto> Table<S> {
         self.counts_by_client.get(&client).copied().unwrap_or(0)
     }
 
+    /// Returns the number of sessions with the client network that `id` counts toward.
+    pub fn count_sessions_of_client(&self, id: SessionId) -> u16 {
+        self.counts_by_client[&self[id].state.client]
+    }
+
+    pub fn get_slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
     pub fn list_ids(&self) -> Vec<SessionId> {
         let ids = (0..=u16::MAX).map(SessionId).take(self.slots.len());
         ids.filter(|&id| self.get(id).is_some()).collect()

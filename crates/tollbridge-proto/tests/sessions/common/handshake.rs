@@ -286,9 +286,7 @@ fn keys_of_one_host_leave_a_session_for_another_host() {
     check_session_beside_hosts(1);
 }
 
-/// Known issue: each address takes four fifths of the free sessions, and none is evicted.
 #[test]
-#[should_panic(expected = "have filled the table")]
 fn keys_of_a_few_hosts_leave_a_session_for_another_host() {
     check_session_beside_hosts(4);
 }
@@ -308,6 +306,11 @@ fn check_session_beside_hosts(host_count: usize) {
         network.nodes[17].sessions.is_established(id),
         "{host_count} hosts have filled the table"
     );
+    let is_eviction = |event: &&SessionEvent| {
+        matches!(event, SessionEvent::Closed { reason: CloseReason::Evicted, .. })
+    };
+    let eviction_count = network.nodes[0].events.iter().filter(is_eviction).count();
+    assert_eq!(eviction_count, usize::from(host_count > 1));
 }
 
 #[test]
