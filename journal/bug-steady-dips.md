@@ -9,8 +9,8 @@ Found by a developer (a model). All figures are from the simulator. The bug is l
 | A parent dropped the pushes for a child that was silent for 500 ms, and the child noticed only at `0.7 H`. | The parent sends them once the child is heard again. |
 | On a long path, two lost packets counted as a stalled uplink, which stops acknowledgements and relaying. | Such a path gets up to 300 ms more. |
 | One lost request stopped the answer clock, and with it all repairs. | Repairs and hedges ignore it while media flows. Small repairs are hedged, and holes go to fast holders. |
-| Slow relays delayed keyframes by several times the prediction. | A hop counts six segment times, not two. Lower layers are overdue at `0.6 H`. |
-| Bursts overflowed a 50 ms queue, which passed for a policer and capped the viewer for 12 s. | [Pacing](bug-short-queue-at-400-kbps.md), and a loss behind 25 ms of delay is no policer's. |
+| Slow relays delayed keyframes by several times the prediction. | Lower layers are overdue at `0.6 H`. |
+| Bursts overflowed a 50 ms queue, which passed for a policer and capped the viewer for 12 s. | [Pacing](bug-short-queue-at-400-kbps.md). |
 | A layer that overloaded the downlink was tried again within 6 s. | The wait is 8 to 60 s, unless the estimate keeps headroom. |
 
 | Seeds 201 to 208, not used before | Violators of promise 4 | Quality |
@@ -21,7 +21,7 @@ Found by a developer (a model). All figures are from the simulator. The bug is l
 | `short-playout-delay` | 12 → 4 | 0.884 → 0.872 |
 
 The tests of those four scenarios are still expected to fail. `stopped_answer_clock_delays_no_repair_while_media_flows` and the tests in
-`trial_backoff.rs` and `overflow_detector.rs` cover three mechanisms. The withheld pushes, the stall and the policer's threshold have no test of their own.
+`trial_backoff.rs` and `overflow_detector.rs` cover three mechanisms. The withheld pushes and the stall have no test of their own.
 
 ## Cost
 
@@ -49,3 +49,9 @@ These count violators on six or eight development seeds. Similar variants differ
 | No backlog for a new layer while a lower one is incomplete, three scenarios | 6 | 9 |
 
 The first version of the wait kept advertising the layer as unmet demand, and parent changes rose from 3 to 13 a minute.
+
+Two parts were undone:
+
+- A hop of six segment times, in place of two, made children leave a relay that had lowered its limit, and failed three handover tests.
+  Without it, three of the scenarios above have 15 violators on eight seeds, against 11, which is within the noise.
+- A loss behind 25 ms of delay counted as no policer's. That [hid policers](bug-policed-downlink-with-jitter.md).

@@ -39,9 +39,14 @@ fn add_shaper(run: &AllLayersRun, viewers: &[LinkId], kbps: u64, burst_bytes: u6
 
 /// Checks viewers behind a policer that carries `layer_count` layers, and after its removal.
 fn check_policer(kbps: u64, burst_bytes: u64, layer_count: usize) {
+    check_token_bucket(kbps, burst_bytes, 0, layer_count);
+}
+
+/// The same with a queue of `queue_ms` in front of the token bucket.
+fn check_token_bucket(kbps: u64, burst_bytes: u64, queue_ms: u64, layer_count: usize) {
     check_seeds(&SEEDS, |seed, checks| {
         let (mut run, viewers) = join_viewers(seed, 0.002);
-        viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, kbps, burst_bytes, 0));
+        viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, kbps, burst_bytes, queue_ms));
         run.run_until(STEADY_S.end);
         let estimates = viewers.iter().map(|&viewer| {
             (format!("link {}", viewer.0), run.get_status(viewer).downlink_estimate_kbps)
@@ -74,6 +79,12 @@ fn viewer_behind_a_policer_of_2_mbps_stays_within_one_layer() {
 #[test]
 fn viewer_behind_a_policer_of_3500_kbps_stays_within_one_layer() {
     check_policer(3_500, 500_000, 4);
+}
+
+#[test]
+fn viewer_behind_a_token_bucket_with_a_short_queue_skips_nothing() {
+    check_token_bucket(1_000, 250_000, 30, 2);
+    check_token_bucket(2_000, 250_000, 60, 3);
 }
 
 #[test]

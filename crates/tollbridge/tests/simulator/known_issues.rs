@@ -9,6 +9,12 @@ fn assert_scenario_gates(name: &str) {
     assert_no_failure(&evaluate_gates(&format!("scenarios/known-issues/{name}.toml")).1);
 }
 
+fn evaluate_mean_metric(scenario_name: &str, metric_name: &str) -> f64 {
+    let (report, _) = evaluate_gates(&format!("scenarios/known-issues/{scenario_name}.toml"));
+    let values = crate::gates::list_metric_values(&report, metric_name);
+    values.iter().sum::<f64>() / values.len() as f64
+}
+
 /// Known issue: viewers behind symmetric NATs compete with the others for the origin's slots.
 #[test]
 #[should_panic(expected = " x promise 3")]
@@ -42,10 +48,14 @@ fn promise_3_holds_when_the_downlink_slows_during_an_upload() {
 
 #[test]
 fn varying_delay_costs_under_5_percent_of_the_steady_rate() {
-    let (report, _) = evaluate_gates("scenarios/known-issues/long-delay-episodes.toml");
-    let efficiencies = crate::gates::list_metric_values(&report, "steady_efficiency");
-    let mean = efficiencies.iter().sum::<f64>() / efficiencies.len() as f64;
-    assert!(mean > 0.95, "steady_efficiency {efficiencies:?}");
+    let efficiency = evaluate_mean_metric("long-delay-episodes", "steady_efficiency");
+    assert!(efficiency > 0.95, "steady_efficiency {efficiency}");
+}
+
+#[test]
+fn own_queue_of_a_full_downlink_costs_under_one_chunk_in_1000() {
+    let skip_ratio = evaluate_mean_metric("full-minimum-downlinks", "base_skip_ratio");
+    assert!(skip_ratio < 0.001, "base_skip_ratio {skip_ratio}");
 }
 
 /// Known issue: a segment that is lost deep in a tree leaves no time for a delayed request.

@@ -7,7 +7,7 @@ use super::super::path::Arrival;
 use crate::{Duration, Instant};
 
 /// The least rise of the delay within one gap that is a stall. A packet takes 25 ms at 400 kbit/s.
-pub const MIN_STALL: Duration = Duration::from_millis(35);
+const MIN_STALL: Duration = Duration::from_millis(35);
 /// A packet with less delay than this is punctual.
 pub const MAX_PUNCTUAL_DELAY: Duration = Duration::from_millis(25);
 /// Episodes recur while this number of them have ended within `HISTORY_DURATION`.

@@ -4,9 +4,12 @@
 //! stall lasts while the link delivers all that enters it, and then ends by itself.
 
 use super::super::path::Arrival;
-use super::episode::{HISTORY_DURATION, MAX_PUNCTUAL_DELAY, MIN_STALL};
+use super::episode::{HISTORY_DURATION, MAX_PUNCTUAL_DELAY};
 use crate::{Duration, Instant};
 
+/// The least stall that begins a plateau. On a slow link, one packet and its jitter cause a shorter
+/// gap, and the peer's own queue drains so slowly that its delay seems constant.
+const MIN_PLATEAU_STALL: Duration = Duration::from_millis(70);
 /// The least time for which the delay of a plateau outlasts its stall.
 const MIN_DURATION: Duration = Duration::from_millis(550);
 /// Packets that stay late for this long show a standing queue.
@@ -50,7 +53,7 @@ impl PlateauDetector {
             return;
         }
         self.is_overloaded |= late_duration - gap > MAX_DURATION;
-        if self.stall.is_none() && gap.min(excess) >= MIN_STALL {
+        if self.stall.is_none() && gap.min(excess) >= MIN_PLATEAU_STALL {
             (self.stall, self.constant_at) = (Some((now, gap.min(excess))), Some(now));
         }
         if let Some((started_at, stall_delay)) = self.stall {

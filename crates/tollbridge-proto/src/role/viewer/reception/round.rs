@@ -323,6 +323,7 @@ impl Reception {
             suppliers,
             limit,
         );
+        self.overflow.record_queue_delay(*now, endpoint.get_link().get_downlink_queue_delay(*now));
         // A long queue overflows by the mean rate, which pacing does not lower.
         if !self.window.is_queued() && !self.window.is_closed() {
             self.overflow.record_loss(*now, schedule.lost_block_count);
