@@ -91,7 +91,11 @@ export class HlsSource {
       const variantUrl = new URL(variantUri, response.url);
       // A request with a token and without `claim` is a new device, which would displace this one.
       const claim = variantUrl.searchParams.get("claim");
-      if (claim) this.#playlistUrls.forEach((url) => url.searchParams.set("claim", claim));
+      if (claim) {
+        this.#playlistUrls.forEach((url) => url.searchParams.set("claim", claim));
+        // A browser's own HLS player can have another address or user agent than this request.
+        variantUrl.searchParams.set("probe", "1");
+      }
       response = await fetch(variantUrl, { signal });
     }
     const body = await response.text();

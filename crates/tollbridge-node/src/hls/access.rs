@@ -9,6 +9,8 @@ use tollbridge_proto::StandardSuite;
 use tollbridge_proto::session::{TokenId, ViewerToken};
 use tollbridge_proto::tokens::{Claim, DeviceId, Refusal, TokenLedger};
 
+use super::Hls;
+use super::clients::claim_for_client;
 use super::routes::Rejection;
 use crate::{NodeHandle, generate_random_bytes, read_unix_time};
 
@@ -22,9 +24,15 @@ const QUERY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_milli
 pub(super) struct AccessQuery {
     token: Option<String>,
     claim: Option<String>,
+    /// Asks only for the state of a media playlist, beside the player that loads it.
+    probe: Option<String>,
 }
 
 impl AccessQuery {
+    pub fn is_probe(&self) -> bool {
+        self.probe.is_some()
+    }
+
     /// Returns the query for the media playlists of a player, or `None` on an open stream. It
     /// displaces no device, since link previews and probes also load the multivariant playlist.
     pub async fn create_player_query(
@@ -65,14 +73,25 @@ impl AccessQuery {
     }
 }
 
-/// Records `claim`, and returns the device that then holds the token.
+/// Records `claim` for the client `device`. A probe replaces no other client of that claim.
 pub(super) async fn claim_token(
-    node: &NodeHandle,
-    claim: Option<(TokenId, Claim)>,
-) -> Result<Option<DeviceId>, Rejection> {
-    let Some((id, claim)) = claim else { return Ok(None) };
-    access_ledger(node, move |ledger| ledger.claim_token(read_unix_time(), id, claim)).await?;
-    Ok(Some(claim.device))
+    hls: &Hls,
+    (id, claim): (TokenId, Claim),
+    device: DeviceId,
+    is_probe: bool,
+) -> Result<(), Rejection> {
+    let try_claim = |may_replace| {
+        access_ledger(&hls.node, move |ledger| {
+            claim_for_client(ledger, id, Claim { device, ..claim }, may_replace)
+        })
+    };
+    if try_claim(false).await? || is_probe {
+        return Ok(());
+    }
+    match hls.client_changes.check_key(&[id.0, claim.device.0]) {
+        Ok(()) => try_claim(true).await.map(drop),
+        Err(_) => Err(Rejection::new(StatusCode::CONFLICT, Refusal::Displaced)),
+    }
 }
 
 /// Waits for the other servers' answer if this origin lacks part of their revocations.
@@ -84,11 +103,12 @@ async fn check_revocation(node: &NodeHandle, id: TokenId) -> Result<(), Rejectio
     access_ledger(node, move |ledger| ledger.check_revocation(id)).await
 }
 
-async fn access_ledger(
+async fn access_ledger<T: Default + Send + 'static>(
     node: &NodeHandle,
-    access: impl FnOnce(&mut TokenLedger) -> Result<(), Refusal> + Send + 'static,
-) -> Result<(), Rejection> {
-    let result = node.access_peer(|peer, _| peer.get_token_ledger_mut().map_or(Ok(()), access));
+    access: impl FnOnce(&mut TokenLedger) -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Rejection> {
+    let result =
+        node.access_peer(|peer, _| peer.get_token_ledger_mut().map_or(Ok(T::default()), access));
     let result = result.await.map_err(Rejection::from_unavailable)?;
     result.map_err(|refusal| match refusal {
         Refusal::Displaced => Rejection::new(StatusCode::CONFLICT, refusal),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::time::MissedTickBehavior;
 use tollbridge_proto::stream::{get_chunk_at, get_chunk_time};
 use tollbridge_proto::{Duration, Instant, Peer, StandardSuite};
 
@@ -28,17 +29,28 @@ struct Snapshot {
 /// Runs until the node stops.
 pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
     let mut outage_age = Duration::ZERO;
+    let mut polls = tokio::time::interval(POLL_INTERVAL);
+    polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
+        polls.tick().await;
         let next_chunk = hls.lock_state().window.get_next_chunk();
-        let egress = hls.lock_state().pacer.measure_egress(read_clock());
+        let hls_egress = hls.lock_state().pacer.measure_egress(read_clock());
+        let egress = hls.file_pacer.add_egress(read_clock(), hls_egress);
         let playlist = hls.lock_state().window.build_report();
-        let (allowance, mesh, snapshot) = (hls.node)
+        let (allowance, file_allowance, mesh, snapshot) = (hls.node)
             .access_peer(move |peer, now| {
                 let mesh = peer.exchange_playlist_report(now, playlist);
-                (peer.update_egress(egress), mesh, read_chunks(peer, now, next_chunk))
+                let file_allowance = peer.get_file_allowance(hls_egress.current_rate);
+                (
+                    peer.update_egress(egress),
+                    file_allowance,
+                    mesh,
+                    read_chunks(peer, now, next_chunk),
+                )
             })
             .await?;
+        hls.file_pacer.set_allowance(file_allowance);
+        hls.client_changes.retain_recent();
         // One lock covers both updates, so that no request sees a gap that was not yet compared.
         let state = &mut *hls.lock_state();
         if let Some(snapshot) = snapshot {

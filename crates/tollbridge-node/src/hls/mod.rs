@@ -2,6 +2,7 @@
 
 mod access;
 mod audience;
+mod clients;
 mod collector;
 mod isolation;
 mod pacer;
@@ -16,9 +17,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::Router;
 use axum::routing::get;
+pub(crate) use pacer::{SMOOTHING_TIME, add_packet_headers};
 use tollbridge_media::transcode_protocol::VideoFormat;
 
 use crate::NodeHandle;
+use crate::public::FilePacer;
 
 /// One variant stream.
 struct Rendition {
@@ -28,6 +31,7 @@ struct Rendition {
     format: VideoFormat,
 }
 
+/// In descending order of rate.
 const RENDITIONS: [Rendition; 2] = [
     Rendition {
         name: "720p",
@@ -45,6 +49,9 @@ const RENDITIONS: [Rendition; 2] = [
 struct Hls {
     node: NodeHandle,
     transcoder: transcoder::Transcoder,
+    client_changes: clients::ChangeLimiter,
+    /// The listener's files get what HLS leaves of the upload limit.
+    file_pacer: Arc<FilePacer>,
     state: Mutex<HlsState>,
 }
 
@@ -63,9 +70,11 @@ impl Hls {
 }
 
 /// Returns the routes under `/hls/`, and starts to collect chunks in the current runtime.
-pub(crate) fn build_router(node: NodeHandle) -> Router {
+pub(crate) fn build_router(node: NodeHandle, file_pacer: Arc<FilePacer>) -> Router {
     let transcoder = transcoder::Transcoder::new();
-    let hls = Arc::new(Hls { node, transcoder, state: Mutex::default() });
+    let client_changes = clients::create_change_limiter();
+    let hls =
+        Arc::new(Hls { node, transcoder, client_changes, file_pacer, state: Mutex::default() });
     tokio::spawn(collector::collect_chunks(hls.clone()));
     Router::new()
         .route("/hls/live.m3u8", get(routes::get_multivariant_playlist))

@@ -4,19 +4,23 @@ use tollbridge_proto::{Bitrate, Duration, Egress, Instant};
 
 /// A segment is refused if it would wait longer than it plays.
 pub(super) const MAX_SEGMENT_DELAY: Duration = Duration::from_secs(2);
+/// The same for a playlist, and for a segment of the lowest rendition behind those of higher ones.
+pub(super) const MAX_PRIORITY_DELAY: Duration = Duration::from_secs(10);
 /// Below this allowance no rendition plays, and one segment would occupy the queue for long.
 const MIN_ALLOWANCE: Bitrate = Bitrate::from_kbps(1_000);
 /// An origin measures its uplink only as far as there is demand. It does so up to this allowance
 /// before the first request, which would otherwise be refused.
 const STANDBY_ALLOWANCE: Bitrate = Bitrate::from_kbps(20_000);
 /// The time constant of the measured rate.
-const SMOOTHING_TIME: Duration = Duration::from_secs(4);
+pub(crate) const SMOOTHING_TIME: Duration = Duration::from_secs(4);
 
 /// Admits responses and times their parts, each by the time at which its bytes are paid for.
 #[derive(Default)]
 pub(super) struct Pacer {
     allowance: Bitrate,
     admitted_until: Instant,
+    /// The same for the segments of the lowest rendition alone.
+    prioritized_until: Instant,
     sent_until: Instant,
     refused_at: Option<Instant>,
     sent_byte_count: u64,
@@ -45,6 +49,23 @@ impl Pacer {
             false => self.refused_at = Some(now),
         }
         is_admitted
+    }
+
+    /// Returns whether a segment of the lowest rendition would be admitted without the higher ones.
+    fn take_priority(&mut self, now: Instant, byte_count: usize) -> bool {
+        let starts_at = self.prioritized_until.max(now);
+        let has_priority = self.allowance >= MIN_ALLOWANCE && starts_at - now <= MAX_SEGMENT_DELAY;
+        if has_priority {
+            self.prioritized_until = starts_at + self.get_transfer_time(byte_count);
+        }
+        has_priority
+    }
+
+    /// Admits a segment as [`Self::admit_response`] does. One of the lowest rendition goes first.
+    pub fn admit_segment(&mut self, now: Instant, byte_count: usize, is_lowest: bool) -> bool {
+        let has_priority = is_lowest && self.take_priority(now, byte_count);
+        let max_delay = if has_priority { MAX_PRIORITY_DELAY } else { MAX_SEGMENT_DELAY };
+        self.admit_response(now, byte_count, max_delay)
     }
 
     /// Returns the time of `byte_count` admitted bytes that will not be sent.
@@ -86,13 +107,28 @@ impl Pacer {
 }
 
 /// IPv6 and TCP with timestamps add 72 bytes to each 1,428.
-fn add_packet_headers(byte_count: u64) -> u64 {
+pub(crate) fn add_packet_headers(byte_count: u64) -> u64 {
     byte_count + byte_count / 20
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn demand_for_a_higher_rendition_leaves_the_lowest_its_segments() {
+        let (mut pacer, mut now) = (Pacer::default(), Instant::ZERO);
+        pacer.set_allowance(Bitrate::from_kbps(4_000));
+        let mut higher_count = 0;
+        for _ in 0..100 {
+            higher_count += (0..5).filter(|_| pacer.admit_segment(now, 900_000, false)).count();
+            for _ in 0..3 {
+                assert!(pacer.admit_segment(now, 200_000, true), "the lowest rendition is refused");
+            }
+            now += Duration::from_secs(2);
+        }
+        assert!((35..=45).contains(&higher_count), "{higher_count}");
+    }
 
     #[test]
     fn cancelled_responses_leave_room_for_others() {

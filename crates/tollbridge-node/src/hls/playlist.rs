@@ -10,6 +10,7 @@ use super::RENDITIONS;
 use super::window::{MediaSegment, SEGMENT_CHUNK_COUNT};
 
 const HEADER: &str = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n";
+const END_TAG: &str = "#EXT-X-ENDLIST\n";
 /// The peak bit/s of a segment per kbit/s of its tracks, with the decoder's buffer and MPEG-TS.
 const PEAK_BITS_PER_KILOBIT: u32 = 1_300;
 
@@ -23,6 +24,11 @@ pub(super) fn format_multivariant_playlist(query: &str) -> String {
              CODECS=\"{CODECS}\"\n{name}/index.m3u8{query}\n"
         )
     })
+}
+
+/// Returns a media playlist without its segments.
+pub(super) fn format_playlist_state(is_ended: bool) -> String {
+    HEADER.to_owned() + if is_ended { END_TAG } else { "" }
 }
 
 /// Returns the media playlist of any rendition. `segments` must not be empty.
@@ -49,5 +55,5 @@ pub(super) fn format_media_playlist(segments: &[Arc<MediaSegment>], is_ended: bo
             segment.name,
         );
     }
-    text + if is_ended { "#EXT-X-ENDLIST\n" } else { "" }
+    text + if is_ended { END_TAG } else { "" }
 }

@@ -13,8 +13,9 @@ use tollbridge_media::is_video_payload;
 use tollbridge_proto::Duration;
 
 use super::access::{AccessQuery, claim_token};
-use super::pacer::MAX_SEGMENT_DELAY;
-use super::playlist::{format_media_playlist, format_multivariant_playlist};
+use super::clients::derive_device;
+use super::pacer::MAX_PRIORITY_DELAY;
+use super::playlist::{format_media_playlist, format_multivariant_playlist, format_playlist_state};
 use super::window::{MediaSegment, START_SEGMENT_COUNT};
 use super::{Hls, HlsState, RENDITIONS};
 use crate::public::PublicClient;
@@ -69,12 +70,23 @@ pub(super) async fn get_media_playlist(
     let rendition = find_rendition(&rendition)?;
     let claim = query.check_player(&hls.node).await?;
     let (segments, is_ended) = list_playable_segments(&hls)?;
-    let text = format_media_playlist(&segments, is_ended);
+    let text = match query.is_probe() {
+        true => format_playlist_state(is_ended),
+        false => format_media_playlist(&segments, is_ended),
+    };
     // A playlist does not wait behind segments, but its bytes delay later ones.
-    admit_response(&hls, text.len(), MAX_SEGMENT_DELAY * 5)?;
+    check_admission(hls.lock_state().pacer.admit_response(
+        read_clock(),
+        text.len(),
+        MAX_PRIORITY_DELAY,
+    ))?;
     hls.lock_state().pacer.schedule_part(read_clock(), text.len());
     // A refused request must not displace the device that plays.
-    let device = claim_token(&hls.node, claim).await?;
+    if let Some(claim) = claim {
+        let device = derive_device(claim.1.device, client.ip, &headers);
+        claim_token(&hls, claim, device, query.is_probe()).await?;
+    }
+    let device = claim.map(|(_, claim)| claim.device);
 
     let viewer = device.map(|device| device.0).ok_or((client.ip, headers.get(header::USER_AGENT)));
     if hls.lock_state().audience.record_request(read_clock(), viewer, rendition) {
@@ -98,7 +110,8 @@ pub(super) async fn get_segment(
         .ok_or_else(|| {
             Rejection::from_unavailable("encoding failed; the origin's log has the cause")
         })?;
-    admit_response(&hls, bytes.len(), MAX_SEGMENT_DELAY)?;
+    let is_lowest = rendition == RENDITIONS.len() - 1;
+    check_admission(hls.lock_state().pacer.admit_segment(read_clock(), bytes.len(), is_lowest))?;
     let body = ([(header::CONTENT_LENGTH, bytes.len())], pace_body(hls, bytes));
     Ok(build_response("video/mp2t", "public, max-age=600, immutable", body))
 }
@@ -130,8 +143,8 @@ fn list_playable_segments(hls: &Hls) -> Result<(Vec<Arc<MediaSegment>>, bool), R
     }
 }
 
-fn admit_response(hls: &Hls, byte_count: usize, max_delay: Duration) -> Result<(), Rejection> {
-    match hls.lock_state().pacer.admit_response(read_clock(), byte_count, max_delay) {
+fn check_admission(is_admitted: bool) -> Result<(), Rejection> {
+    match is_admitted {
         true => Ok(()),
         false => Err(Rejection::from_unavailable("the origin has no uplink to spare for HLS")),
     }

@@ -71,7 +71,7 @@ fn find_client_ip(admission: &Admission, remote_ip: IpAddr, headers: &HeaderMap)
 }
 
 /// Some proxies append the client's port, or enclose an IPv6 address in brackets.
-fn parse_forwarded_ip(entry: &str) -> Option<IpAddr> {
+pub(crate) fn parse_forwarded_ip(entry: &str) -> Option<IpAddr> {
     let address = entry.parse().map(|address: SocketAddr| address.ip());
     address.or_else(|_| entry.trim_matches(['[', ']']).parse()).ok()
 }

@@ -1,6 +1,7 @@
 //! An origin's listener for fans. It shares no route, socket or thread with the dashboard.
 
 mod admission;
+mod file_pacer;
 mod guard;
 mod manifest;
 mod server;
@@ -14,7 +15,9 @@ use std::sync::Arc;
 
 pub use admission::ProxyNetwork;
 use axum::{Router, middleware};
+pub(crate) use file_pacer::FilePacer;
 pub use guard::PublicClient;
+pub(crate) use guard::parse_forwarded_ip;
 pub use manifest::ListenerUrl;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use tls::TlsFiles;
@@ -120,11 +123,12 @@ fn build_router<S: DatagramSocket>(
     config: PublicConfig,
     admission: Arc<Admission>,
 ) -> Router {
+    let file_pacer = Arc::<FilePacer>::default();
     Router::new()
         .merge(manifest::build_router(node.get_handle(), &config))
         .merge(websocket::build_router(node, admission.clone()))
-        .merge(crate::hls::build_router(node.get_handle()))
+        .merge(crate::hls::build_router(node.get_handle(), file_pacer.clone()))
         .merge(config.routes)
-        .merge(watch::build_router())
+        .merge(watch::build_router().with_state(file_pacer))
         .layer(middleware::from_fn_with_state(admission, guard::guard_request))
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use axum::Router;
 use axum::body::Bytes;
+use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
@@ -12,6 +13,7 @@ use flate2::Compression;
 use flate2::read::GzEncoder;
 use rust_embed::{Embed, EmbeddedFile};
 
+use super::FilePacer;
 use crate::http::PlayerPage;
 
 const MODULE_PATH: &str = "generated/viewer_bg.wasm";
@@ -22,13 +24,16 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; script-src 'self' 'wa
     worker-src 'self' blob:; connect-src * ws: wss:; media-src 'self' blob:; \
     img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'none'";
 
+/// The size of a response's head, with the acknowledgements of its request.
+const HEAD_BYTES: usize = 800;
+
 #[derive(Embed)]
 #[folder = "../../web/peer"]
 #[include = "*.{html,js,wasm}"]
 #[exclude = "test/*"]
 struct PeerFiles;
 
-pub(super) fn build_router() -> Router {
+pub(super) fn build_router() -> Router<Arc<FilePacer>> {
     let page = match PeerFiles::get(MODULE_PATH).and(PeerFiles::get("watch.html")) {
         Some(file) => serve_file(file),
         None => {
@@ -40,14 +45,17 @@ pub(super) fn build_router() -> Router {
     add_files::<PeerFiles>(add_files::<PlayerPage>(router, "player"), "peer")
 }
 
-fn add_files<Files: Embed>(router: Router, directory: &str) -> Router {
+fn add_files<Files: Embed>(
+    router: Router<Arc<FilePacer>>,
+    directory: &str,
+) -> Router<Arc<FilePacer>> {
     let files = Files::iter().filter(|name| !name.ends_with(".html"));
     (files.filter_map(|name| Some((format!("/{directory}/{name}"), Files::get(&name)?))))
         .fold(router, |router, (path, file)| router.route(&path, serve_file(file)))
 }
 
 /// Returns the route of `file`, which is compressed once, at its first request.
-fn serve_file(file: EmbeddedFile) -> MethodRouter {
+fn serve_file(file: EmbeddedFile) -> MethodRouter<Arc<FilePacer>> {
     let content_type = match file.metadata.mimetype() {
         text if text.starts_with("text/") => format!("{text}; charset=utf-8"),
         other => other.to_owned(),
@@ -64,15 +72,16 @@ fn serve_file(file: EmbeddedFile) -> MethodRouter {
     let contents = Bytes::from_owner(file.data);
     let uncompressed = contents.clone();
     let compressed = Arc::new(LazyLock::new(move || compress_bytes(&uncompressed)));
-    get(async move |request: HeaderMap| -> Response {
+    get(async move |State(pacer): State<Arc<FilePacer>>, request: HeaderMap| -> Response {
+        pacer.wait_for_turn(HEAD_BYTES).await;
         if has_list_item(&request, header::IF_NONE_MATCH, &tag) {
-            (StatusCode::NOT_MODIFIED, headers).into_response()
-        } else if has_list_item(&request, header::ACCEPT_ENCODING, "gzip") {
-            (headers, [(header::CONTENT_ENCODING, "gzip")], Bytes::clone(&compressed))
-                .into_response()
-        } else {
-            (headers, contents).into_response()
+            return (StatusCode::NOT_MODIFIED, headers).into_response();
         }
+        let is_compressed = has_list_item(&request, header::ACCEPT_ENCODING, "gzip");
+        let body = if is_compressed { Bytes::clone(&compressed) } else { contents };
+        let encoding = is_compressed.then_some([(header::CONTENT_ENCODING, "gzip")]);
+        let length = [(header::CONTENT_LENGTH, body.len())];
+        (headers, encoding, length, pacer.pace_body(body)).into_response()
     })
 }
 

@@ -7,10 +7,12 @@ use str0m::channel::{ChannelConfig, ChannelId, Reliability};
 use str0m::config::{DtlsCert, DtlsVersion, Fingerprint};
 use str0m::net::{Protocol, Receive};
 use str0m::{Candidate, Event, IceCreds, Input, Output, Rtc, RtcError};
+use tollbridge_proto::session::OVERHEAD_BYTES;
 use tollbridge_proto::transport::TransportProperties;
 use tollbridge_proto::{Duration, Instant, MAX_DATAGRAM_BYTES};
 
 use super::Certificate;
+use super::control_limiter::PacketClass;
 
 /// str0m reserves 88 bytes for DTLS and SCTP. With less, it would split a full datagram.
 const MTU_BYTES: usize = MAX_DATAGRAM_BYTES + 88;
@@ -24,7 +26,7 @@ const MAX_HELD_COUNT: usize = 4;
 /// The output of connections that the transport has not passed on yet.
 #[derive(Default)]
 pub(super) struct ChannelOutput {
-    pub packets: Vec<(SocketAddr, Vec<u8>)>,
+    pub packets: Vec<(SocketAddr, Vec<u8>, PacketClass)>,
     pub datagrams: Vec<Vec<u8>>,
 }
 
@@ -131,8 +133,16 @@ impl DataChannel {
                 Output::Transmit(transmit) => {
                     let overhead_bytes = TransportProperties::WEBRTC.overhead_bytes;
                     let payload_bytes = transmit.contents.len().saturating_sub(overhead_bytes);
+                    let has_datagram = super::is_dtls(&transmit.contents)
+                        && self.unsent_bytes > 0
+                        && payload_bytes >= OVERHEAD_BYTES;
+                    let class = match self.open_channel {
+                        Some(_) if has_datagram => PacketClass::Datagram,
+                        Some(_) => PacketClass::Maintenance,
+                        None => PacketClass::Setup,
+                    };
                     self.unsent_bytes = self.unsent_bytes.saturating_sub(payload_bytes);
-                    output.packets.push((transmit.destination, transmit.contents.into()));
+                    output.packets.push((transmit.destination, transmit.contents.into(), class));
                 }
                 Output::Event(Event::ChannelOpen(id, _)) => self.open_channel = Some(id),
                 Output::Event(Event::ChannelClose(_)) => self.rtc.disconnect(),

@@ -3,6 +3,8 @@
 #[cfg(feature = "webrtc")]
 mod certificate;
 #[cfg(feature = "webrtc")]
+mod control_limiter;
+#[cfg(feature = "webrtc")]
 mod data_channel;
 mod demultiplexer;
 #[cfg(feature = "webrtc")]

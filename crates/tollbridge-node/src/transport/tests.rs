@@ -86,7 +86,7 @@ fn largest_datagram_passes_the_minimum_ipv6_mtu_in_one_packet() {
         assert!(read_clock() < deadline, "the datagram has not arrived");
         for (sender, receiver) in [(0, 1), (1, 0)] {
             channels[sender].poll_output(read_clock(), &mut outputs[sender]);
-            for (_, packet) in std::mem::take(&mut outputs[sender].packets) {
+            for (_, packet, _) in std::mem::take(&mut outputs[sender].packets) {
                 max_packet_bytes = packet.len().max(max_packet_bytes);
                 channels[receiver].handle_packet(address, &packet);
                 channels[receiver].poll_output(read_clock(), &mut outputs[receiver]);
@@ -111,7 +111,7 @@ fn viewer_joins_over_a_data_channel_without_a_signal() {
             channel.handle_packet(address, &buffer[..length]);
             channel.poll_output(read_clock(), &mut output);
         }
-        for (_, packet) in output.packets {
+        for (_, packet, _) in output.packets {
             socket.send_to(&packet, address).unwrap();
         }
         output.datagrams
@@ -175,9 +175,7 @@ fn connectivity_check_is_accepted_by_the_remote_agent_only() {
     }
 }
 
-/// Known issue: the packets of ICE, DTLS and SCTP that carry no datagram bypass the peer's limit.
 #[test]
-#[should_panic(expected = "WebRTC's own packets exceed the upload limit")]
 fn answers_to_connectivity_checks_stay_within_the_upload_limit() {
     let max_upload = Bitrate::from_kbps(10);
     let (mut origin, address) = create_limited_origin(Some(max_upload));

@@ -13,6 +13,7 @@ use tollbridge_proto::transport::{
 };
 use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
 
+use super::control_limiter::{ControlLimiter, PacketClass};
 use super::data_channel::{ChannelOutput, DataChannel};
 use super::{Certificate, DatagramHandler, Transport, is_dtls, stun};
 use crate::{DatagramBatch, DatagramSocket};
@@ -49,6 +50,7 @@ pub(crate) struct WebRtcTransport {
     unreported: BTreeSet<Locator>,
     next_accept_at: Instant,
     output: ChannelOutput,
+    limiter: ControlLimiter,
 }
 
 struct Connection {
@@ -92,7 +94,10 @@ impl Transport for WebRtcTransport {
             locator
         } else {
             let answer = stun::encode_answer(packet, source).filter(|_| self.is_origin);
-            return self.output.packets.extend(answer.map(|answer| (source, answer)));
+            return self
+                .output
+                .packets
+                .extend(answer.map(|answer| (source, answer, PacketClass::Setup)));
         };
         let Some(&locator) = locator else { return };
         let Some(connection) = self.connections.get_mut(&locator) else { return };
@@ -160,7 +165,9 @@ impl Transport for WebRtcTransport {
         while let Some(locator) = self.unreported.pop_first() {
             peer.set_buffered_bytes(locator, self.get_unsent_bytes(locator));
         }
+        self.limiter.set_max_upload(peer.get_max_upload());
         self.send_packets(socket, now);
+        peer.record_transport_bytes(now, self.limiter.take_unreported_bytes());
     }
 
     fn poll_timeout(&self) -> Instant {
@@ -185,6 +192,7 @@ impl WebRtcTransport {
             unreported: BTreeSet::new(),
             next_accept_at: Instant::ZERO,
             output: ChannelOutput::default(),
+            limiter: ControlLimiter::default(),
         }
     }
 
@@ -235,7 +243,7 @@ impl WebRtcTransport {
         let local = &self.connections[&locator].local;
         for address in ticket.candidates.into_iter().filter(|&own| peer.is_address_allowed(own)) {
             let check = stun::encode_check(&local.ufrag, &remote);
-            self.output.packets.extend(check.map(|check| (address, check)));
+            self.output.packets.extend(check.map(|check| (address, check, PacketClass::Setup)));
         }
         if !is_answer {
             self.send_ticket(now, peer, locator, local, Some(remote.ufrag));
@@ -351,7 +359,11 @@ impl WebRtcTransport {
     }
 
     fn send_packets(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
-        for (destination, packet) in self.output.packets.drain(..) {
+        for (destination, packet, class) in self.output.packets.drain(..) {
+            let wire_bytes = packet.len() + Locator::from(destination).get_header_bytes();
+            if !self.limiter.admit_packet(now, class, wire_bytes) {
+                continue;
+            }
             socket.send(
                 now,
                 DatagramBatch { destination, contents: &packet, datagram_bytes: packet.len() },

@@ -9,6 +9,10 @@ use crate::stream::{ChunkHeader, Layout, Segment};
 use crate::{Bitrate, Duration, Instant, LAYER_COUNT, MeshReport, PlaylistReport, Suite};
 
 const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// After congestion, the measured budget of a busy origin replaces the user's limit for this long.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(60);
+/// The inverse of the share of the user's limit that admission leaves to no child.
+const FILE_RESERVE_DIVISOR: u64 = 64;
 
 /// The traffic that an origin sends outside the overlay.
 #[derive(Debug, Clone, Copy, Default)]
@@ -19,6 +23,33 @@ pub struct Egress {
     pub current_rate: Bitrate,
     /// Whether its clients need more than the allowance.
     pub is_in_demand: bool,
+}
+
+/// The rate at which an origin with an upload limit may send the files of its pages.
+#[derive(Debug, Clone, Copy)]
+pub struct FileAllowance {
+    /// The whole rate.
+    pub rate: Bitrate,
+    /// The part that remains at a full origin, whose new viewers can still play from relays.
+    pub reserved_rate: Bitrate,
+}
+
+/// Whether an origin's link has recently carried less than was sent.
+#[derive(Debug, Default)]
+pub struct CongestionHistory {
+    peak_capacity: Bitrate,
+    expires_at: Instant,
+}
+
+impl CongestionHistory {
+    /// Returns whether there was congestion. A link without a queue shows it by a falling `capacity`.
+    fn update_state(&mut self, now: Instant, has_queue: bool, capacity: Bitrate) -> bool {
+        self.peak_capacity = self.peak_capacity.max(capacity);
+        if has_queue || capacity < self.peak_capacity * 2 / 3 {
+            *self = Self { peak_capacity: capacity, expires_at: now + CONGESTION_MEMORY };
+        }
+        now < self.expires_at
+    }
 }
 
 impl Egress {
@@ -69,14 +100,29 @@ impl<S: Suite> Peer<S> {
         let previous = std::mem::replace(&mut origin.egress, egress);
         self.endpoint.set_external_rate(egress.current_rate);
         let budget = self.endpoint.get_uplink_budget().admission_limit;
-        // The overlay measures little more than it sends, so a half-used budget is a lower bound.
-        let is_lower_bound = origin.get_granted() * 2 < budget
-            && self.endpoint.get_link().get_uplink_queue_delay() < MAX_IDLE_QUEUE_DELAY;
+        let link = self.endpoint.get_link();
+        let has_queue = link.get_uplink_queue_delay() >= MAX_IDLE_QUEUE_DELAY;
+        let was_congested =
+            origin.congestion.update_state(self.ticked_at, has_queue, link.get_uplink_capacity());
+        // The overlay measures little more than it sends, so a budget is a lower bound while it is
+        // half used, or has grown without congestion.
+        let is_lower_bound = !was_congested || (!has_queue && origin.get_granted() * 2 < budget);
         let capacity = match self.endpoint.get_max_upload() {
             Some(limit) if is_lower_bound => limit,
             limit => (budget + previous.rate).min(limit.unwrap_or(Bitrate::MAX)),
         };
         compute_allowance(capacity, &self.stream.get_layout(), origin.count_base_children())
+    }
+
+    /// At an origin with an upload limit, returns what its pages' files get beside `hls_rate`.
+    pub fn get_file_allowance(&self, hls_rate: Bitrate) -> Option<FileAllowance> {
+        let RoleState::Origin(origin) = &self.role else { return None };
+        let limit = self.endpoint.get_max_upload()?;
+        let spare_rate =
+            compute_allowance(limit, &self.stream.get_layout(), origin.count_base_children())
+                .max((limit - origin.get_granted()) / 2);
+        let reserved_rate = limit / FILE_RESERVE_DIVISOR;
+        Some(FileAllowance { rate: (spare_rate - hls_rate).max(reserved_rate), reserved_rate })
     }
 }
 
@@ -90,6 +136,39 @@ fn compute_allowance(capacity: Bitrate, layout: &Layout, base_child_count: u32) 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn queue_or_falling_capacity_counts_as_congestion_for_a_minute() {
+        let mut history = CongestionHistory::default();
+        for (seconds, has_queue, kbps, expected) in [
+            (0, false, 2_000, false),
+            (1, false, 30_000, false),
+            (2, false, 25_000, false),
+            (3, false, 15_000, true),
+            (62, false, 15_000, true),
+            (63, false, 15_000, false),
+            (64, true, 15_000, true),
+        ] {
+            let now = Instant::ZERO + Duration::from_secs(seconds);
+            assert_eq!(
+                history.update_state(now, has_queue, Bitrate::from_kbps(kbps)),
+                expected,
+                "{seconds}"
+            );
+        }
+    }
+
+    /// Known issue: each base child lowers the allowance, whoever plays over HLS.
+    #[test]
+    #[should_panic(expected = "the HLS player loses its picture")]
+    fn hls_player_keeps_the_lowest_rendition_while_base_children_join() {
+        let (capacity, layout) = (Bitrate::from_kbps(100_000), Layout::default());
+        let player_rate = Bitrate::from_kbps(1_000);
+        let max_child_count =
+            (capacity - player_rate).as_bps() / get_layers_wire_rate(&layout, 1).as_bps();
+        let allowance = compute_allowance(capacity, &layout, max_child_count as u32);
+        assert!(allowance >= player_rate, "the HLS player loses its picture");
+    }
 
     #[test]
     fn allowance_ends_before_the_base_children_fill_the_uplink() {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::{Peer, RoleState};
 use crate::session::Contact;
 use crate::transport::{AddressPolicy, Locator, Signal, SignalError, TransportProperties};
-use crate::{Instant, Suite};
+use crate::{Bitrate, Instant, Suite};
 
 impl<S: Suite> Peer<S> {
     /// Replaces the transports, which are UDP alone at first. The peer dials over no other.
@@ -19,6 +19,16 @@ impl<S: Suite> Peer<S> {
     /// control messages are added.
     pub fn set_buffered_bytes(&mut self, destination: Locator, buffered_bytes: usize) {
         self.endpoint.set_buffered_bytes(destination, buffered_bytes);
+    }
+
+    /// Returns the rate that the user's limit sustains.
+    pub fn get_max_upload(&self) -> Option<Bitrate> {
+        self.endpoint.get_max_upload()
+    }
+
+    /// Counts `wire_bytes` that a transport has sent on its own toward the upload limit and quota.
+    pub fn record_transport_bytes(&mut self, now: Instant, wire_bytes: usize) {
+        self.endpoint.record_transport_bytes(now, wire_bytes);
     }
 
     /// Ends the sessions whose locator satisfies `predicate`, because their connection has closed.

@@ -117,9 +117,11 @@ impl HandshakeBudget {
         !self.is_overloaded && !is_behind
     }
 
-    /// Charges a transport's own handshake as one initiation, if there is capacity for it.
+    /// Charges a transport's own handshake as one initiation without a cookie, if there is capacity for it.
     pub fn admit_transport_handshake(&mut self, now: Instant) -> bool {
-        self.has_capacity(now) && self.initiations.take_token(now)
+        self.has_capacity(now)
+            && self.unproven_initiations.take_token(now)
+            && self.initiations.take_token(now)
     }
 
     /// An accepted initiation is pending until [`complete_initiation`](Self::complete_initiation).
@@ -207,6 +209,20 @@ mod tests {
     fn flood_without_cookies_leaves_the_rest_of_the_rate_to_proven_addresses() {
         let [unproven_count, proven_count] = count_accepted(1, [Proof::None, Proof::Address]);
         assert!(unproven_count <= 2_256 && proven_count >= 1_900, "{proven_count}");
+    }
+
+    #[test]
+    fn flood_of_transport_handshakes_leaves_the_rest_of_the_rate_to_proven_addresses() {
+        let mut budget = HandshakeBudget::new(LIMITS, 1.0);
+        let is_accepted = |&step: &u64| {
+            let now = NOW + Duration::from_micros(20 * step);
+            budget.admit_transport_handshake(now);
+            let admission = budget.admit_initiation(now, create_key(step), Proof::Address);
+            budget.complete_initiation(create_key(step));
+            admission == Admission::Accept
+        };
+        let proven_count = (0..200_000).filter(is_accepted).count();
+        assert!(proven_count >= 1_900, "{proven_count}");
     }
 
     #[test]

@@ -72,7 +72,7 @@ pub struct TokenLedger {
 impl TokenLedger {
     /// Returns the decision on a device.
     pub fn get_admission(&self, (token, device): TokenUse) -> Admission {
-        let claims = self.records.get(&token).map_or(&[][..], |record| &record.claims);
+        let claims = self.list_claims(token);
         match claims.iter().position(|claim| claim.device == device) {
             _ if self.revoked.contains(&token) => Admission::Refused(Refusal::Revoked),
             None => Admission::Unclaimed,
@@ -99,7 +99,7 @@ impl TokenLedger {
         token: TokenId,
         claim: Claim,
     ) -> Result<(), Refusal> {
-        let claims = self.records.get(&token).map_or(&[][..], |record| &record.claims);
+        let claims = self.list_claims(token);
         if claims.iter().all(|other| other.device != claim.device) {
             let holder_time_ms = claims.first().map_or(0, |holder| holder.time_ms);
             let time_ms = adjust_claim_time(unix_time, holder_time_ms, claim.time_ms);
@@ -112,6 +112,19 @@ impl TokenLedger {
             Admission::Refused(refusal) => Err(refusal),
             Admission::Unclaimed => Err(Refusal::Displaced),
         }
+    }
+
+    /// Returns the claims to `token`, the holder's first.
+    pub fn list_claims(&self, token: TokenId) -> &[Claim] {
+        self.records.get(&token).map_or(&[], |record| &record.claims)
+    }
+
+    /// Puts `device` in the place of the holder of `token`, so that any later claim still wins.
+    pub fn replace_holder(&mut self, unix_time: Duration, (token, device): TokenUse) {
+        let Some(holder) = self.list_claims(token).first() else { return };
+        let claim = Claim { time_ms: holder.time_ms.saturating_add(1), device };
+        self.merge_claims(unix_time, token, &[claim]);
+        self.log_record(token);
     }
 
     /// Refuses every device with `token` from now on.

@@ -62,7 +62,7 @@ impl Locator {
     }
 
     /// Returns the size of the IP and UDP headers of a datagram.
-    pub(super) fn get_header_bytes(self) -> usize {
+    pub fn get_header_bytes(self) -> usize {
         if self.address.ip().to_canonical().is_ipv4() { 28 } else { 48 }
     }
 

@@ -4,10 +4,8 @@ use tollbridge_proto::{Bitrate, Egress, ViewerLimits};
 
 use crate::common::swarm::{ORIGIN, Swarm};
 
-/// Known issue: once children take half of an idle origin's measured budget, that budget replaces
-/// the limit. HLS answers 503 below 1 Mbit/s.
+/// HLS answers 503 below 1 Mbit/s.
 #[test]
-#[should_panic(expected = "the first children reduce the allowance")]
 fn first_children_leave_the_allowance_of_a_large_upload_limit() {
     let mut swarm = Swarm::new();
     let limits =

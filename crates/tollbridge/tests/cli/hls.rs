@@ -250,9 +250,7 @@ fn refused_playlist_request_displaces_no_device() {
     origin.wait_for_uris(&playlist, "no-store", segment_count + 3);
 }
 
-/// Known issue: the URL alone names the device, so everybody who has a copy of it plays.
 #[test]
-#[should_panic(expected = "5 clients play with one token")]
 fn media_playlist_url_admits_one_client() {
     let stream = Stream::create(&["127.0.0.1"], "--require-token");
     let origin = HlsOrigin::start(&stream, 0, "--max-upload 100Mbit");
@@ -269,12 +267,13 @@ fn media_playlist_url_admits_one_client() {
         status == 200
     };
     let [_, client_count] = [(); 2].map(|()| (1..=5).filter(is_admitted).count());
-    assert!(client_count <= 1, "{client_count} clients play with one token");
+    assert_eq!(client_count, 1, "{client_count} clients play with one token");
+    let probe =
+        send_request("GET", &(url + "&probe=1"), &[], "").body_mut().read_to_string().unwrap();
+    assert!(probe.starts_with("#EXTM3U") && !probe.contains(".ts"), "{probe}");
 }
 
-/// Known issue: the files of `/watch` are sent outside every pacer.
 #[test]
-#[should_panic(expected = "page downloads exceed --max-upload")]
 fn page_downloads_stay_within_the_upload_limit() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let origin = HlsOrigin::start(&stream, 0, "--max-upload 100kbit");
