@@ -268,9 +268,8 @@ mod tests {
 
     #[test]
     fn outage_at_every_origin_does_not_hide_an_earlier_deficit() {
-        let builders: [fn(u32, &[(u32, u32)]) -> SegmentWindow; 2] =
-            [build_window, build_ended_window];
-        for (build, end) in builders.into_iter().flat_map(|build| [(build, 241), (build, 901)]) {
+        for (is_ended, end) in [(false, 241), (false, 901), (true, 241), (true, 901)] {
+            let build = if is_ended { build_ended_window } else { build_window };
             let [own, other] = [50, 170].map(|first_lost| build(end, &[(first_lost, end)]));
             assert!(is_behind(&own, &other) && !is_behind(&other, &own), "{end}");
         }
