@@ -8,6 +8,7 @@ Found by a tester, which is a model, on real processes. 5b53e60 has it less ofte
   origin also limits the estimate to two layers. Waiting 3 s for that limit left a queue of 20 ms with 40 % skips; it now has under 1 %.
 - **Layer trials** cost up to 4 s of picture. An origin with one sender reports every queue as its own downlink's, so the estimate rose
   without bound. The publisher now takes those delays as exact, and a failed trial restores the estimate from before it.
-- **Open:** In 120 new runs of two trials each, 10 skipped one or two chunks.
+- That left one or two skips in 29 of 160 runs. A trial now fails at a queue of 100 ms or an overflow, if less than its layers' rate arrives. With
+  [the limit on a lossy path](bug-slow-path-to-one-origin.md), 288 new runs had none.
 - **Cost:** None with several origins.
-- **Test:** `base_layer_returns_on_a_slow_uplink_to_a_sole_origin`, and `layer_trials_to_a_sole_origin_cost_no_chunk`, which is expected to fail.
+- **Test:** `base_layer_returns_on_a_slow_uplink_to_a_sole_origin`, and `layer_trials_to_a_sole_origin_cost_no_chunk`.

@@ -165,6 +165,7 @@ impl PublisherSelector {
                 _ => EndState::Received,
             },
             complete_layer_count: None,
+            received_block_bytes: 0,
         }
     }
 

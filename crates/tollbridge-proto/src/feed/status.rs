@@ -101,6 +101,8 @@ pub struct FeedAnswer {
     pub end_state: EndState,
     /// The complete layers of the checked chunk, if the origin followed the publisher at the time.
     pub complete_layer_count: Option<u8>,
+    /// The size of all blocks that have arrived in this session.
+    pub received_block_bytes: u64,
 }
 
 /// Whether an epoch produces chunks.

@@ -205,6 +205,8 @@ impl OriginFeed {
         id: SessionId,
         status: &FeedStatus,
     ) {
+        // The publisher is the only supplier, and a status shows that the requests were merely lost.
+        self.downloads.reset_backoff(id);
         let previous_count = self.selector.get_takeover_count();
         let mut answer = self.selector.handle_status(now, id, status, stream.get_clock_mut());
         if let Some(contact) = endpoint.get_contact(id)
@@ -233,6 +235,7 @@ impl OriginFeed {
                 (stream.get_store().get_header(chunk), stream.get_store().get_complete_mask(chunk));
             header.map_or(0, |header| header.layout.count_complete_layers(mask) as u8)
         });
+        answer.received_block_bytes = endpoint.get_connections()[id].received_block_bytes;
         endpoint.renew_lease(now, id);
         endpoint.send_message(now, id, &Message::FeedAnswer(Box::new(answer)));
     }

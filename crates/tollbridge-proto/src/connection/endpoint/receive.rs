@@ -126,6 +126,7 @@ impl<S: Suite> Endpoint<S> {
         let stamp = Stamp::from_bytes(*stamp);
         let delay = self.link.handle_packet(now, &mut connection.path, stamp, wire_bytes, is_media);
         connection.record_packet(now, delay);
+        connection.received_block_bytes += if is_media { wire_bytes as u64 } else { 0 };
         self.answer_clock.record_packet(now - delay);
         self.connections.record_arrival(now, id, is_media);
         Some(Packet { id, first_message, rest })

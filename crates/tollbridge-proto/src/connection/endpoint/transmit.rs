@@ -91,6 +91,7 @@ impl<S: Suite> Endpoint<S> {
         }
         let control_bytes = (buffer.get_bytes().len() - block_end) as u64;
         let transmit = self.finish_packet(now, id, buffer, start, elided_bytes, kind)?;
+        self.connections[id].sent_block_bytes += transmit.wire_bytes as u64;
         let sent = &mut self.counters.sent;
         sent.control += control_bytes;
         let counter = if is_requested { &mut sent.repair } else { &mut sent.media };

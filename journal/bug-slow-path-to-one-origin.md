@@ -1,0 +1,16 @@
+# A slow path to one origin, or a very short queue, lost the base layer
+
+Found by a developer, which is a model, on whole peers in virtual time.
+
+- **Symptom:** Behind a path of 1 Mbit/s, one of three origins had no feed. At 3 Mbit/s, its repairs raised the publisher's traffic from 14.5 to
+  56 Mbit/s. Behind an uplink queue of 5 ms, viewers skipped up to 20 chunks.
+- **Cause:** Only a majority of the origins started pacing. A very short queue shows no delay, so the estimate took 5 s to fall from 54 to 3 Mbit/s.
+- **Fix:** A path that loses half of its blocks in two consecutive windows is limited to the rate that arrives, for 3 s. The first origin then stays
+  live, the traffic is under 19 Mbit/s, and 40 new runs of 90 s behind the short queue had no skip, against 60.
+- **Failed attempts:** Restarting the estimate from the delivered rate at every tick made it swing between 2 and 20 Mbit/s, and left one layer of
+  two. Applying that rate only at an overflow left 7 skips in 24 runs. The limit at first hid the loss that starts pacing, and two equally slow
+  publishers then took over from each other in 9 of 32 runs; a limited path now counts as overflowing.
+- **Cost:** Each expiry of the limit overflows the path for about 1 s. Behind 1.5 s of queue, that origin is live for only 85 % of the time.
+- **Open:** A collapse behind a queue of 2 s costs up to 10 chunks, since the queue is full before the first delayed answer.
+- **Test:** `slow_path_to_one_origin_carries_the_base_layer_and_wastes_no_uplink`, `slow_uplink_with_a_short_queue_costs_no_chunk`, and
+  `slow_uplink_with_a_queue_of_2_s_costs_no_chunk`, which is expected to fail.
