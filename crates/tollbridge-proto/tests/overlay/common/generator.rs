@@ -196,6 +196,7 @@ impl<'a> Generator<'a, '_> {
             ends: self.generate_ends()?,
             end_state: EndState::Received,
             complete_layer_count: Some(stripe),
+            received_block_bytes: self.generate_number()?,
         })
     }
 
