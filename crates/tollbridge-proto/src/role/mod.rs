@@ -57,10 +57,14 @@ enum RoleState {
     Viewer(Box<Viewer>),
 }
 
+/// The WebAssembly module, which every page downloads, omits the publisher's and the origin's code.
+const HAS_SERVER_ROLES: bool = !cfg!(target_arch = "wasm32");
+
 /// Evaluates `$call` with `$role` bound to the peer's role, whichever it is.
 macro_rules! dispatch {
     ($state:expr, $role:ident => $call:expr) => {
         match $state {
+            RoleState::Publisher(_) | RoleState::Origin(_) if !HAS_SERVER_ROLES => unreachable!(),
             RoleState::Publisher($role) => $call,
             RoleState::Origin($role) => $call,
             RoleState::Viewer($role) => $call,
@@ -77,6 +81,7 @@ impl<S: Suite> Peer<S> {
         // Neighbours can observe these choices, so they must not reveal the sessions' seed.
         let digest = S::compute_hash(HashDomain::Seed, &[&seed]);
         let random = fastrand::Rng::with_seed(u128::from_le_bytes(digest) as u64);
+        assert!(HAS_SERVER_ROLES || config.role == Role::Viewer, "WebAssembly runs only a viewer");
         let role = match config.role {
             Role::Publisher { stream_time } => {
                 let (origins, clock) =
