@@ -7,6 +7,22 @@
   first. A shorter idle timeout would have ended working sessions behind a deep queue.
 - **Cost:** A DTLS handshake may start after an outage of 1 s.
 - **Test:** `unanswered_connection_to_an_origin_races_a_new_one`.
-- **Still open:** the script passed 19 of 26 runs on overloaded cores. When the restarted origin answered the first check 0.2 s late
-  or more, the DTLS handshake took another 1 or 3 s, and the page skipped about 1.2 s. Why it waits for retransmissions is not traced.
-  "it skips no chunk" in `web/peer/test/fallbacks.test.js` is an expected failure.
+
+## A late first answer cost another 1 to 3 s
+
+- **Symptom:** The script passed 19 of 26 runs on overloaded cores. When the restarted origin answered the first check 0.2 s late or more,
+  the page skipped about 1.2 s.
+- **Cause:** str0m sends no DTLS before a nomination. Toward an ICE-lite agent, Chromium nominates only in a check that follows an answer,
+  and after three quick checks the next is 0.9 s away. Every path with a long round trip had the same delay.
+- **Fix:** The answer that the page composes omits `a=ice-lite`, so the first check nominates.
+
+  | Round trip | Until DTLS is connected, before | After |
+  |---|---|---|
+  | 100 ms | 0.23 s | 0.23 s |
+  | 200 ms | 1.53 s | 0.43 s |
+  | 400 ms | 3.51 s | 0.82 s |
+
+  These are medians of three loads in Chromium, through a delaying UDP proxy.
+- **Cost:** None seen.
+- **Test:** "the first connectivity check to an origin nominates" in `web/peer/test/fallbacks.test.js`. It replaces the expected failure
+  "it skips no chunk", which depended on the host's load: it passed four of four runs without the fix.

@@ -1,7 +1,7 @@
 //! Drives the peer over the browser's connections.
 
 use serde::Deserialize;
-use tollbridge_proto::session::{ParseTokenError, SecretKey};
+use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE, ParseTokenError, SecretKey};
 use tollbridge_proto::transport::{Ticket, TransportId, TransportProperties};
 use tollbridge_proto::{
     Duration, Instant, Locator, Mechanisms, Peer, PeerConfig, Role, StandardSuite, StreamManifest,
@@ -101,18 +101,16 @@ impl<H: Host> Driver<H> {
         self.connections.handle_local_ticket(id, ticket);
     }
 
-    /// Records that `id` is open, and returns its locator.
-    pub fn handle_open(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
-        let locator = self.connections.handle_arrival(now, id)?;
-        if self.is_origin(locator) {
-            self.selector.record_arrival(now, locator.get_transport());
-            self.directory.record_arrival(locator.get_address());
-        }
-        Some(locator)
+    pub fn handle_open(&mut self, now: Instant, id: ConnectionId) {
+        self.handle_arrival(now, id, &[]);
     }
 
     pub fn handle_datagram(&mut self, now: Instant, id: ConnectionId, datagram: &mut [u8]) {
-        let Some(source) = self.handle_open(now, id) else { return };
+        let Some(source) = self.handle_arrival(now, id, datagram) else { return };
+        // It does not show that the origin has the expected key.
+        if *datagram == MTU_ANSWER {
+            return;
+        }
         if self.is_origin(source) {
             self.directory.record_datagram();
         }
@@ -171,6 +169,28 @@ impl<H: Host> Driver<H> {
         self.dial_locator(now, transmit.destination);
         self.connections.send_datagram(transmit.destination, &self.buffer);
         true
+    }
+
+    /// Records that `id` is open and has delivered `datagram`, and returns its locator.
+    fn handle_arrival(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        datagram: &[u8],
+    ) -> Option<Locator> {
+        let locator = self.connections.handle_arrival(now, id)?;
+        let is_webrtc = locator.get_transport() == TransportId::WEBRTC;
+        if is_webrtc {
+            self.selector.mtu_prober.record_datagram(now, datagram);
+        }
+        if self.is_origin(locator) {
+            self.selector.record_arrival(now, locator.get_transport());
+            self.directory.record_arrival(locator.get_address());
+            if is_webrtc && self.selector.mtu_prober.poll_probe(now) {
+                self.connections.send_datagram(locator, &MTU_PROBE);
+            }
+        }
+        Some(locator)
     }
 
     fn is_origin(&self, locator: Locator) -> bool {

@@ -10,6 +10,7 @@ mod connection_table;
 mod driver;
 mod host;
 mod media_output;
+mod mtu_prober;
 mod origin_directory;
 mod sdp;
 #[cfg(test)]

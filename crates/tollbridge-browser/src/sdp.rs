@@ -33,13 +33,15 @@ fn parse_candidate(value: &str) -> Option<SocketAddr> {
 }
 
 /// Returns the answer that the sender of `remote` would give to the offer of `local`.
+///
+/// It omits `a=ice-lite`, so that the browser nominates with its first check. A native node sends no
+/// DTLS before a nomination, and Chromium's check after a late answer follows only after 0.9 s.
 pub fn format_answer(local: &Ticket, remote: &Ticket) -> String {
     let Ticket { ufrag, password, .. } = remote;
-    let ice_lite = if remote.is_ice_lite { "a=ice-lite\r\n" } else { "" };
     let setup = if remote.is_dtls_server(local) { "passive" } else { "active" };
     let fingerprint = remote.fingerprint.map(|byte| format!("{byte:02X}")).join(":");
     let mut answer = format!(
-        "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\n{ice_lite}a=group:BUNDLE 0\r\n\
+        "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\n\
          m=application 9 UDP/DTLS/SCTP webrtc-datachannel\r\nc=IN IP4 0.0.0.0\r\na=mid:0\r\n\
          a=ice-ufrag:{ufrag}\r\na=ice-pwd:{password}\r\na=fingerprint:sha-256 {fingerprint}\r\n\
          a=setup:{setup}\r\na=sctp-port:5000\r\n"

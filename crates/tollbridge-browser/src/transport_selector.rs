@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tollbridge_proto::transport::{TransportId, TransportProperties};
 use tollbridge_proto::{Duration, Instant};
 
+use crate::mtu_prober::MtuProber;
+
 /// UDP counts as blocked if nothing has ever arrived over it this long after the first dial.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_millis(800);
 /// The same after UDP has worked. Sessions survive a shorter outage, and a fallback would end them.
@@ -42,6 +44,7 @@ impl Sharing {
 
 #[derive(Debug)]
 pub struct TransportSelector {
+    pub mtu_prober: MtuProber,
     preferences: Preferences,
     has_udp_worked: bool,
     is_udp_blocked: bool,
@@ -56,6 +59,7 @@ pub struct TransportSelector {
 impl TransportSelector {
     pub fn new(preferences: Preferences) -> Self {
         Self {
+            mtu_prober: MtuProber::default(),
             preferences,
             has_udp_worked: false,
             is_udp_blocked: false,
@@ -76,7 +80,7 @@ impl TransportSelector {
     pub fn get_sharing(&self) -> Sharing {
         match self.preferences {
             Preferences { is_sharing_enabled: false, .. } => Sharing::Off,
-            _ if self.is_udp_blocked => Sharing::Unavailable,
+            _ if self.is_udp_blocked || self.mtu_prober.is_path_too_small() => Sharing::Unavailable,
             Preferences { is_metered: true, .. } => Sharing::Metered,
             _ => Sharing::On,
         }

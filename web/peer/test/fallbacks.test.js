@@ -1,6 +1,8 @@
 // The fallbacks that /watch picks by itself, in Chromium.
 
 import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
 import { test } from "node:test";
 
 import { Broadcast, killNode } from "../../player/test/broadcast.js";
@@ -14,6 +16,10 @@ import {
   waitForTransport,
   waitUntil,
 } from "./pages.js";
+
+const STUN_HEADER_BYTES = 20;
+/** The types of two STUN attributes (RFC 8489 and RFC 8445). */
+const [USERNAME, USE_CANDIDATE] = [0x06, 0x25];
 
 test(
   "without UDP, a page uses WebSockets, changes origins, and returns to WebRTC",
@@ -84,7 +90,6 @@ test("a page plays on after its origin has restarted slowly", TEST_OPTIONS, asyn
   await page.goto(`${origin.publicUrl}watch?chunks`);
   await waitForTransport(page, "webrtc");
   await assertPlaying(lines);
-  const startIndex = lines.length;
   await killNode(origin);
   const { child } = await broadcast.startOrigin();
   child.kill("SIGSTOP");
@@ -92,8 +97,33 @@ test("a page plays on after its origin has restarted slowly", TEST_OPTIONS, asyn
   child.kill("SIGCONT");
   await page.waitForTimeout(3000);
   await assertPlaying(lines);
-  const options = { todo: "known issue: DTLS takes 1 to 3 s after a late first answer" };
-  await context.test("it skips no chunk", options, () => {
-    assert.equal(lines.slice(startIndex).filter((line) => line.skip).length, 0);
-  });
 });
+
+// An origin sends no DTLS before the nomination, and a later check can follow only after 0.9 s.
+test("the first connectivity check to an origin nominates", TEST_OPTIONS, async (context) => {
+  const broadcast = await Broadcast.create(context);
+  const { publicUrl } = await startPublicOrigin(broadcast);
+  const socket = createSocket("udp4").bind(0, "127.0.0.1");
+  context.after(() => socket.close());
+  await once(socket, "listening");
+  /** @type {number[][]} */
+  const requests = [];
+  socket.on("message", (packet) => requests.push(listStunAttributes(packet)));
+  const json = await (await fetch(`${publicUrl}stream.json`)).json();
+  json.origins[0].address = `127.0.0.1:${socket.address().port}`;
+  const { page } = await openBrowserPage(context);
+  await page.context().route("**/stream.json", (route) => route.fulfill({ json }));
+  await page.goto(`${publicUrl}watch`);
+  const check = await waitUntil(() => requests.find((types) => types.includes(USERNAME)), Boolean);
+  assert.ok(check?.includes(USE_CANDIDATE), `the check has the attributes ${check}`);
+});
+
+/** @param {Buffer} packet */
+function listStunAttributes(packet) {
+  const types = [];
+  for (let offset = STUN_HEADER_BYTES; offset < packet.length;) {
+    types.push(packet.readUInt16BE(offset));
+    offset += 4 + 4 * Math.ceil(packet.readUInt16BE(offset + 2) / 4);
+  }
+  return types;
+}

@@ -1,5 +1,6 @@
 //! The driver's recovery from origins that fail or move.
 
+use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE};
 use tollbridge_proto::{ManifestOrigin, StreamManifest};
 
 use super::*;
@@ -120,4 +121,45 @@ fn websocket_waits_for_a_manifest_during_a_long_outage() {
     }
     assert!(dial_steps.iter().all(|step| !(50..450).contains(step)), "{dial_steps:?}");
     assert!(dial_steps.last() >= Some(&450), "{dial_steps:?}");
+}
+
+/// Delivers a datagram of `datagram_bytes` from the origin every 100 ms for 20 s, and an answer to
+/// each MTU probe if `has_answers`. Returns the number of probes.
+fn receive_datagrams(
+    driver: &mut Driver<&RecordingHost>,
+    host: &RecordingHost,
+    start_ms: u64,
+    (datagram_bytes, has_answers): (usize, bool),
+) -> usize {
+    let origin = Locator::new(TransportId::WEBRTC, "192.0.2.1:7400".parse().unwrap());
+    if driver.connections.needs_dial(get_time(start_ms), origin) {
+        driver.connections.dial_locator(get_time(start_ms), origin, Route::Origin([9; 32]));
+    }
+    let mut probe_count = 0;
+    for now in (0..200).map(|step| get_time(start_ms + 100 * step)) {
+        driver.handle_datagram(now, 1, &mut vec![0x80; datagram_bytes]);
+        let is_probed = host.sent.take().iter().any(|sent| *sent == MTU_PROBE);
+        probe_count += usize::from(is_probed);
+        if is_probed && has_answers {
+            driver.handle_datagram(now, 1, &mut MTU_ANSWER.to_vec());
+        }
+    }
+    probe_count
+}
+
+#[test]
+fn page_uses_the_websocket_only_while_large_datagrams_are_lost() {
+    let host = RecordingHost::default();
+    let mut driver = create_driver(&host, create_listener(&[(1, "192.0.2.1:7400")]), true);
+    let cases = [
+        ("media flows", (1_090, false), 0..=0, Sharing::On),
+        ("the feed is out", (40, true), 1..=2, Sharing::On),
+        ("the MTU has dropped", (900, false), 6..=40, Sharing::Unavailable),
+        ("the MTU has returned", (40, true), 1..=2, Sharing::On),
+    ];
+    for (start_ms, (name, path, expected_counts, expected)) in (0..).step_by(20_000).zip(cases) {
+        let probe_count = receive_datagrams(&mut driver, &host, start_ms, path);
+        assert_eq!(driver.selector.get_sharing(), expected, "{name}");
+        assert!(expected_counts.contains(&probe_count), "{name}: {probe_count} probes");
+    }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use str0m::config::Fingerprint;
 use str0m::{Candidate, IceCreds, Rtc};
-use tollbridge_proto::transport::Ticket;
+use tollbridge_proto::transport::{Ticket, TransportId};
 use tollbridge_proto::{Bitrate, Duration, PeerConfig, Phase, Role};
 
 use super::data_channel::{ChannelOutput, DataChannel, get_local_address};
@@ -151,6 +151,25 @@ fn websockets_are_limited_by_the_address_that_a_proxy_forwards() {
 }
 
 #[test]
+fn mtu_probe_is_answered_only_over_webrtc() {
+    use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE};
+
+    let (now, address) = (read_clock(), "192.0.2.1:7400".parse().unwrap());
+    for (transport, expected_count) in [(TransportId::WEBRTC, 1), (TransportId::UDP, 0)] {
+        let source = Locator::new(transport, address);
+        let config =
+            PeerConfig { role: Role::Origin, secret_key: ORIGIN_KEY, ..build_config(source) };
+        let mut origin = Peer::<StandardSuite>::new(config, [3; 32], now);
+        origin.handle_datagram(now, source, &mut MTU_PROBE.to_vec());
+        let sent = std::iter::from_fn(|| {
+            let mut datagram = Vec::new();
+            origin.poll_transmit(now, &mut datagram).map(|_| datagram)
+        });
+        assert_eq!(sent.filter(|datagram| *datagram == MTU_ANSWER).count(), expected_count);
+    }
+}
+
+#[test]
 fn stun_answer_has_the_masked_source_address() {
     let mut request = [&[0, 0x11, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
     let source = "192.0.2.1:32853".parse().unwrap();
@@ -195,25 +214,4 @@ fn answers_to_connectivity_checks_stay_within_the_upload_limit() {
         let max_bytes = max_upload.get_transfer_bytes(duration);
         assert!(received_bytes <= max_bytes, "WebRTC's own packets exceed the upload limit");
     }
-}
-
-/// Known issue: the manifest has the addresses that the origin's own host resolves.
-#[test]
-#[should_panic(expected = "a remote client gets a loopback address")]
-fn manifest_has_only_addresses_that_its_client_can_reach() {
-    use std::io::Write;
-
-    let (mut origin, _) = create_origin();
-    let config = PublicConfig::new("127.0.0.1:0".parse().unwrap());
-    let address = PublicListener::start(&mut origin, config).unwrap().get_address();
-    let mut stream = std::net::TcpStream::connect(address).unwrap();
-    stream.write_all(b"GET /stream.json HTTP/1.0\r\nx-forwarded-for: 192.0.2.1\r\n\r\n").unwrap();
-    let reader = std::thread::spawn(|| std::io::read_to_string(stream).unwrap());
-    while !reader.is_finished() {
-        origin.run_once().unwrap();
-    }
-    assert!(
-        !reader.join().unwrap().contains("127.0.0.1"),
-        "a remote client gets a loopback address"
-    );
 }

@@ -4,7 +4,7 @@ use super::access::CREDENTIAL_BYTES;
 use super::{
     DropReason, HEADER_BYTES, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, TAG_BYTES,
 };
-use crate::Duration;
+use crate::{Duration, MAX_DATAGRAM_BYTES};
 
 const INITIATION_TYPE: u8 = 1;
 const RESPONSE_TYPE: u8 = 2;
@@ -14,6 +14,10 @@ const PUNCH_TYPE: u8 = 5;
 const PROBE_TYPE: u8 = 6;
 const PROBE_ANSWER_TYPE: u8 = 7;
 const BUSY_TYPE: u8 = 8;
+/// A peer answers it over WebRTC with [`MTU_ANSWER`], so both directions carry the largest size.
+pub const MTU_PROBE: [u8; MAX_DATAGRAM_BYTES] = [9; _];
+/// The answer to [`MTU_PROBE`], which the prober's transport consumes.
+pub const MTU_ANSWER: [u8; MAX_DATAGRAM_BYTES] = [10; _];
 /// Makes a probe as long as its answer.
 const PROBE_PADDING: [u8; 2] = [0; 2];
 /// Set in the first byte of a probe answer's retry time if the sender has the feed.
@@ -63,6 +67,7 @@ pub(super) enum Packet<'a> {
         mac1: Mac,
     },
     ProbeAnswer(ProbeReply),
+    MtuProbe,
 }
 
 /// The answer to a probe.
@@ -168,7 +173,7 @@ impl<'a> Packet<'a> {
                 retry_after: take_delay(&mut rest)?,
                 cookie: take_array(&mut rest)?,
             }),
-            _ => return None,
+            _ => return (datagram == MTU_PROBE).then_some(Self::MtuProbe),
         };
         rest.is_empty().then_some(packet)
     }

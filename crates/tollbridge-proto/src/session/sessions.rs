@@ -20,6 +20,7 @@ use super::{
     SessionEvent, SessionId, SessionLimits, TokenId,
 };
 use crate::token_bucket::TokenBucket;
+use crate::transport::TransportId;
 use crate::{Duration, Instant, Locator, Suite};
 
 /// The transmit queue holds one packet per session and this many more.
@@ -286,6 +287,11 @@ impl<S: Suite> Sessions<S> {
             Packet::ProbeAnswer(reply) => self.handle_probe_reply(now, reply)?,
             Packet::Reset { token } => self.handle_reset(source, token)?,
             Packet::Punch => {}
+            // DTLS has verified the source address, so the answer cannot be reflected.
+            Packet::MtuProbe if source.get_transport() == TransportId::WEBRTC => {
+                self.queue_reply(now, source, packet::MTU_ANSWER.to_vec());
+            }
+            Packet::MtuProbe => return Err(DropReason::Malformed),
         }
         Ok(None)
     }

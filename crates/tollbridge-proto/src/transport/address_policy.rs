@@ -38,6 +38,12 @@ impl AddressPolicy {
     }
 }
 
+/// Returns whether the scope of `ip` includes a host at `client_ip`: a loopback address serves only
+/// its own host, and a private address no public host.
+pub fn is_in_scope(ip: IpAddr, client_ip: IpAddr) -> bool {
+    get_scope(ip) <= get_scope(client_ip)
+}
+
 /// Classifies `ip` by the special-purpose registries of RFC 6890.
 fn get_scope(ip: IpAddr) -> Scope {
     match ip.to_canonical() {

@@ -20,7 +20,7 @@ mod table;
 mod ticket;
 
 pub(crate) use address_policy::AddressPolicy;
-pub use address_policy::get_client_network;
+pub use address_policy::{get_client_network, is_in_scope};
 pub use locator::Locator;
 pub use properties::{TransportId, TransportProperties, TransportSet};
 pub use reachability::Reachability;
