@@ -1,6 +1,7 @@
 // Plays an HLS playlist through hls.js if the page names that library, and otherwise natively.
 
 import { waitForEvent } from "./events.js";
+import { importHlsLibrary } from "./module-import.js";
 
 /** @import { Playback, PlaybackProblem } from "./source.js" */
 
@@ -37,9 +38,11 @@ export class HlsPlayback {
    */
   async playMedia(signal) {
     const { phase, libraryUrl } = this.#source;
-    if (phase !== "live") return null;
+    if (phase !== "live" && phase !== "ended") return null;
     if (libraryUrl && globalThis.MediaSource) return this.#playWithLibrary(libraryUrl, signal);
     if (!hasNativeHlsPlayer()) return "unsupported";
+    // Without CORS, a canvas cannot read the frames of another site.
+    this.#video.crossOrigin = "anonymous";
     this.#video.src = this.#source.getPlaylistUrl().href;
     this.#timeShift.returnToLive();
     await waitForEvent(this.#video, "error", signal);
@@ -67,14 +70,18 @@ export class HlsPlayback {
   /** The playlist marks its own end. */
   finishMedia() {}
 
+  /** A failed connection has discarded the media after a paused or rewound position. */
+  hasRemainder() {
+    return this.#resumePoint !== null && !this.#timeShift.isLive;
+  }
+
   /**
    * @param {URL} libraryUrl
    * @param {AbortSignal} signal
    * @returns {Promise<PlaybackProblem>}
    */
   async #playWithLibrary(libraryUrl, signal) {
-    /** @type {typeof import("hls.js")} */
-    const { default: Hls } = await import(libraryUrl.href);
+    const { default: Hls } = await importHlsLibrary(libraryUrl);
     signal.throwIfAborted();
     if (!Hls.isSupported()) return "unsupported";
     // The playlist holds the history, so little of it stays in memory.

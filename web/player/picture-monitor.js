@@ -23,16 +23,18 @@ export class PictureMonitor {
   #thumbnail = new Uint8ClampedArray(4 * THUMBNAIL_WIDTH * THUMBNAIL_HEIGHT);
   #context;
   #video;
+  #countsFrames;
+  /** Whether the canvas is known to receive the frames. A TV may draw them in black. */
   #canReadFrames;
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {boolean} canReadFrames If false, only the playback position is observed. A platform's
-   * own HLS player need not count its frames or expose them to a canvas.
+   * @param {boolean} exposesFrames A platform that plays HLS need not count its frames or expose them
+   * to a canvas. If false, the frames are compared only once one that is not black has been read.
    */
-  constructor(video, canReadFrames) {
+  constructor(video, exposesFrames) {
     this.#video = video;
-    this.#canReadFrames = canReadFrames;
+    this.#countsFrames = this.#canReadFrames = exposesFrames;
     const canvas = document.createElement("canvas");
     [canvas.width, canvas.height] = [THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT];
     // Scaling on the GPU avoids copying each whole frame to memory.
@@ -49,10 +51,10 @@ export class PictureMonitor {
   samplePicture() {
     const nowMs = performance.now();
     // A hidden page plays the sound without decoding the video.
-    const hasFrames = this.#canReadFrames && !document.hidden;
-    if (this.#samplePosition(hasFrames)) {
+    const { hidden: isHidden } = document;
+    if (this.#samplePosition(this.#countsFrames && !isHidden)) {
       this.advancedAtMs = nowMs;
-      if (!hasFrames || this.#sampleThumbnail()) this.#changedAtMs = nowMs;
+      if (isHidden || this.#sampleThumbnail()) this.#changedAtMs = nowMs;
     }
     if (this.advancedAtMs === -Infinity) return "none";
     if (nowMs - this.advancedAtMs >= FREEZE_TIMEOUT_MS) return "frozen";
@@ -78,14 +80,26 @@ export class PictureMonitor {
     return !video.paused && video.currentTime !== previous.mediaTime && hasNewFrame;
   }
 
-  /** Returns whether the picture differs from the stored thumbnail, and then replaces that. */
+  /** Returns whether the picture may differ from the stored thumbnail, and then replaces that. */
   #sampleThumbnail() {
-    this.#context.drawImage(this.#video, 0, 0, THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT);
-    const { data } = this.#context.getImageData(0, 0, THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT);
+    const data = this.#readThumbnail();
+    if (!data) return true;
+    this.#canReadFrames ||= data.some((value, index) => index % 4 < 3 && value > MAX_NOISE);
+    if (!this.#canReadFrames) return true;
     const hasChanged = data.some(
       (value, index) => Math.abs(value - this.#thumbnail[index]) > MAX_NOISE,
     );
     if (hasChanged) this.#thumbnail = data;
     return hasChanged;
+  }
+
+  /** Returns `null` if the platform withholds the frames. */
+  #readThumbnail() {
+    try {
+      this.#context.drawImage(this.#video, 0, 0, THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT);
+      return this.#context.getImageData(0, 0, THUMBNAIL_WIDTH, THUMBNAIL_HEIGHT).data;
+    } catch {
+      return null;
+    }
   }
 }

@@ -56,6 +56,8 @@ export class Session extends EventTarget {
       video.addEventListener(eventType, () => this.#handleUserAction(eventType), { signal });
     }
     video.addEventListener("loadeddata", () => this.#checkPicture(), { signal });
+    // The time in which the tab was frozen is no evidence of a stuck decoder.
+    document.addEventListener("resume", () => (this.#progressAtMs = performance.now()), { signal });
     this.#pollStatus();
   }
 
@@ -103,7 +105,8 @@ export class Session extends EventTarget {
   /** Opens a media connection, unless there is one or the source has nothing to play. */
   async #connectMedia() {
     if (this.#connection) return;
-    if (this.status.phase === "ended") return this.#playback.finishMedia();
+    const isFinished = this.status.phase === "ended" && !this.#playback.hasRemainder();
+    if (isFinished) return this.#playback.finishMedia();
     if (this.failure || performance.now() - this.#connectedAtMs < RECONNECT_INTERVAL_MS) return;
     this.#connection = new AbortController();
     this.#connectedAtMs = this.#progressAtMs = performance.now();

@@ -3,10 +3,10 @@
 import { hasNativeHlsPlayer } from "./hls-playback.js";
 import { HlsSource } from "./hls-source.js";
 import { isWebmSupported } from "./media-buffer.js";
+import { importPeerModule } from "./module-import.js";
 import { isSharingEnabled } from "./sharing-choice.js";
 import { SourceError } from "./source.js";
 
-const PEER_MODULE_URL = new URL("../peer/source.js", import.meta.url).href;
 const SETUP_ERROR_TITLE = "The player is not set up correctly";
 const RETRY_INTERVAL_MS = 2000;
 
@@ -23,12 +23,10 @@ export async function selectSource(element, signal, showFailure) {
   const fallback = createHlsSource(element);
   const canRunPeer = globalThis.WebAssembly && globalThis.Worker && "any" in AbortSignal;
   if (mode !== "auto" || !isWebmSupported() || !canRunPeer) return fallback;
-  let peerModule;
   for (let attempt = 0; ; attempt++) {
     try {
-      // A browser remembers that the import of a URL has failed.
-      peerModule ??= await import(PEER_MODULE_URL + (attempt ? `?attempt=${attempt}` : ""));
-      return await peerModule.createPeerSource({ originUrls, token, isSharingEnabled });
+      const { createPeerSource } = await importPeerModule();
+      return await createPeerSource({ originUrls, token, isSharingEnabled });
     } catch (error) {
       console.warn("the peer did not start:", error);
       signal.throwIfAborted();

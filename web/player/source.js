@@ -73,6 +73,7 @@
  * @property {() => SeekWindow | null} getSeekWindow `null` while seeking is impossible.
  * @property {() => void} discardMedia Makes the next connection start with a new decoder.
  * @property {() => void} finishMedia Lets the video element play to the end of the broadcast.
+ * @property {() => boolean} hasRemainder Whether to connect although the broadcast has ended.
  * @property {(status: Status) => number | null} getDelaySeconds From the encoder to the screen.
  * @property {number} stuckTimeoutMs A connection without a new picture for this long is replaced.
  */

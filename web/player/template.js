@@ -1,5 +1,7 @@
 // The element's shadow tree. The markup is constant: no text of a user or a source enters it.
 
+const RETRY_INTERVAL_MS = 2000;
+
 /** @param {string} paths */
 const buildIcon = (paths) => `<svg viewBox="0 0 24 24" aria-hidden="true">${paths}</svg>`;
 
@@ -102,7 +104,12 @@ export function attachTemplate(host) {
   root.innerHTML = MARKUP;
   const href = new URL("./tollbridge-player.css", import.meta.url).href;
   const link = Object.assign(document.createElement("link"), { rel: "stylesheet", href });
-  link.onload = link.onerror = () => root.getElementById("stage")?.removeAttribute("hidden");
+  const showStage = () => root.getElementById("stage")?.removeAttribute("hidden");
+  link.onload = showStage;
+  link.onerror = () => {
+    showStage();
+    setTimeout(() => root.prepend(link), RETRY_INTERVAL_MS);
+  };
   root.prepend(link);
   return root;
 }

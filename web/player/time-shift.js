@@ -7,6 +7,10 @@ export class TimeShift {
   /** Whether playback follows the newest media. */
   isLive = true;
   #video;
+  /** It follows the element's events, which come after a pause by the browser and its `freeze`. */
+  #isPlaying = false;
+  /** @type {"live" | "rewound" | null} The playback that the browser has paused. */
+  #suspendedMode = null;
 
   /**
    * @param {HTMLVideoElement} video
@@ -17,13 +21,14 @@ export class TimeShift {
     this.#video = video;
     this.getSeekWindow = getSeekWindow;
     // A headset, a lock screen or picture-in-picture also pauses and resumes the video element.
-    video.addEventListener("pause", () => (this.isLive &&= !video.paused), { signal });
-    video.addEventListener("play", () => this.leaveRemovedMedia(), { signal });
+    video.addEventListener("pause", () => this.#handlePause(), { signal });
+    video.addEventListener("play", () => this.#handlePlay(), { signal });
     video.addEventListener("timeupdate", () => this.#detectLivePosition(), { signal });
     // Chromium pauses the media of a tab that it freezes.
-    let wasLive = false;
-    document.addEventListener("freeze", () => (wasLive = this.isLive), { signal });
-    document.addEventListener("resume", () => wasLive && this.returnToLive(), { signal });
+    document.addEventListener("freeze", () => this.#recordSuspension(), { signal });
+    document.addEventListener("resume", () => this.#resumePlayback(), { signal });
+    const handleVisibility = () => document.hidden || this.#resumePlayback();
+    document.addEventListener("visibilitychange", handleVisibility, { signal });
   }
 
   /** @returns {"live" | "paused" | "rewound" | "finished"} */
@@ -42,6 +47,7 @@ export class TimeShift {
 
   /** @param {boolean} isPaused */
   setPaused(isPaused) {
+    [this.#isPlaying, this.#suspendedMode] = [!isPaused, null];
     if (isPaused) this.#video.pause();
     else this.#startPlayback();
   }
@@ -74,6 +80,33 @@ export class TimeShift {
     const start = this.getSeekWindow()?.start ?? 0;
     if (this.#video.currentTime < start) this.#video.currentTime = start;
     this.#video.playbackRate = 1;
+  }
+
+  #handlePause() {
+    const video = this.#video;
+    if (!video.paused) return;
+    // Chromium pauses silent media in a hidden tab, where the user has no control for it.
+    const isUnattended = document.hidden && !document.pictureInPictureElement;
+    const isSilent = video.muted || video.volume === 0;
+    if (this.#isPlaying && isUnattended && isSilent && !video.ended) this.#recordSuspension();
+    this.isLive = this.#isPlaying = false;
+  }
+
+  #handlePlay() {
+    this.#isPlaying = !this.#video.paused;
+    this.leaveRemovedMedia();
+  }
+
+  #recordSuspension() {
+    if (this.isLive) this.#suspendedMode = "live";
+    else if (this.#isPlaying) this.#suspendedMode ??= "rewound";
+  }
+
+  #resumePlayback() {
+    const mode = this.#suspendedMode;
+    this.#suspendedMode = null;
+    if (mode === "live") this.returnToLive();
+    else if (mode === "rewound" && !this.#video.ended) this.#startPlayback();
   }
 
   /** Rewound playback reaches the live position during an outage, which adds no media. */

@@ -26,7 +26,11 @@ export const viewerSource = {
       throw new SourceError("The viewer is not running", remedy);
     }),
   async openMedia(signal) {
-    const response = await fetch("./live.webm", { signal });
+    // Chromium delivers no further byte of a response after it has frozen the tab.
+    const request = new AbortController();
+    signal.addEventListener("abort", () => request.abort(signal.reason));
+    document.addEventListener("freeze", () => request.abort(), { signal });
+    const response = await fetch("./live.webm", { signal: request.signal });
     if (response.status === 415) return null;
     if (!response.ok) throw new RefusalError(`live.webm has HTTP status ${response.status}`);
     return response.body;

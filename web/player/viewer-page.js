@@ -1,12 +1,14 @@
 // The native viewer's page: the player element on the local HTTP interface, with the limits form.
 
+import { ExitWatcher } from "./exit-watcher.js";
 import { LimitsForm } from "./limits-form.js";
-import { TollbridgePlayer } from "./tollbridge-player.js";
+import { TollbridgePlayer } from "./player-element.js";
 import { viewerSource } from "./viewer-api.js";
 
 const player = document.querySelector("tollbridge-player");
 if (!(player instanceof TollbridgePlayer)) throw new Error("the browser cannot run the player");
 
+const exitWatcher = new ExitWatcher();
 const limitsForm = new LimitsForm();
 player.addEventListener("statechange", () => {
   document.title = `${player.state.badge} · Tollbridge`;
@@ -17,6 +19,6 @@ player.source = {
     const requestedAtMs = performance.now();
     const request = viewerSource.fetchStatus();
     request.catch(() => null).then((status) => limitsForm.showLimits(status, requestedAtMs));
-    return request;
+    return exitWatcher.resolveStatus(request);
   },
 };

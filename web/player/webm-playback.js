@@ -1,5 +1,6 @@
 // Plays a source's WebM stream, while live at a steady distance from the newest chunk.
 
+import { ArrivalLog } from "./arrival-log.js";
 import { CHUNK_S, DelayController } from "./delay-controller.js";
 import { isWebmSupported, MediaBuffer } from "./media-buffer.js";
 
@@ -16,6 +17,7 @@ export class WebmPlayback {
   #source;
   #timeShift;
   #controller = new DelayController();
+  #arrivals = new ArrivalLog();
   /** @type {MediaBuffer | null} */
   #buffer = null;
   /** Whether the next connection continues `#buffer`, which keeps the history and a pause. */
@@ -40,8 +42,10 @@ export class WebmPlayback {
    */
   getDelaySeconds({ ingest_delay_ms: ingestMs, playout_delay_ms: playoutMs }) {
     if (playoutMs === undefined) return null;
-    const bufferSeconds = this.#controller.bufferSeconds + this.#timeShift.getShiftSeconds();
-    return ((ingestMs ?? 0) + playoutMs) / 1000 + bufferSeconds;
+    const ageSeconds = this.#timeShift.isLive
+      ? this.#controller.bufferSeconds
+      : this.#arrivals.getAge(Date.now() / 1000, this.#video.currentTime);
+    return ageSeconds === null ? null : ((ingestMs ?? 0) + playoutMs) / 1000 + ageSeconds;
   }
 
   /**
@@ -59,6 +63,7 @@ export class WebmPlayback {
     this.#controller.startConnection();
     this.#video.addEventListener("waiting", () => this.#handleWaiting(), { signal });
     const streamStart = buffer.getRange()?.end ?? 0;
+    this.#arrivals.startStream(streamStart);
     let chunkCount = 0;
     for (; !part.done; part = await reader.read()) {
       await buffer.appendBytes(part.value, signal).catch((error) => {
@@ -84,6 +89,10 @@ export class WebmPlayback {
     this.#isBufferReusable = false;
   }
 
+  hasRemainder() {
+    return false;
+  }
+
   finishMedia() {
     this.discardMedia();
     this.#buffer?.endStream();
@@ -97,6 +106,7 @@ export class WebmPlayback {
     } else {
       this.#buffer = await MediaBuffer.attachBuffer(this.#video, signal);
       this.#isBufferReusable = true;
+      this.#arrivals = new ArrivalLog();
       this.#timeShift.returnToLive();
     }
     return this.#buffer;
@@ -113,6 +123,9 @@ export class WebmPlayback {
     const seekWindow = this.getSeekWindow();
     if (!seekWindow) return;
     this.#controller.recordAppend(performance.now() / 1000, seekWindow.end);
+    // Unlike `performance.now()`, this clock includes a system sleep.
+    this.#arrivals.recordAppend(Date.now() / 1000, seekWindow.end);
+    this.#arrivals.removeEntries(seekWindow.start, video.currentTime);
     if (!this.#timeShift.isLive || video.paused || video.seeking) return;
     const { rate, mustSeek } = this.#controller.chooseCorrection(
       seekWindow.end - video.currentTime,

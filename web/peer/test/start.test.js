@@ -1,13 +1,16 @@
 // What happens to a page while its peer loads, in Chromium.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { test } from "node:test";
 
 import { Broadcast } from "../../player/test/broadcast.js";
 import { openBrowserPage, waitForState } from "../../player/test/browser.js";
+import { reservePort } from "../../player/test/ports.js";
 import { startPublicOrigin, TEST_OPTIONS, waitForStatus, waitUntil } from "./pages.js";
-import { startReportingSite } from "./reporting-site.js";
+import { launchUndrivenBrowser, startReportingSite } from "./reporting-site.js";
 
 /** @import { Page, Route } from "playwright-core" */
 
@@ -48,7 +51,13 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     assert.equal(await loadingPage.evaluate("window.hasUsedWebrtc"), undefined);
   });
 
-  for (const path of ["stream.json", "peer/source.js", "peer/worker.js"]) {
+  for (const path of [
+    "stream.json",
+    "player/dom.js",
+    "peer/source.js",
+    "peer/listener.js",
+    "peer/worker.js",
+  ]) {
     await runPageTest(`a failed request for ${path} is repeated`, async (page) => {
       let failureCount = 0;
       await page.context().route(publicUrl + path, (route) => {
@@ -57,6 +66,27 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
       // Unlike /watch, this page preloads no script, so the player makes the first request.
       await page.goto((await startReportingSite(context, publicUrl)).url);
       assert.notEqual((await waitForLiveStatus(page)).transport, "hls");
+      assert.ok(failureCount > 0);
+    });
+  }
+
+  for (const path of ["player/dom.js", "peer/listener.js"]) {
+    await context.test(`Firefox repeats a failed request for ${path}`, async (context) => {
+      let failureCount = 0;
+      const proxy = createServer(async ({ url = "" }, response) => {
+        // The browser must not need the failed URL again.
+        if (url === `/${path}`) return void response.writeHead(502).end(String(++failureCount));
+        const answer = await fetch(new URL(url, publicUrl));
+        const type = answer.headers.get("content-type") ?? "";
+        const headers = { "content-type": type, "access-control-allow-origin": "*" };
+        response.writeHead(answer.status, headers).end(Buffer.from(await answer.arrayBuffer()));
+      }).listen(await reservePort(), "127.0.0.1");
+      context.after(() => proxy.close().closeAllConnections());
+      await once(proxy, "listening");
+      const { port } = /** @type {import("node:net").AddressInfo} */ (proxy.address());
+      const site = await startReportingSite(context, `http://127.0.0.1:${port}/`);
+      launchUndrivenBrowser(context, "firefox", site.url);
+      await waitUntil(() => site.lines.length, Boolean);
       assert.ok(failureCount > 0);
     });
   }

@@ -261,17 +261,43 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     await assertPlayback(page, "rewound");
   });
 
-  const stillOptions = { todo: "known issue: the frames of HLS are not compared" };
-  test("hls.js reports a still picture", stillOptions, async (context) => {
-    const { page } = await openPlayer(context, LIBRARY_ATTRIBUTES);
-    await page.evaluate("CanvasRenderingContext2D.prototype.drawImage = () => {}; 0");
-    const { position } = await assertPlayback(page, "live");
-    await waitForTimes(page, (times) => times.position > position + 5);
-    assert.equal(await page.getAttribute("tollbridge-player", "state"), "still");
+  test("a rewound tab plays on after the browser has frozen it", async (context) => {
+    const { page } = await openPlayer(context);
+    await (await waitForPeer(page)).evaluate((peer) => peer.advanceStream(30));
+    await waitForTimes(page, ({ position }) => position > 29);
+    await page.getByLabel("Position").fill("-20");
+    await assertPlayback(page, "rewound");
+    await page.dispatchEvent("body", "freeze");
+    await page.$eval("video", (video) => video.pause());
+    await waitForState(page, "paused");
+    await page.dispatchEvent("body", "resume");
+    assert.equal(await page.$eval("video", (video) => video.paused), false);
+    await assertPlayback(page, "rewound");
   });
 
-  const delayOptions = { todo: "known issue: skipped chunks take no media time" };
-  test("the delay includes an outage during a pause", delayOptions, async (context) => {
+  for (const [name, attributes] of [
+    ["hls.js", LIBRARY_ATTRIBUTES],
+    ["the browser's HLS player", 'mode="hls"'],
+  ]) {
+    test(`${name} reports a still picture`, async (context) => {
+      const { page } = await openPlayer(context, attributes);
+      await assertMovingPictures(page);
+      await page.evaluate("CanvasRenderingContext2D.prototype.drawImage = () => {}; 0");
+      await waitForState(page, "still");
+    });
+  }
+
+  test("HLS is live on a platform that does not expose its frames", async (context) => {
+    const { page } = await openPlayer(context, LIBRARY_ATTRIBUTES);
+    await page.addInitScript("CanvasRenderingContext2D.prototype.drawImage = () => {}");
+    await page.reload();
+    await waitForState(page, "live");
+    const { position } = await assertPlayback(page, "live");
+    await waitForTimes(page, (times) => times.position > position + 5);
+    assert.notEqual(await page.getAttribute("tollbridge-player", "state"), "still");
+  });
+
+  test("the delay includes an outage during a pause", async (context) => {
     const { page } = await openPlayer(context);
     const peer = await waitForPeer(page);
     await clickButton(page, "Pause");

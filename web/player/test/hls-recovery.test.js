@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { waitUntil } from "../../peer/test/pages.js";
 import { launchUndrivenBrowser } from "../../peer/test/reporting-site.js";
 import { clickButton, openBrowserPage, waitForState } from "./browser.js";
 import { MockSite } from "./mock-site.js";
@@ -33,10 +34,9 @@ test(
   },
 );
 
-const remainderOptions = { ...TEST_OPTIONS, todo: "known issue: no connection follows the end" };
 test(
   "a paused page keeps its media through an outage at the end",
-  remainderOptions,
+  TEST_OPTIONS,
   async (context) => {
     const { page } = await openBrowserPage(context);
     await page.goto(pageUrl);
@@ -48,18 +48,41 @@ test(
     site.endPlaylist();
     await page.unroute("**/*.m3u8*");
     await page.getByText("The broadcast has ended").waitFor();
-    await sleep(4000);
+    await waitForState(page, "paused");
     assert.ok(await page.$eval("video", (video) => video.buffered.length), "the page has no media");
+    await clickButton(page, "Play");
+    await waitForState(page, "rewound");
+    await page.getByText("Watch the end again").waitFor();
   },
 );
 
-const importOptions = { ...TEST_OPTIONS, todo: "known issue: Firefox caches a failed import" };
-test("Firefox repeats a failed module request", importOptions, async (context) => {
+test("Firefox repeats a failed module request", TEST_OPTIONS, async (context) => {
   site.requestedPaths = [];
   site.failingPaths.add("/hls.js");
   launchUndrivenBrowser(context, "firefox", pageUrl);
-  while (site.failingPaths.size > 0) await sleep(100, null, { signal: context.signal });
-  await sleep(6000);
-  const requests = site.requestedPaths.filter((path) => path.startsWith("/hls.js"));
-  assert.ok(requests.length > 1, "the module was requested only once");
+  await waitUntil(
+    () => site.requestedPaths.filter((path) => path === "/hls.js" || path.endsWith(".m4s")),
+    (paths) => paths.length > 2,
+  );
+});
+
+test("a muted page that is paused while hidden returns to live", TEST_OPTIONS, async (context) => {
+  const { page } = await openBrowserPage(context);
+  await page.goto(pageUrl);
+  /** @param {boolean} isHidden */
+  const setHidden = (isHidden) =>
+    page.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, isHidden);
+  // With sound, the pause is the user's, as from a headset.
+  for (const isMuted of [true, false]) {
+    await waitForState(page, "live");
+    await setHidden(true);
+    await page.$eval("video", (video, muted) => Object.assign(video, { muted }).pause(), isMuted);
+    await waitForState(page, "paused");
+    await sleep(3000);
+    await setHidden(false);
+    assert.equal(await page.$eval("video", (video) => video.paused), !isMuted);
+  }
 });

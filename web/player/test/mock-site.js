@@ -75,6 +75,7 @@ export class MockSite {
       const url = new URL(request.url ?? "", this.originUrl);
       this.requestedPaths.push(url.pathname + url.search);
       if (this.failingPaths.delete(url.pathname)) return void response.writeHead(502).end();
+      url.pathname = url.pathname.replace(/retry-\d+\//, "");
       const body = this.#getBody(url);
       const status = url.pathname.endsWith(".m3u8") ? this.playlistStatus : 200;
       response.writeHead(body ? status : 404, {

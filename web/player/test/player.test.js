@@ -98,11 +98,28 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
     await waitForState(page, "live");
   });
 
-  // A frozen page requests no status.
   const { page: frozenPage } = await openPage(browser);
   await frozenPage.goto(viewer.url);
   await waitForState(frozenPage, "live");
+
+  await context.test("a page that was frozen reconnects, and keeps its history", async () => {
+    const getSourceUrl = () => frozenPage.$eval("video", (video) => video.src);
+    const sourceUrl = await getSourceUrl();
+    await Promise.all([
+      frozenPage.waitForRequest("**/live.webm"),
+      frozenPage.dispatchEvent("body", "freeze"),
+    ]);
+    await frozenPage.dispatchEvent("body", "resume");
+    await assertMovingPictures(frozenPage);
+    assert.equal(await getSourceUrl(), sourceUrl);
+  });
+
+  // A frozen page requests no status.
   await frozenPage.route("**/status", (route) => route.abort());
+  await frozenPage.getByText("The viewer is not running").waitFor();
+  await frozenPage.dispatchEvent("body", "freeze");
+  // The freeze outlasts the viewer's timeout for other requests.
+  await frozenPage.waitForTimeout(5000);
 
   await context.test("it shows the end", async () => {
     await broadcast.requestEnd(publisher);
@@ -110,9 +127,8 @@ test("the player follows a broadcast", { timeout: 300_000 }, async (context) => 
     await page.waitForFunction((video) => video?.ended, await page.$("video"));
   });
 
-  const options = { todo: "known issue: only /status reports the end, until the viewer exits" };
-  await context.test("a page that was frozen at the end shows it", options, async () => {
-    await frozenPage.waitForSelector('tollbridge-player[state="ended"]', { timeout: 3000 });
+  await context.test("a page that was frozen at the end shows it", async () => {
+    await waitForState(frozenPage, "ended");
   });
 
   assert.deepEqual(errors, []);

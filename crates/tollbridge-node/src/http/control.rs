@@ -43,6 +43,15 @@ pub(super) async fn get_status(State(node): State<NodeHandle>) -> Json<StatusBod
     })
 }
 
+/// Answers when the viewer stops. The result has no body, which a frozen tab would not receive.
+pub(super) async fn get_exit(State(node): State<NodeHandle>) -> StatusCode {
+    node.wait_until_stopped().await;
+    match node.get_status().await.phase {
+        Phase::Ended => StatusCode::NO_CONTENT,
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}
+
 pub(super) async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, String) {
     let fault = node.get_ingest_status().and_then(|ingest| ingest.fault);
     match check_health(node.get_role(), &node.get_status().await, fault) {

@@ -10,7 +10,7 @@ use axum::http::{Method, StatusCode, Version};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
-use super::{Client, REQUEST_TIMEOUT};
+use super::{Client, EXIT_PATH, REQUEST_TIMEOUT};
 
 const RESPONSE_HEADERS: [(&str, &str); 6] = [
     (
@@ -36,6 +36,7 @@ pub(super) async fn guard_request(
     next: Next,
 ) -> Response {
     let response = match check_request(&request, client.is_on_this_host, &host_names) {
+        Ok(()) if request.uri().path() == EXIT_PATH => next.run(request).await,
         Ok(()) => (tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await)
             .unwrap_or_else(|_| StatusCode::REQUEST_TIMEOUT.into_response()),
         Err(reason) => (StatusCode::FORBIDDEN, reason).into_response(),

@@ -49,6 +49,8 @@ const SEND_BUFFER_BYTES: u32 = 256 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time for which a viewer's page can still learn from `/status` that the broadcast has ended.
 const END_LINGER_TIME: Duration = Duration::from_secs(3);
+/// The route that answers only when a viewer stops, to which [`REQUEST_TIMEOUT`] does not apply.
+const EXIT_PATH: &str = "/exit";
 /// Time for clients to read the rest of their responses after the node has stopped.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
@@ -184,6 +186,7 @@ fn build_router(
         Role::Viewer => router
             .route("/chunks", get(streams::get_chunks).route_layer(track_reader.clone()))
             .route("/live.webm", get(streams::get_video).route_layer(track_reader))
+            .route(EXIT_PATH, get(control::get_exit))
             .route("/limits", get(limits::get_limits).patch(limits::patch_limits))
             .route("/limits/count", delete(limits::delete_count))
             .layer(Extension(limits_controller)),

@@ -45,13 +45,18 @@ pub(super) fn build_router() -> Router<Arc<FilePacer>> {
     add_files::<PeerFiles>(add_files::<PlayerPage>(router, "player"), "peer")
 }
 
+/// A browser remembers a failed module URL, so a page repeats its imports below `retry-N/`.
 fn add_files<Files: Embed>(
-    router: Router<Arc<FilePacer>>,
+    mut router: Router<Arc<FilePacer>>,
     directory: &str,
 ) -> Router<Arc<FilePacer>> {
-    let files = Files::iter().filter(|name| !name.ends_with(".html"));
-    (files.filter_map(|name| Some((format!("/{directory}/{name}"), Files::get(&name)?))))
-        .fold(router, |router, (path, file)| router.route(&path, serve_file(file)))
+    let names = Files::iter().filter(|name| !name.ends_with(".html"));
+    for (route, name) in names.filter_map(|name| Some((serve_file(Files::get(&name)?), name))) {
+        router = router
+            .route(&format!("/{directory}/{name}"), route.clone())
+            .route(&format!("/{directory}/retry-{{count}}/{name}"), route);
+    }
+    router
 }
 
 /// Returns the route of `file`, which is compressed once, at its first request.

@@ -1,0 +1,164 @@
+// The <tollbridge-player> element. docs/player.md describes its attributes and events.
+
+import { Controls } from "./controls.js";
+import { DetailsPanel } from "./details-panel.js";
+import { getElement, setHidden, setText } from "./dom.js";
+import { handleKey } from "./keyboard.js";
+import { QuotaNotice } from "./quota-notice.js";
+import { Session } from "./session.js";
+import { isSharingEnabled } from "./sharing-choice.js";
+import { SharingNotice } from "./sharing-notice.js";
+import { createHlsSource, selectSource } from "./source-selection.js";
+import { getFailureState, getJoiningState } from "./state.js";
+import { attachTemplate } from "./template.js";
+
+/** @import { Source } from "./source.js" */
+
+/** The player changes to HLS at the second decoder failure within this time. */
+const DECODER_FAILURE_WINDOW_MS = 60_000;
+
+export class TollbridgePlayer extends HTMLElement {
+  static observedAttributes = ["src", "token", "mode", "hls-library"];
+
+  #root = attachTemplate(this);
+  #video = getElement(this.#root, "video", HTMLVideoElement);
+  #controls = new Controls(this.#root, () => this.#session?.timeShift);
+  #details = new DetailsPanel(this.#root);
+  #quota = new QuotaNotice(this.#root);
+  #sharing = new SharingNotice(this.#root, (isEnabled) => this.source?.setSharing?.(isEnabled));
+  #state = getJoiningState("");
+  /** @type {Session | null} */
+  #session = null;
+  /** @type {Source | null} */
+  #assignedSource = null;
+  /** Aborts when the element is removed or reconfigured. */
+  #lifetime = new AbortController();
+  #decoderFailedAtMs = -Infinity;
+
+  /** What the player tells the user. */
+  get state() {
+    return this.#state;
+  }
+
+  /** The source's last status. */
+  get status() {
+    return this.#session?.status ?? null;
+  }
+
+  /** The running source. An assigned source replaces the one that the attributes select. */
+  get source() {
+    return this.#session?.source ?? null;
+  }
+
+  set source(source) {
+    this.#assignedSource = source;
+    this.#restartPlayer();
+  }
+
+  connectedCallback() {
+    this.#restartPlayer();
+  }
+
+  disconnectedCallback() {
+    this.#restartPlayer();
+  }
+
+  /**
+   * @param {string} _name
+   * @param {string | null} oldValue
+   * @param {string | null} newValue
+   */
+  attributeChangedCallback(_name, oldValue, newValue) {
+    if (oldValue !== newValue) this.#restartPlayer();
+  }
+
+  async #restartPlayer() {
+    this.#lifetime.abort();
+    this.#session?.close();
+    this.#session = null;
+    const { signal } = (this.#lifetime = new AbortController());
+    // Several changes in one task start one source.
+    await Promise.resolve();
+    if (signal.aborted || !this.isConnected) return;
+    this.#addListeners(signal);
+    this.#showState(getJoiningState(""));
+    const showFailure = (/** @type {Error} */ error) => {
+      if (!signal.aborted) this.#showState(getFailureState(error));
+    };
+    try {
+      this.#assignedSource?.setSharing?.(isSharingEnabled());
+      const source = this.#assignedSource ?? (await selectSource(this, signal, showFailure));
+      if (signal.aborted) source.close();
+      else this.#startSession(source);
+    } catch (error) {
+      showFailure(/** @type {Error} */ (error));
+    }
+  }
+
+  /** @param {AbortSignal} signal */
+  #addListeners(signal) {
+    /** @type {GlobalEventHandlers} */
+    const keyTarget = this.hasAttribute("autofocus") ? document : this;
+    keyTarget.addEventListener("keydown", (event) => handleKey(event, this.#root, this.#controls), {
+      signal,
+    });
+    this.#video.addEventListener("error", () => this.#handleDecoderFailure(), { signal });
+    const reclaimButton = getElement(this.#root, "reclaim", HTMLElement);
+    reclaimButton.addEventListener("click", () => this.#restartPlayer(), { signal });
+    this.#sharing.followChoice(signal);
+  }
+
+  /** @param {Source} source */
+  #startSession(source) {
+    this.#session?.close();
+    const session = new Session(this.#video, source);
+    this.#session = session;
+    session.addEventListener("change", () => this.#showState(session.getState()));
+    session.addEventListener("status", () => {
+      const status = session.failure ? null : session.status;
+      const isPlaying = ["live", "still", "paused", "rewound"].includes(this.#state.name);
+      const playback = { height: this.#video.videoHeight, delaySeconds: session.getDelaySeconds() };
+      this.#details.showStatus(status, isPlaying ? playback : null);
+      this.#quota.showStatus(status);
+      this.#sharing.showStatus(session.status, "setSharing" in source && !session.failure);
+    });
+  }
+
+  /** A browser can claim VP9 and still fail on layers, as some hardware decoders do. */
+  async #handleDecoderFailure() {
+    const session = this.#session;
+    const isRepeated = performance.now() - this.#decoderFailedAtMs < DECODER_FAILURE_WINDOW_MS;
+    this.#decoderFailedAtMs = performance.now();
+    if (!isRepeated || this.#assignedSource || !session || !("openMedia" in session.source)) return;
+    const fallback = createHlsSource(this);
+    const { phase } = await fallback.fetchStatus();
+    if (phase === "live" && session === this.#session) this.#startSession(fallback);
+  }
+
+  /** @param {import("./state.js").PlayerState} state */
+  #showState(state) {
+    const hasChanged = state.badge !== this.#state.badge || !this.hasAttribute("state");
+    this.#state = state;
+    setText(this.#root, "badge", state.badge);
+    setText(this.#root, "notice-title", state.title);
+    setText(this.#root, "notice-detail", state.detail);
+    // A browser peer shows its first picture before playback starts.
+    const hasPreview =
+      state.name === "joining" &&
+      this.#video.readyState >= this.#video.HAVE_CURRENT_DATA &&
+      this.#video.played.length === 0;
+    getElement(this.#root, "notice", HTMLElement).classList.toggle(
+      "empty",
+      !state.title || hasPreview,
+    );
+    setHidden(this.#root, "reclaim", this.status?.phase !== "displaced" || !!this.#assignedSource);
+    this.#controls.showPosition(this.status?.phase === "ended");
+    if (!hasChanged) return;
+    this.setAttribute("state", state.name);
+    this.dispatchEvent(new Event("statechange"));
+  }
+}
+
+if (!customElements.get("tollbridge-player")) {
+  customElements.define("tollbridge-player", TollbridgePlayer);
+}
