@@ -5,6 +5,7 @@
 //!
 //! A program or stream that has played is not replaced by a less preferred one that was declared
 //! together with it, whether it pauses or leaves the tables. Only a new number or id can succeed it.
+//! A stream keeps its rank through changes of the tables, unless the ids of both kinds change.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZero;
@@ -13,6 +14,7 @@ use tollbridge_media::ingest_protocol::{Selection, TrackKind};
 
 use crate::router::InputPacket;
 
+const TRACK_KINDS: [TrackKind; 2] = [TrackKind::Video, TrackKind::Audio];
 const WAIT_MS: i64 = 2000;
 /// A sender that changes its ids may declare the old and the new ones together for this long.
 const MAX_TRANSITION_MS: i64 = 5000;
@@ -59,8 +61,6 @@ pub(super) struct Selector {
     /// The selected program, while it is declared.
     program: Option<u16>,
     selection: Selection,
-    /// Whether one change has both removed and added streams since the known ones were recorded.
-    is_renumbered: bool,
     reported_selection: Selection,
     /// The duration of the video that has played since the declarations changed.
     stable_ms: i64,
@@ -81,12 +81,6 @@ impl Selector {
         if self.selection.known_streams.is_empty() && self.selection.known_programs != programs {
             // A new connection has another multiplex, in which the same number means something else.
             self.selection = Selection::default();
-        }
-        if let Some(program) = self.selection.program {
-            let [old, new] =
-                [&self.declared_streams, &streams].map(|all| list_program_streams(all, program));
-            self.is_renumbered |= old.iter().any(|stream| !new.contains(stream))
-                && new.iter().any(|stream| !old.contains(stream));
         }
         self.program = self.selection.program.filter(|program| programs.contains(program));
         (self.declared_programs, self.declared_streams) = (programs, streams);
@@ -174,8 +168,7 @@ impl Selector {
     /// Returns, at the end of the input, the packets that wait for a kind that has never played.
     pub(super) fn take_waiting_packets(&mut self) -> Vec<InputPacket> {
         let mut packets = Vec::new();
-        let kinds = [TrackKind::Video, TrackKind::Audio];
-        for (kind, selected_id) in kinds.map(|kind| (kind, self.get_selected_id(kind))) {
+        for (kind, selected_id) in TRACK_KINDS.map(|kind| (kind, self.get_selected_id(kind))) {
             let waiting = self.candidates.iter().find_map(|candidate| {
                 let is_eligible = candidate.kind == kind
                     && selected_id.is_none()
@@ -195,25 +188,22 @@ impl Selector {
     }
 
     fn rank_streams(&mut self) -> Vec<Candidate> {
-        let Selection { known_programs, known_streams, .. } = &mut self.selection;
-        let declared = self.declared_streams.iter().copied();
+        let Selection { known_programs, known_streams, stream_ids, .. } = &mut self.selection;
         let Some(program) = self.program else {
+            let declared = self.declared_streams.iter().copied();
             return declared.filter(|stream| !known_programs.contains(&stream.program)).collect();
         };
-        let declared: Vec<_> =
-            declared.filter(|stream| stream.program == program && stream.id.is_some()).collect();
-        if known_streams.is_empty() {
-            // A new connection has only the program and the ids of the previous one.
-            *known_streams = list_program_streams(&declared, program);
+        let declared = list_program_streams(&self.declared_streams, program);
+        // A new connection has only the program and the ids of the previous one.
+        if known_streams.is_empty() || is_renumbered(known_streams, &declared) {
+            known_streams.clone_from(&declared);
         }
-        let known =
-            known_streams.iter().map(|&(id, kind)| Candidate { program, id: Some(id), kind });
-        let known: Vec<_> = known.collect();
-        let mut remaining = known.iter();
-        let is_in_order =
-            (declared.iter().filter(|stream| self.is_renumbered || known.contains(stream)))
-                .all(|stream| remaining.any(|other| other == stream));
-        if is_in_order { merge_streams(&known, &declared) } else { declared }
+        let rank_kind = |kind| {
+            let [known, declared] = [&*known_streams, &declared].map(|all| list_ids(all, kind));
+            let ids = merge_ids(&known, &declared, stream_ids[kind as usize]);
+            ids.into_iter().map(move |id| Candidate { program, id: Some(id), kind })
+        };
+        TRACK_KINDS.into_iter().flat_map(rank_kind).collect()
     }
 
     /// Records that the packet of `stream` at `time_ms` plays.
@@ -221,6 +211,7 @@ impl Selector {
         let Candidate { program, id, kind } = stream;
         let was_stable = self.stable_ms >= MAX_TRANSITION_MS;
         let is_new = self.get_selected_id(kind) != id;
+        let is_same_program = self.selection.program == Some(program);
         if kind == TrackKind::Video {
             if self.selection.program.replace(program).is_some_and(|previous| previous != program) {
                 self.selection.stream_ids = [None; 2];
@@ -236,8 +227,11 @@ impl Selector {
             if self.program.is_some() {
                 self.selection.known_programs.clone_from(&self.declared_programs);
             }
-            self.is_renumbered = false;
-            self.selection.known_streams = list_program_streams(&self.ranked_streams, program);
+            // When a stream succeeds another, the new id of the other kind may be about to do so too.
+            let is_updated = |stream: &(_, _)| stream.1 == kind || !is_new || !is_same_program;
+            let ranked = list_program_streams(&self.ranked_streams, program);
+            self.selection.known_streams.retain(|stream| !is_updated(stream));
+            self.selection.known_streams.extend(ranked.into_iter().filter(is_updated));
         }
     }
 
@@ -252,19 +246,43 @@ impl Selector {
     }
 }
 
-/// Returns `declared`, with each of `known` that it lacks at its old rank, unless a new stream of the
-/// same kind has taken that rank. The streams of both lists must have the same order.
-fn merge_streams(known: &[Candidate], declared: &[Candidate]) -> Vec<Candidate> {
-    let removed_runs = known.split(|stream| declared.contains(stream));
-    let added_runs = declared.split(|stream| known.contains(stream));
-    let mut common = declared.iter().filter(|stream| known.contains(stream));
-    let mut merged = Vec::new();
-    for (removed, added) in removed_runs.zip(added_runs) {
-        merged.extend(added);
-        merged.extend(removed.iter().filter(|old| added.iter().all(|new| new.kind != old.kind)));
-        merged.extend(common.next());
+/// Returns whether each kind has both lost and gained an id. An id that remains then need not be the
+/// same track, as when a sender shifts all its ids by one.
+fn is_renumbered(known: &[(u32, TrackKind)], declared: &[(u32, TrackKind)]) -> bool {
+    TRACK_KINDS.into_iter().all(|kind| {
+        let [known, declared] = [known, declared].map(|streams| list_ids(streams, kind));
+        known.iter().any(|id| !declared.contains(id))
+            && declared.iter().any(|id| !known.contains(id))
+    })
+}
+
+/// Returns the `known` ids of one kind in their order, with the new ids of `declared`.
+///
+/// A new id replaces a removed one that had the same predecessor among the common ids. Any other is
+/// inserted after its predecessor, but not before `selected_id`, whose rank thus never changes.
+fn merge_ids(known: &[u32], declared: &[u32], selected_id: Option<u32>) -> Vec<u32> {
+    let min_index =
+        known.iter().position(|&id| Some(id) == selected_id).map_or(0, |index| index + 1);
+    let (mut merged, mut next_index) = (known.to_vec(), 0);
+    for &id in declared {
+        let index = match merged.iter().position(|&other| other == id) {
+            Some(index) => index,
+            None if merged.get(next_index).is_some_and(|old| !declared.contains(old)) => {
+                merged[next_index] = id;
+                next_index
+            }
+            None => {
+                merged.insert(next_index.max(min_index), id);
+                next_index.max(min_index)
+            }
+        };
+        next_index = index + 1;
     }
     merged
+}
+
+fn list_ids(streams: &[(u32, TrackKind)], kind: TrackKind) -> Vec<u32> {
+    streams.iter().filter(|stream| stream.1 == kind).map(|stream| stream.0).collect()
 }
 
 fn list_program_streams(streams: &[Candidate], program: u16) -> Vec<(u32, TrackKind)> {

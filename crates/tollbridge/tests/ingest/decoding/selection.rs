@@ -213,3 +213,52 @@ fn appended_track_does_not_succeed_one_that_had_a_concurrent_track() {
     let job = build_job(Input::TransportStream);
     assert_played(&decode_multiplex(&job, &encode_streams(), &versions, &[]), &[360], &[1]);
 }
+
+#[test]
+fn playing_track_stays_selected_when_one_change_removes_and_adds_tracks() {
+    let (streams, [first, second, third]) = (encode_streams(), AUDIO);
+    let empty = (9, MP2);
+    let cases: [(u8, &[_], &[_], _); 6] = [
+        (2, &[first, second, third], &[second, third, empty], 2),
+        (0, &[first, second], &[second, third], 1),
+        (0, &[first, second], &[third, first], 1),
+        (2, &[first, second, empty], &[third, first, second], 2),
+        (3, &[first, second, third], &[empty, third], 3),
+        (0, &[first, second], &[second, first], 1),
+    ];
+    for (number, before, after, expected_quarters) in cases {
+        let job = Job { audio_track: NonZero::new(number), ..build_job(Input::TransportStream) };
+        let [before, after] = [before, after].map(|tracks| [&[SMALL], tracks].concat());
+        let versions: [(_, Tables); 3] =
+            [(0, &[(1, &before)]), (3, &[(1, &after)]), (9, &[(1, &before)])];
+        // The sound must not depend on the return of the first tables, unless its track has left.
+        let has_left = !after.contains(&AUDIO[expected_quarters as usize - 1]);
+        let versions = &versions[..if has_left { 3 } else { 2 }];
+        let decoded = decode_multiplex(&job, &streams, versions, &[]);
+        assert_played(&decoded, &[360], &[expected_quarters]);
+    }
+}
+
+#[test]
+fn tracks_follow_the_table_order_when_the_pids_of_both_kinds_change() {
+    let versions: [(_, Tables); 2] =
+        [(0, &[(1, &[SMALL, AUDIO[2], AUDIO[1]])]), (6, &[(1, &[LARGE, AUDIO[1], AUDIO[0]])])];
+    let streams = encode_streams();
+    for (number, expected_quarters) in [(0, [3, 2]), (2, [2, 1])] {
+        let job = Job { audio_track: NonZero::new(number), ..build_job(Input::TransportStream) };
+        let decoded = decode_multiplex(&job, &streams, &versions, &[]);
+        assert_played(&decoded, &[360, 540], &expected_quarters);
+    }
+}
+
+#[test]
+fn both_tracks_move_to_new_pids_while_the_old_pids_are_still_declared() {
+    let versions: [(_, Tables); 2] =
+        [(0, &[(1, &[SMALL, AUDIO[0]])]), (6, &[(1, &[SMALL, AUDIO[0], LARGE, AUDIO[1]])])];
+    let (job, streams) = (build_job(Input::TransportStream), encode_streams());
+    for (video_end_s, audio_end_s) in [(6, 7), (7, 6)] {
+        let pauses = [(SMALL, video_end_s..13), (AUDIO[0], audio_end_s..13)];
+        let decoded = decode_multiplex(&job, &streams, &versions, &pauses);
+        assert_played(&decoded, &[360, 540], &[1, 2]);
+    }
+}
