@@ -68,7 +68,7 @@ struct Stream {
     codec: Option<Codec>,
     join: Join,
     tags: SequenceTags,
-    /// The first in-band SPS of `codec`.
+    /// The header of the frame at which `codec` started, or `None` if that was no IDR or BLA picture.
     sequence_set: Option<nal_units::SequenceHeader>,
 }
 
@@ -155,10 +155,15 @@ impl<'a> TrackDecoder<'a> {
     }
 
     /// Replaces the decoder at a new header, because libavcodec keeps the colour tags that it omits.
+    /// Any header is new to a decoder that started within a sequence.
     fn follow_sequence_change(&mut self, stream: &mut Stream, packet: &Packet) {
         let data = packet.data().unwrap_or_default();
-        if let Some(set) = nal_units::find_sequence_start(&stream.format.parameters, data)
-            && *stream.sequence_set.get_or_insert_with(|| set.clone()) != set
+        let Some(set) = nal_units::find_sequence_start(&stream.format.parameters, data) else {
+            return;
+        };
+        if stream.codec.is_none() {
+            stream.sequence_set = Some(set);
+        } else if stream.sequence_set.as_ref() != Some(&set)
             && self.sequence_limit.admit_change().is_ok()
             && let Ok(codec) = Codec::open(&stream.format)
         {

@@ -150,3 +150,15 @@ fn alternative_transfer_ends_with_its_message_although_the_sps_stays() {
         assert_eq!(changed.list_pictures().len(), 50, "{message}");
     }
 }
+
+#[test]
+fn alternative_transfer_ends_after_a_join_into_open_groups_of_pictures() {
+    let options = "-c:v libx265 -x265-params log-level=none:open-gop=1";
+    let tags = "-color_trc bt2020-10 -color_primaries bt2020 -colorspace bt2020nc -f mpegts";
+    let [running, next] = [(3, ":atc-sei=18"), (1, "")].map(|(duration_s, message)| {
+        encode_feed(duration_s, &format!("{options}{message} {tags}"))
+    });
+    let joined = [&running[running.len() / 5..], &next].concat();
+    let [changed, plain] = [decode_datagrams(&joined, 3, None), decode_file(&next)];
+    assert_eq!(list_video_formats(&changed)[1..], list_video_formats(&plain));
+}
