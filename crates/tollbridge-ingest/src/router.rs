@@ -14,10 +14,9 @@ use crate::output::Output;
 use crate::timeline::Timeline;
 
 /// The packets that may wait for the decoder of each track. A live decoder that is further behind
-/// blocks the input, which the publisher notices. In a file, one track may be stored seconds ahead,
-/// and the end of the video shows only once the remaining sound, of up to 3 minutes, has been queued.
+/// blocks the input, which the publisher notices. In a file, one track may be stored seconds ahead.
 const LIVE_QUEUE_LENGTHS: [usize; 2] = [64, 256];
-const FILE_QUEUE_LENGTHS: [usize; 2] = [256, 8192];
+pub(crate) const FILE_QUEUE_LENGTHS: [usize; 2] = [256, 8192];
 
 /// A packet of any stream of the input.
 pub(crate) struct InputPacket {
@@ -33,11 +32,23 @@ impl InputPacket {
     }
 }
 
+enum DecoderInput {
+    /// A packet, with its format if that has changed.
+    Packet(Option<StreamFormat>, Packet),
+    /// The video decoder must output all that it holds.
+    Flush,
+}
+
 struct Track {
     format: Option<Rc<StreamFormat>>,
-    /// Each packet comes with its format if that has changed.
-    queue: SyncSender<(Option<StreamFormat>, Packet)>,
+    queue: SyncSender<DecoderInput>,
     thread: JoinHandle<()>,
+}
+
+impl Track {
+    fn send_input(&self, input: DecoderInput) {
+        self.queue.send(input).expect("a decoder thread outlives its queue");
+    }
 }
 
 pub(crate) struct Router {
@@ -59,11 +70,17 @@ impl Router {
     ) -> Self {
         let lengths = if output.is_live() { LIVE_QUEUE_LENGTHS } else { FILE_QUEUE_LENGTHS };
         let tracks = [TrackKind::Video, TrackKind::Audio].map(|kind| {
-            let (queue, packets) = mpsc::sync_channel(lengths[kind as usize]);
+            let (queue, inputs) = mpsc::sync_channel(lengths[kind as usize]);
             let (job, output) = (job.clone(), Arc::clone(output));
             let thread = thread::spawn(move || {
                 let mut decoder = TrackDecoder::new(kind, &job, &output);
-                for (format, packet) in packets {
+                for input in inputs {
+                    let DecoderInput::Packet(format, packet) = input else {
+                        decoder.finish_track();
+                        decoder = TrackDecoder::new(kind, &job, &output);
+                        output.end_video_packet();
+                        continue;
+                    };
                     decoder.write_packet(format, &packet);
                     if kind == TrackKind::Video {
                         output.end_video_packet();
@@ -115,7 +132,18 @@ impl Router {
         if kind == TrackKind::Video {
             self.output.begin_video_packet();
         }
-        track.queue.send((new_format, input.packet)).expect("a decoder thread outlives its queue");
+        track.send_input(DecoderInput::Packet(new_format, input.packet));
+    }
+
+    /// Reports that the video has ended before the sound.
+    pub(crate) fn end_video(&mut self) {
+        let track = &mut self.tracks[TrackKind::Video as usize];
+        // The demultiplexer of a transport stream may still hold a part of the last frame.
+        if track.format.take_if(|format| format.is_framed).is_some() {
+            self.output.begin_video_packet();
+            track.send_input(DecoderInput::Flush);
+        }
+        self.output.send_report(&Report::VideoEnd);
     }
 
     /// Returns the timeline's time minus the input's, for the last packet of `kind`.

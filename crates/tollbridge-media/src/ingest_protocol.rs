@@ -100,7 +100,7 @@ pub struct Selection {
     pub stream_ids: [Option<u32>; 2],
     /// The programs that were declared together with `program`, and so are not its new number.
     pub known_programs: Vec<u16>,
-    /// The streams that `program` had together, in the order of declaration.
+    /// The streams that `program` had together. Those of each kind are in the order of preference.
     pub known_streams: Vec<(u32, TrackKind)>,
 }
 
@@ -170,7 +170,7 @@ pub enum Report {
     DecodeError { kind: TrackKind, cause: String },
     /// The timestamps of a file have restarted.
     Splice,
-    /// The last picture of the input has been sent.
+    /// The last video packet of the input has been demultiplexed.
     VideoEnd,
     /// A file has ended before its end.
     Truncation { cause: String },

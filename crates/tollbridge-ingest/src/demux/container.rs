@@ -11,6 +11,7 @@ use ffmpeg_next::{Error, Packet};
 use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
 
 use super::selector::{Candidate, Selector};
+use super::video_end::VideoEndDetector;
 use super::{get_track_kind, report_selection};
 use crate::decode::{Geometry, Orientation, StreamFormat};
 use crate::libav::{self, convert_to_ms};
@@ -52,6 +53,7 @@ pub(super) fn read_container(
     let (mut selector, mut formats) =
         (Selector::new(job.audio_track, job.selection.clone()), Vec::new());
     let (mut end_ms, mut is_last_corrupt) = (None, false);
+    let mut video_end = VideoEndDetector::new(path);
     let error = loop {
         let mut packet = Packet::empty();
         if let Err(error) = packet.read(&mut input) {
@@ -75,6 +77,10 @@ pub(super) fn read_container(
         for input in selector.select_packets(InputPacket { format, packet, arrival_ms: 0 }) {
             if input.packet.is_corrupt() {
                 output.send_report(&Report::Loss { packet_count: 1 });
+            }
+            let offset = input.packet.position();
+            if video_end.as_mut().is_some_and(|end| end.record_packet(&input.format, offset)) {
+                router.end_video();
             }
             let (kind, time_ms) = (input.format.kind, input.get_decode_time());
             router.route_packet(input);

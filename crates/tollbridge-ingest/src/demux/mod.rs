@@ -6,6 +6,7 @@ mod mpegts;
 mod packet_filter;
 mod selector;
 mod tables;
+mod video_end;
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Cursor, Read};
@@ -24,6 +25,7 @@ use crate::output::Output;
 use crate::router::{InputPacket, Router};
 use crate::timeline::Timeline;
 use selector::Selector;
+use video_end::VideoEndDetector;
 
 /// The start of a file, by which a transport stream is recognized.
 const PROBE_BYTES: u64 = 64 << 10;
@@ -51,7 +53,7 @@ pub(crate) fn read_live_transport_stream(
         Request::Bytes { arrival_ms, data } => Some((arrival_ms, data)),
         _ => None,
     });
-    mpegts::read_transport_stream(job, Box::new(parts), 0, output)
+    mpegts::read_transport_stream(job, Box::new(parts), 0, None, output)
 }
 
 /// A transport stream takes the path of a live feed, because it can change in the same ways.
@@ -78,7 +80,13 @@ pub(crate) fn read_file(
         file_output.send_report(&Report::FileRead { byte_count: data.len() as u64 });
         (!data.is_empty()).then_some((0, data))
     });
-    mpegts::read_transport_stream(job, Box::new(parts), start_ms, output)
+    mpegts::read_transport_stream(
+        job,
+        Box::new(parts),
+        start_ms,
+        VideoEndDetector::new(path),
+        output,
+    )
 }
 
 /// Decodes the frames that the publisher's RTMP server has demultiplexed.

@@ -15,6 +15,7 @@ use super::codec_probe::CodecProbe;
 use super::packet_filter::PacketFilter;
 use super::selector::{Candidate, Selector};
 use super::tables::{DeclaredStream, Program};
+use super::video_end::VideoEndDetector;
 use super::{get_track_kind, report_selection};
 use crate::decode::StreamFormat;
 use crate::libav;
@@ -105,6 +106,7 @@ pub(super) fn read_transport_stream(
     job: &Job,
     parts: Parts,
     start_ms: i64,
+    video_end: Option<VideoEndDetector>,
     output: &Arc<Output>,
 ) -> Result<(), String> {
     let input =
@@ -117,6 +119,7 @@ pub(super) fn read_transport_stream(
         counts_unknown_audio: job.audio_track.is_some(),
         reported_absence: None,
         router: Router::new(job, Some(Timeline::new(output.is_live())), start_ms, output),
+        video_end,
         last_ticks: 0,
         reported_program: None,
         output,
@@ -138,6 +141,8 @@ struct TransportReader<'a> {
     /// Whether audio in an unknown codec is a candidate, so that it has its track number.
     counts_unknown_audio: bool,
     router: Router,
+    /// `None` unless the input is a regular file.
+    video_end: Option<VideoEndDetector>,
     /// The last timestamp that has played, unwrapped. Other programs have their own clocks.
     last_ticks: i64,
     reported_program: Option<u16>,
@@ -197,11 +202,13 @@ impl TransportReader<'_> {
     }
 
     fn handle_packet(&mut self, format: Rc<StreamFormat>, mut packet: Packet) {
-        let (arrival_ms, lost_count) = {
+        let (arrival_ms, lost_count, input_offset) = {
             let filter = &mut self.input.lock_state().1;
             (
                 filter.take_arrival_time(packet.position() as usize),
                 filter.take_loss_count(format.id as u16),
+                // It is beyond the start of the PES packet that has completed this one.
+                filter.get_input_byte_count() as isize,
             )
         };
         let mut last_ticks = self.last_ticks;
@@ -222,7 +229,13 @@ impl TransportReader<'_> {
         if lost_count > 0 && !selected.is_empty() {
             self.output.send_report(&Report::Loss { packet_count: lost_count });
         }
-        selected.into_iter().for_each(|packet| self.router.route_packet(packet));
+        for input in selected {
+            let video_end = self.video_end.as_mut();
+            if video_end.is_some_and(|end| end.record_packet(&input.format, input_offset)) {
+                self.router.end_video();
+            }
+            self.router.route_packet(input);
+        }
     }
 }
 

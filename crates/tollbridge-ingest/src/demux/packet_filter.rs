@@ -38,6 +38,7 @@ pub(super) struct PacketFilter {
     input: Vec<u8>,
     /// The index of the next packet, which can be past the end of `input`.
     input_index: usize,
+    input_byte_count: usize,
     arrival_ms: i64,
     stride: Option<usize>,
     tables: ProgramTables,
@@ -62,7 +63,12 @@ impl PacketFilter {
         self.input.drain(..used_length);
         self.input_index -= used_length;
         self.input.extend_from_slice(bytes);
+        self.input_byte_count += bytes.len();
         self.arrival_ms = arrival_ms;
+    }
+
+    pub(super) fn get_input_byte_count(&self) -> usize {
+        self.input_byte_count
     }
 
     /// Returns 0 if it needs more input, or if [`Self::have_tables_changed`].
@@ -121,7 +127,8 @@ impl PacketFilter {
         self.arrivals.remove(&position).unwrap_or(self.arrival_ms)
     }
 
-    /// Returns the number of packets that `pid` has lost since the last call.
+    /// Returns the least number of packets that `pid` has lost since the last call. The continuity
+    /// counter gives the length of a gap only modulo [`COUNTER_MODULUS`].
     pub(super) fn take_loss_count(&mut self, pid: u16) -> u64 {
         self.streams.get_mut(&pid).map_or(0, |stream| mem::take(&mut stream.lost_packet_count))
     }
@@ -288,11 +295,12 @@ mod tests {
         }
     }
 
-    /// Known issue: the continuity counter has 4 bits, so a gap is counted modulo 16.
     #[test]
-    #[should_panic(expected = "the gap is counted modulo 16")]
-    fn long_gap_is_counted_exactly() {
-        let (_, loss_count) = filter_stream(&build_stream([0, 1, 2, 23, 24]), 1316);
-        assert_eq!(loss_count, 20, "the gap is counted modulo 16");
+    fn loss_count_is_the_shortest_gap_that_the_counter_allows() {
+        for gap_length in 0..100 {
+            let (payloads, loss_count) =
+                filter_stream(&build_stream([0, 1, 2, 3 + gap_length, 4 + gap_length]), 1316);
+            assert_eq!((payloads.len(), loss_count), (5, u64::from(gap_length % COUNTER_MODULUS)));
+        }
     }
 }

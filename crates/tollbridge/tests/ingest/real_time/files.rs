@@ -78,3 +78,24 @@ fn transport_stream_in_a_named_pipe_plays() {
     let _sender = Sender::start(&format!("-y -f mpegts {}", path.display()));
     assert_eq!(read_chunks(&mut start_encoder(path.to_str().unwrap(), None).unwrap(), 3).len(), 3);
 }
+
+#[test]
+fn picture_before_minutes_of_sound_is_frozen_only_if_the_video_resumes() {
+    let cases =
+        ["mp4", "matroska", "flv", "mpegts"].map(|format| [(format, false), (format, true)]);
+    for (format, is_resuming) in cases.concat() {
+        let file = create_file(&format!(
+            "-f lavfi -i testsrc2=64x36:5:d={},select='lt(t,1)+gt(t,249)' -f lavfi -i anullsrc=cl=mono:d=250 \
+             {H264_OPTIONS} -fps_mode passthrough -max_interleave_delta 0 -pes_payload_size 0 -f {format}",
+            if is_resuming { 250 } else { 1 }
+        ));
+        let mut encoder = start_file_encoder(&file, false);
+        read_chunks(&mut encoder, 18);
+        // The search for later video runs beside the playback.
+        let is_expected = (0..50).any(|_| {
+            read_chunks(&mut encoder, 1);
+            encoder.get_status().is_picture_frozen == is_resuming
+        });
+        assert!(is_expected, "{format}, is_resuming = {is_resuming}");
+    }
+}
