@@ -98,8 +98,9 @@ impl LayerEncoder {
         }
     }
 
-    /// Encodes the started chunk. A frame beyond the rate limit is discarded, and the layer has no
-    /// further frame until its next switch point.
+    /// Encodes the started chunk. A frame that is too large is encoded again, more coarsely. If it
+    /// is still beyond the rate limit, it is discarded, and the layer has no further frame until its
+    /// next switch point.
     pub(super) fn encode_chunk(
         &mut self,
         pictures: &ScaledPictures,
@@ -132,9 +133,20 @@ impl LayerEncoder {
             };
             let is_intra = matches!(reference, Reference::None);
             codec.set_speed(if is_intra { plan.keyframe_speed } else { plan.speed })?;
-            let quantizer = self.rate_control.choose_quantizer(&context, self.height);
             let permit = self.core_limit.acquire_cores(thread_count);
-            let frame = codec.encode_picture(picture, quantizer, reference)?;
+            let mut quantizer = self.rate_control.choose_quantizer(&context, self.height);
+            // An attempt overwrites the encoder's reference.
+            let previous_picture = matches!(reference, Reference::EarlierFrames)
+                .then(|| codec.read_reconstruction())
+                .transpose()?;
+            let mut frame = codec.encode_picture(picture, quantizer, reference)?;
+            while let Some(retry_quantizer) =
+                self.rate_control.choose_retry_quantizer(&context, quantizer, frame.len())
+            {
+                quantizer = retry_quantizer;
+                let reference = previous_picture.as_ref().map_or(reference, Reference::Picture);
+                frame = codec.encode_picture(picture, quantizer, reference)?;
+            }
             drop(permit);
             tracing::trace!(plan.budget_bytes, self.height, index, quantizer, bytes = frame.len());
             self.rate_control.record_frame(&context, self.height, quantizer, frame.len());

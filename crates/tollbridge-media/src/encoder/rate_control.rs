@@ -21,6 +21,10 @@ const MAX_QUANTIZER_FALL: f64 = 1.5;
 const KEYFRAME_QUANTIZER_OFFSET: f64 = 10.0;
 /// The largest share of a window for one keyframe. Its chunk is then about twice the mean size.
 const MAX_KEYFRAME_SHARE: f64 = 0.28;
+/// A larger frame would leave too little for the rest of its window, and is encoded again.
+const MAX_FRAME_SHARE: f64 = 0.6;
+/// An upper bound of the size of a frame that changes nothing.
+const EMPTY_FRAME_BYTES: usize = 128;
 /// The first frame of a new scene is predicted by models that were fitted to the old one.
 const CUT_MARGIN: f64 = 1.5;
 /// A model that underestimates sizes leaves a standing debt of its error divided by this value.
@@ -176,6 +180,34 @@ impl RateControl {
         };
         self.keyframe_quantizer = context.is_keyframe.then_some(quantizer.min(MAX_QUANTIZER));
         quantizer.min(MAX_QUANTIZER).round() as u8
+    }
+
+    /// Returns the quantizer for another attempt, if a frame of `byte_count` at `quantizer` is too
+    /// large and can be coarser. The following frames continue from that quantizer.
+    ///
+    /// The models miss the cost of refining a still picture or a lower layer, and of a cut from a
+    /// flat picture, by a factor of ten or more.
+    pub(super) fn choose_retry_quantizer(
+        &mut self,
+        context: &PictureContext,
+        quantizer: u8,
+        byte_count: usize,
+    ) -> Option<u8> {
+        let reserve = context.remaining_picture_count * EMPTY_FRAME_BYTES;
+        let max_bytes = (self.get_allowance().saturating_sub(reserve) as f64)
+            .min(MAX_FRAME_SHARE * self.get_current_usage().budget * WINDOW_CHUNK_COUNT as f64);
+        if byte_count as f64 <= max_bytes || f64::from(quantizer) >= MAX_QUANTIZER {
+            return None;
+        }
+        let step = (byte_count as f64 / (max_bytes / 2.0)).ln() / self.keyframe_model.slope;
+        let quantizer = f64::from(quantizer) + step;
+        // Such a scene would exhaust the window, and needs a lower height at the next switch point.
+        if quantizer > MAX_QUANTIZER && (context.activity.is_cut || context.is_keyframe) {
+            return None;
+        }
+        let quantizer = quantizer.min(MAX_QUANTIZER);
+        self.steady_quantizer = self.steady_quantizer.max(quantizer);
+        Some(quantizer.round() as u8)
     }
 
     /// Corrects the model by the size of a frame, whether or not the frame is published.

@@ -1,6 +1,7 @@
 //! Relays are admitted by the nominal layer rates, so the encoder must hold them on any content.
 
 use tollbridge_media::encoder::{ChunkEncoder, ChunkPlan, DEFAULT_LAYER_KBPS, EncodedChunk};
+use tollbridge_media::payload::LayerPayload;
 use tollbridge_proto::LAYER_COUNT;
 
 use crate::support::*;
@@ -69,6 +70,35 @@ fn rates_hold_through_cuts_and_noise_while_pictures_keep_moving() {
     for layer_count in [1, LAYER_COUNT] {
         assert!(count_distinct_pictures(&chunks[15..24], layer_count) >= 35, "noise");
         assert!(count_distinct_pictures(&chunks[40..], layer_count) >= 38, "after the last cut");
+    }
+}
+
+#[test]
+fn every_layer_keeps_its_frames_in_a_still_picture_and_at_the_cut_to_it() {
+    let still_graph = "mandelbrot=1280x720:25,trim=end_frame=1,noise=alls=16,loop=-1:1";
+    let clip = [render_clip("smptebars=640x360:25", 13), render_clip(still_graph, 27)].concat();
+    let chunks = encode_clip(&clip, |_| {});
+    assert_rate_limits(&chunks);
+    let expected = run_ffmpeg(
+        &format!("-f lavfi -i {still_graph} -frames 1 -s 640x360 -pix_fmt yuv420p -f rawvideo -"),
+        &[],
+    );
+    for layer in 0..LAYER_COUNT {
+        for encoded in &chunks {
+            let frames = LayerPayload::parse(&encoded.payloads[layer]).unwrap().frames;
+            let frame_count = frames.iter().filter(|frame| !frame.is_empty()).count();
+            assert_eq!(frame_count, PICTURES_PER_CHUNK, "layer {layer}, chunk {}", encoded.chunk);
+        }
+        // A frame that is encoded twice must predict from the picture that the decoder has.
+        let arguments = "-i - -an -fps_mode passthrough -s 640x360 -pix_fmt yuv420p -f rawvideo -";
+        let decoded = run_ffmpeg(arguments, &mux_chunks(&chunks, |_| layer + 1));
+        let pictures: Vec<_> = decoded.chunks(expected.len()).collect();
+        for (index, picture) in pictures.iter().enumerate().skip(13 * PICTURES_PER_CHUNK) {
+            let errors = picture.iter().zip(&expected).map(|(a, b)| usize::from(a.abs_diff(*b)));
+            let mean_error = errors.sum::<usize>() / expected.len();
+            assert!(mean_error < 8, "layer {layer}, picture {index}: mean error {mean_error}");
+        }
+        assert_eq!(pictures.len(), clip.len() * PICTURES_PER_CHUNK);
     }
 }
 
