@@ -31,6 +31,11 @@ const MAX_BACKLOG_DELAY_MS: i64 = MAX_STEADY_LAG_MS - CHUNK_MS;
 const STALL_TIMEOUT_MS: i64 = 1200;
 /// A feed has also stalled if this much of it has given neither picture nor sound.
 const DECODE_TIMEOUT_MS: i64 = 3000;
+/// An underrun waits for a video decoder whose delay falls by at least this much per chunk. A slower
+/// decoder, or one that holds a sparse picture or lacks a keyframe, must not stop the sound.
+const MIN_DECODER_GAIN_MS: i64 = CHUNK_MS / 2;
+/// The worker performs a read at most this long after its scheduled time.
+const MAX_READ_DELAY_MS: i64 = 800;
 /// A picture that is repeated for this long counts as frozen.
 const FROZEN_PICTURE_MS: i64 = 2000;
 /// Reading a file starts once this much input is available.
@@ -65,6 +70,12 @@ pub(super) struct FeedBuffer {
     position_ms: i64,
     /// The time up to which input has reached the decoders.
     input_end_ms: i64,
+    /// The decode time of the last video packet.
+    video_input_ms: i64,
+    /// The time of the last read minus that of the last picture, if that read waited for the decoder.
+    decoder_delay_ms: Option<i64>,
+    /// Whether pictures beyond the position have been discarded since the last read.
+    has_omitted_pictures: bool,
     /// When the demultiplexer last passed on a packet, on the arrival clock.
     last_input_ms: i64,
     /// The sound of the last read, unless that was an underrun.
@@ -75,7 +86,7 @@ pub(super) struct FeedBuffer {
     is_picture_frozen: bool,
     is_connected: bool,
     has_ended: bool,
-    /// Whether the last picture of a file has been pushed.
+    /// Whether a file has no video beyond that in its decoder.
     has_video_ended: bool,
     /// The time beyond which a closed file is not read.
     close_ms: i64,
@@ -97,6 +108,9 @@ impl FeedBuffer {
             last_dropout: Dropout::default(),
             position_ms: 0,
             input_end_ms: 0,
+            video_input_ms: 0,
+            decoder_delay_ms: None,
+            has_omitted_pictures: false,
             last_input_ms: 0,
             last_sound: None,
             is_filling: true,
@@ -172,6 +186,9 @@ impl FeedBuffer {
             self.backlog_start = Some(BacklogStart { decode_ms, arrival_ms });
         }
         self.input_end_ms = self.input_end_ms.max(decode_ms);
+        if kind == TrackKind::Video {
+            self.video_input_ms = decode_ms;
+        }
         if self.is_live {
             self.arrivals.record_arrival(kind, decode_ms, arrival_ms);
         }
@@ -195,6 +212,25 @@ impl FeedBuffer {
     pub(super) fn push_picture(&mut self, time_ms: i64, picture: Picture, now_ms: i64) {
         self.record_lateness(TrackKind::Video, time_ms, now_ms);
         self.media.push_picture(time_ms, picture);
+        self.discard_expired_pictures(now_ms);
+    }
+
+    /// Frees the pictures of a live feed that a stalled reader is certain to skip.
+    fn discard_expired_pictures(&mut self, now_ms: i64) {
+        let Some(clock) = self.arrivals.read_clock(now_ms - MAX_READ_DELAY_MS) else { return };
+        let expiry_ms = clock.earliest_ms - self.get_level() - MAX_STEADY_LAG_MS;
+        if expiry_ms > self.position_ms {
+            self.has_omitted_pictures |= self
+                .media
+                .find_next_time(self.position_ms)
+                .is_some_and(|next_ms| next_ms < expiry_ms);
+            self.media.discard_before(expiry_ms);
+        }
+    }
+
+    /// Returns the distance that the position should keep from the clock of a live feed.
+    fn get_level(&self) -> i64 {
+        CHUNK_MS + self.lateness.get_peak_ms().max(self.min_jitter_ms)
     }
 
     pub(super) fn push_audio(&mut self, time_ms: i64, samples: Vec<StereoSample>, now_ms: i64) {
@@ -249,12 +285,12 @@ impl FeedBuffer {
         if !self.is_live {
             self.skip_long_pause();
         }
-        if self.is_live
-            && self.has_ended
-            && !self.is_filling
-            && self.media.has_overflowed(self.position_ms)
-        {
-            (self.is_filling, self.last_sound) = (true, None);
+        let has_omission = mem::take(&mut self.has_omitted_pictures)
+            || (self.has_ended && self.media.has_overflowed(self.position_ms));
+        if self.is_live && !self.is_filling && has_omission {
+            tracing::warn!("the feed is too far ahead of its reader; skipping that time");
+            (self.is_filling, self.is_skipping, self.last_sound) = (true, true, None);
+            self.last_dropout = Dropout::WHOLE_CHUNK;
             return FeedRead::Underrun;
         }
         let planned_ms = self.position_ms;
@@ -306,6 +342,7 @@ impl FeedBuffer {
     /// Corrects the position, and returns the time to read, or `None` for an underrun.
     fn plan_live_read(&mut self, now_ms: i64) -> Option<i64> {
         let backlog_start = self.backlog_start.take();
+        let last_decoder_delay_ms = self.decoder_delay_ms.take();
         let clock = self.arrivals.read_clock(now_ms)?;
         let silence_ms = now_ms - self.arrivals.get_last_arrival()?.max(self.last_input_ms);
         let end_ms = self.media.get_end_time();
@@ -320,7 +357,7 @@ impl FeedBuffer {
             // Sound that has not been measured may start with a batch.
             self.lateness.record_sample(TrackKind::Audio, MAX_AUDIO_BATCH_MS, now_ms);
         }
-        let level_ms = CHUNK_MS + self.lateness.get_peak_ms().max(self.min_jitter_ms);
+        let level_ms = self.get_level();
         let target_ms = clock.latest_ms - level_ms;
         let lag_ms = target_ms - self.position_ms;
         let steady_lag_ms = clock.earliest_ms - level_ms - self.position_ms;
@@ -332,6 +369,18 @@ impl FeedBuffer {
             // The position is at the first picture, and stays there if that is near enough.
             if lag_ms > DRIFT_TOLERANCE_MS {
                 self.position_ms = target_ms;
+            }
+            // The decoder may still be working through a backlog.
+            let picture_ms = self.media.get_last_picture_time();
+            let is_behind = picture_ms < self.position_ms.min(self.video_input_ms);
+            let delay_ms = now_ms - picture_ms;
+            if is_behind
+                && last_decoder_delay_ms
+                    .is_none_or(|last_ms| last_ms - delay_ms >= MIN_DECODER_GAIN_MS)
+            {
+                self.decoder_delay_ms = Some(delay_ms);
+                self.media.discard_before(self.position_ms);
+                return None;
             }
         } else if steady_lag_ms > MAX_STEADY_LAG_MS || lag_ms > MAX_LAG_MS {
             tracing::warn!("the feed is {lag_ms} ms ahead of its reader; skipping that time");

@@ -418,14 +418,24 @@ fn first_short_stall_repeats_no_picture() {
     assert_eq!(list_picture_steps(&output), [1], "the first stall repeats a picture");
 }
 
-/// Known issue: a backlog waits as decoded pictures, which take 150 MiB per second at 1080p50.
 #[test]
-#[should_panic(expected = "decoded pictures wait")]
-fn paused_reader_holds_no_more_pictures_than_the_largest_level() {
+fn stalled_reader_holds_only_pictures_that_it_could_play_and_resumes_after_an_underrun() {
     let mut buffer = FeedBuffer::new(true, JITTER_MS);
-    (0..75).for_each(|index| push_frame(&mut buffer, TrackKind::Video, index, index * FRAME_MS));
-    let level_ms = buffer.media.get_end_time() - buffer.media.get_first_picture_time().unwrap();
-    assert!(level_ms <= CHUNK_MS + MAX_LATENESS_MS, "{level_ms} ms of decoded pictures wait");
+    buffer.start_session(0);
+    for now_ms in (0..6000).step_by(FRAME_MS as usize) {
+        for kind in [TrackKind::Video, TrackKind::Audio] {
+            buffer.record_input(kind, now_ms, now_ms);
+            push_frame(&mut buffer, kind, now_ms / FRAME_MS, now_ms);
+        }
+        if now_ms <= 1000 && now_ms % CHUNK_MS == 0 {
+            buffer.read_chunk(now_ms);
+        }
+        let held_ms = now_ms - buffer.media.get_first_picture_time().unwrap();
+        assert!(held_ms <= 1700, "{held_ms} ms of decoded pictures wait");
+    }
+    let reads = [5400, 5600].map(|now_ms| buffer.read_chunk(now_ms));
+    assert!(matches!(reads, [FeedRead::Underrun, FeedRead::Chunk(_)]));
+    assert_eq!(buffer.position_ms, 5600 - JITTER_MS);
 }
 
 #[test]
@@ -464,9 +474,7 @@ fn backlog_of_a_late_track_is_played_or_follows_an_underrun() {
     assert!(underrun_count > 0 || steps.last() <= Some(&2), "{steps:?}");
 }
 
-/// Known issue: reading resumes after a stall before the decoder has reached the read position.
 #[test]
-#[should_panic(expected = "a picture from within the backlog is repeated")]
 fn underrun_lasts_until_the_backlog_is_decoded() {
     let mut buffer = FeedBuffer::new(true, JITTER_MS);
     buffer.start_session(0);
@@ -474,4 +482,28 @@ fn underrun_lasts_until_the_backlog_is_decoded() {
     push_frame(&mut buffer, TrackKind::Video, 10, 3000);
     let is_underrun = matches!(buffer.read_chunk(3000), FeedRead::Underrun);
     assert!(is_underrun, "a picture from within the backlog is repeated");
+}
+
+#[test]
+fn underrun_waits_only_for_a_decoder_that_reduces_its_delay() {
+    // The feed has five frames per chunk. The demultiplexer is at most 64 frames ahead of the decoder.
+    for (frames_per_chunk, is_catching_up) in [(30, true), (8, true), (5, false), (0, false)] {
+        let mut buffer = FeedBuffer::new(true, JITTER_MS);
+        buffer.start_session(0);
+        let mut input_indexes = 0..;
+        let underrun_count = (0..100).find(|read_index| {
+            let now_ms = 4000 + read_index * CHUNK_MS;
+            let picture_index = (read_index * frames_per_chunk).min(now_ms / FRAME_MS);
+            let input_count = (picture_index + 64).min(now_ms / FRAME_MS) + 1 - input_indexes.start;
+            for index in input_indexes.by_ref().take(input_count as usize) {
+                let time_ms = index * FRAME_MS;
+                buffer.record_input(TrackKind::Video, time_ms, time_ms.max(4000));
+            }
+            push_frame(&mut buffer, TrackKind::Video, picture_index, now_ms);
+            matches!(buffer.read_chunk(now_ms), FeedRead::Chunk(_))
+        });
+        let is_current = buffer.media.get_last_picture_time() >= buffer.position_ms - CHUNK_MS;
+        assert_eq!(is_current, is_catching_up, "{frames_per_chunk} frames per chunk");
+        assert!(is_catching_up || underrun_count == Some(1), "{underrun_count:?} underruns");
+    }
 }
