@@ -54,13 +54,13 @@ pub enum FeedFault {
     /// The feed has or had an audio track, which yields no samples.
     #[error("the sound is lost: the audio track has stopped or cannot be decoded")]
     SoundLost,
-    /// The audio track was audible, and is now silent.
+    /// The sound has become silent, or the audio track of a live feed has always been.
     #[error("the sound is lost: the audio track has become silent")]
     SoundSilent,
     /// Packet loss, decode errors or dropouts of picture or sound recur.
     #[error("the feed is damaged: it has repeated packet loss, decode errors or dropouts")]
     Damaged,
-    /// A live feed had motion, and now repeats one image.
+    /// A live feed repeats one image.
     #[error("the picture is frozen: the encoder repeats one still image")]
     PictureStill,
 }

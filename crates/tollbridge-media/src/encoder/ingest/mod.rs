@@ -43,7 +43,7 @@ use monitor::FeedMonitor;
 pub(super) use process::get_default_program;
 #[cfg(feature = "fuzzing")]
 pub use rtmp::fuzzing::parse_rtmp_connection;
-use srt::SrtSocket;
+use srt::SrtListener;
 
 /// How long a blocked ingest thread takes at most to notice a stop request.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -145,7 +145,7 @@ impl Ingest {
             audio_track: config.audio_track,
             is_high_frame_rate: config.is_high_frame_rate(),
             buffer: Mutex::new(FeedBuffer::new(is_live, config.jitter_buffer_ms.into())),
-            monitor: Mutex::new(FeedMonitor::new(config.audio_track)),
+            monitor: Mutex::new(FeedMonitor::new(is_live, config.audio_track)),
             selection: Mutex::default(),
             srt_latency_ms: AtomicU32::new(0),
             fatal_error: Mutex::default(),
@@ -251,9 +251,9 @@ fn open_source(config: &EncoderConfig) -> io::Result<(Source, IngestTask)> {
             (source, Box::new(move |feed| file::play_file(feed, Some(&path))))
         }
         Source::Srt { address, latency_ms } => {
-            let listener = SrtSocket::new(secret.as_ref(), latency_ms)?;
-            let source = Source::Srt { address: listener.listen_on(address)?, latency_ms };
-            (source, box_live_task(move |feed| srt::serve_callers(feed, &listener)))
+            let listener = SrtListener::bind_address(address, secret, latency_ms)?;
+            let source = Source::Srt { address: listener.get_address(), latency_ms };
+            (source, box_live_task(move |feed| srt::serve_callers(feed, listener)))
         }
         Source::SrtCaller { authority, latency_ms, stream_id } => {
             let call = srt::Call { authority, latency_ms, stream_id, passphrase: secret };

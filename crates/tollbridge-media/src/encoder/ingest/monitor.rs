@@ -43,7 +43,13 @@ struct Session {
     sound_start_ms: Option<i64>,
     /// Whether a chunk has had samples.
     has_had_sound: bool,
-    has_been_audible: bool,
+}
+
+/// The history of the published content. It outlasts a session, so a reconnect ends no fault.
+#[derive(Default)]
+struct ContentHistory {
+    /// Whether silence is a fault: a chunk has been audible, or a live feed has had an audio track.
+    is_sound_expected: bool,
     /// The consecutive chunks that lack the samples of an audio track, and that are silent.
     lost_chunk_count: u32,
     silent_chunk_count: u32,
@@ -54,8 +60,11 @@ struct Session {
 
 #[derive(Default)]
 pub(super) struct FeedMonitor {
+    /// Whether the feed is no file, whose silence from the start is its content.
+    is_live: bool,
     status: IngestStatus,
     session: Session,
+    content: ContentHistory,
     /// `None` before the first chunk. It outlasts a session, because reconnects cause dropouts too.
     dropouts: Option<DropoutWindow>,
     /// The audio track that the operator has chosen. A feed without it has lost its sound.
@@ -69,8 +78,8 @@ pub(super) struct FeedMonitor {
 }
 
 impl FeedMonitor {
-    pub(super) fn new(audio_track: Option<NonZero<u8>>) -> Self {
-        Self { audio_track, ..Self::default() }
+    pub(super) fn new(is_live: bool, audio_track: Option<NonZero<u8>>) -> Self {
+        Self { is_live, audio_track, ..Self::default() }
     }
 
     pub(super) fn start_session(&mut self) {
@@ -149,7 +158,7 @@ impl FeedMonitor {
 
     /// Records one picture of the chunk of the next [`Self::record_read`].
     pub(super) fn record_picture(&mut self, picture: &Picture) {
-        self.session.still_image.record_picture(picture);
+        self.content.still_image.record_picture(picture);
     }
 
     /// Updates the rate, the level and the fault after a read, which is `None` for an underrun.
@@ -161,7 +170,7 @@ impl FeedMonitor {
             .filter(|entry| (1..=RATE_WINDOW_S).contains(&(second - entry.0)));
         self.status.rate_kbps =
             recent.map(|entry| entry.1).sum::<u64>() / (125 * RATE_WINDOW_S as u64);
-        self.session.damaged_seconds.retain(|damaged| second - damaged < DAMAGE_WINDOW_S);
+        self.content.damaged_seconds.retain(|damaged| second - damaged < DAMAGE_WINDOW_S);
         match sound {
             Some(sound) => self.record_sound(sound),
             None => self.peaks.clear(),
@@ -194,20 +203,21 @@ impl FeedMonitor {
         if self.peaks.len() > CHUNKS_PER_SECOND as usize {
             self.peaks.pop_front();
         }
-        let session = &mut self.session;
+        let (session, content) = (&mut self.session, &mut self.content);
         let absent_track = self.audio_track.filter(|_| session.sound_start_ms.is_none());
         let has_started = session.sound_start_ms.is_some_and(|start_ms| start_ms <= time_ms);
-        let is_lost = peak.is_none() && (has_started || absent_track.is_some());
+        let was_lost = content.lost_chunk_count >= LOST_CHUNK_COUNT;
+        let is_lost = peak.is_none() && (was_lost || has_started || absent_track.is_some());
         let is_audible = peak > Some(MAX_SILENT_PEAK);
-        session.lost_chunk_count = if is_lost { session.lost_chunk_count + 1 } else { 0 };
-        session.silent_chunk_count = if is_audible { 0 } else { session.silent_chunk_count + 1 };
+        content.lost_chunk_count = if is_lost { content.lost_chunk_count + 1 } else { 0 };
+        content.silent_chunk_count = if is_audible { 0 } else { content.silent_chunk_count + 1 };
         session.has_had_sound |= peak.is_some();
-        session.has_been_audible |= is_audible;
-        if let Some(number) = absent_track.filter(|_| session.lost_chunk_count == LOST_CHUNK_COUNT)
+        content.is_sound_expected |= is_audible || (self.is_live && peak.is_some());
+        if let Some(number) = absent_track.filter(|_| content.lost_chunk_count == LOST_CHUNK_COUNT)
         {
             tracing::warn!("audio track {number} is selected, but the feed has no data for it");
         }
-        if session.silent_chunk_count == SILENT_CHUNK_COUNT && !session.has_been_audible {
+        if content.silent_chunk_count == SILENT_CHUNK_COUNT && !content.is_sound_expected {
             let cause =
                 if session.sound_start_ms.is_some() { "a silent audio track" } else { "no audio" };
             tracing::warn!("the feed has {cause}; broadcasting silence");
@@ -215,15 +225,15 @@ impl FeedMonitor {
     }
 
     fn find_fault(&self) -> Option<FeedFault> {
-        let session = &self.session;
-        if session.lost_chunk_count >= LOST_CHUNK_COUNT {
+        let content = &self.content;
+        if content.lost_chunk_count >= LOST_CHUNK_COUNT {
             Some(FeedFault::SoundLost)
-        } else if session.silent_chunk_count >= SILENT_CHUNK_COUNT && session.has_been_audible {
+        } else if content.silent_chunk_count >= SILENT_CHUNK_COUNT && content.is_sound_expected {
             Some(FeedFault::SoundSilent)
-        } else if session.still_image.has_motion_stopped() {
+        } else if content.still_image.is_still() {
             Some(FeedFault::PictureStill)
         } else {
-            (session.damaged_seconds.len() >= MIN_DAMAGED_SECOND_COUNT
+            (content.damaged_seconds.len() >= MIN_DAMAGED_SECOND_COUNT
                 || self.dropouts.as_ref().is_some_and(DropoutWindow::is_recurring))
             .then_some(FeedFault::Damaged)
         }
@@ -241,8 +251,8 @@ impl FeedMonitor {
     }
 
     fn mark_damaged_second(&mut self, now_ms: i64) {
-        if self.session.damaged_seconds.back() < Some(&(now_ms / 1000)) {
-            self.session.damaged_seconds.push_back(now_ms / 1000);
+        if self.content.damaged_seconds.back() < Some(&(now_ms / 1000)) {
+            self.content.damaged_seconds.push_back(now_ms / 1000);
         }
     }
 }
@@ -287,17 +297,42 @@ mod tests {
     }
 
     #[test]
-    fn silence_is_a_fault_only_after_audible_sound_from_the_same_sender() {
-        for peak in [None, Some(0)] {
-            assert_eq!(list_faults(|_, _| peak), []);
-        }
+    fn silence_after_audible_sound_is_a_fault_that_outlasts_a_reconnect() {
         let faults = list_faults(|monitor, time_ms| {
             if time_ms == 20_000 {
                 monitor.start_session();
             }
-            if time_ms < 5000 { AUDIBLE } else { Some(1) }
+            if (5000..25_000).contains(&time_ms) { Some(1) } else { AUDIBLE }
         });
-        assert_eq!(faults, [(14_800, Some(FeedFault::SoundSilent)), (20_000, None)]);
+        assert_eq!(faults, [(14_800, Some(FeedFault::SoundSilent)), (25_000, None)]);
+    }
+
+    #[test]
+    fn silence_from_the_start_is_a_fault_only_in_the_audio_track_of_a_live_feed() {
+        for (is_live, peak, expected) in [
+            (true, Some(0), vec![(9800, Some(FeedFault::SoundSilent))]),
+            (true, None, vec![]),
+            (false, Some(0), vec![]),
+            (false, None, vec![]),
+        ] {
+            let faults = list_faults(|monitor, _| {
+                monitor.is_live = is_live;
+                peak
+            });
+            assert_eq!(faults, expected, "is_live = {is_live}, peak = {peak:?}");
+        }
+    }
+
+    #[test]
+    fn damage_is_a_fault_through_reconnects() {
+        let faults = list_faults(|monitor, time_ms| {
+            if time_ms % 2000 == 0 && time_ms < 10_000 {
+                monitor.start_session();
+                monitor.record_loss(time_ms, 1);
+            }
+            AUDIBLE
+        });
+        assert_eq!(faults, [(4000, Some(FeedFault::Damaged)), (14_000, None)]);
     }
 
     #[test]
@@ -328,13 +363,16 @@ mod tests {
         assert_eq!((status.rate_kbps, status.audio_level_dbfs), (0, None));
     }
 
+    fn record_noisy_picture(monitor: &mut FeedMonitor, time_ms: i64, is_moving: bool) {
+        let level = time_ms / 200 % 2 * if is_moving { 100 } else { 5 };
+        let picture = Picture::new(18, vec![level as u8; Picture::get_byte_count(18)]).unwrap();
+        monitor.record_picture(&picture);
+    }
+
     /// Returns the faults of a noisy picture that moves at the times that `is_moving` accepts.
     fn list_picture_faults(is_moving: impl Fn(i64) -> bool) -> Vec<(i64, Option<FeedFault>)> {
         list_faults(|monitor, time_ms| {
-            let level = time_ms / 200 % 2 * if is_moving(time_ms) { 100 } else { 5 };
-            monitor.record_picture(
-                &Picture::new(18, vec![level as u8; Picture::get_byte_count(18)]).unwrap(),
-            );
+            record_noisy_picture(monitor, time_ms, is_moving(time_ms));
             AUDIBLE
         })
     }
@@ -345,16 +383,24 @@ mod tests {
         assert_eq!(faults, [(14_000, Some(FeedFault::PictureStill)), (20_200, None)]);
     }
 
-    /// Known issue: a feed that has had no motion since its encoder connected is healthy.
     #[test]
-    #[should_panic(expected = "the still image is no fault")]
     fn still_image_from_the_start_is_a_fault() {
-        assert_ne!(list_picture_faults(|_| false), [], "the still image is no fault");
+        assert_eq!(list_picture_faults(|_| false), [(10_000, Some(FeedFault::PictureStill))]);
     }
 
-    /// Known issue: a feed that has had no audible sound since its encoder connected is healthy.
     #[test]
-    #[should_panic(expected = "the reconnect has cleared the fault")]
+    fn still_image_is_a_fault_through_reconnects() {
+        let faults = list_faults(|monitor, time_ms| {
+            if time_ms % 6000 == 0 {
+                monitor.start_session();
+            }
+            record_noisy_picture(monitor, time_ms, !(4000..20_000).contains(&time_ms));
+            AUDIBLE
+        });
+        assert_eq!(faults, [(14_000, Some(FeedFault::PictureStill)), (20_200, None)]);
+    }
+
+    #[test]
     fn lost_sound_is_still_a_fault_after_a_reconnect() {
         let faults = list_faults(|monitor, time_ms| {
             match time_ms {
@@ -364,7 +410,7 @@ mod tests {
             }
             AUDIBLE.filter(|_| time_ms < 5000)
         });
-        assert!(faults.last().unwrap().1.is_some(), "the reconnect has cleared the fault");
+        assert_eq!(faults, [(7800, Some(FeedFault::SoundLost))]);
     }
 
     #[test]

@@ -8,15 +8,11 @@ const STILL_CHUNK_COUNT: u32 = 10_000 / CHUNK_MS as u32;
 /// A picture has changed if this many samples differ by more than coding noise does.
 const MIN_CHANGED_SAMPLE_COUNT: usize = 2;
 const MAX_NOISE_LEVEL: u8 = 12;
-/// The changes after which a feed has had motion. One cut between two still images is none, nor is
-/// an encoder's refinement of its first picture.
-const MIN_CHANGE_COUNT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct StillImageDetector {
     /// The samples of the last picture that had changed, so that slow motion accumulates.
     reference_samples: Vec<u8>,
-    change_count: u32,
     still_chunk_count: u32,
 }
 
@@ -29,12 +25,11 @@ impl StillImageDetector {
         self.still_chunk_count += 1;
         if samples.len() - same_count >= MIN_CHANGED_SAMPLE_COUNT {
             (self.reference_samples, self.still_chunk_count) = (samples, 0);
-            self.change_count += 1;
         }
     }
 
-    /// Returns whether pictures that had motion have been the same for 10 s.
-    pub(super) fn has_motion_stopped(&self) -> bool {
-        self.change_count >= MIN_CHANGE_COUNT && self.still_chunk_count >= STILL_CHUNK_COUNT
+    /// Returns whether the pictures have been the same for 10 s.
+    pub(super) fn is_still(&self) -> bool {
+        self.still_chunk_count >= STILL_CHUNK_COUNT
     }
 }

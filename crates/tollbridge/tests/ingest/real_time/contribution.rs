@@ -263,17 +263,28 @@ fn idle_multicast_source_joins_again_with_a_new_socket() {
     }
 }
 
-/// Known issue: libsrt answers from the primary address, and the caller ignores that answer.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the call to the second address has failed")]
 fn wildcard_srt_listener_accepts_a_call_to_a_second_address() {
-    let encoder = start_encoder("srt://0.0.0.0:0", Some(SECRET)).unwrap();
+    let mut encoder = start_encoder("srt://0.0.0.0:0", Some(SECRET)).unwrap();
     let Source::Srt { address, .. } = *encoder.get_source() else { unreachable!() };
-    let can_connect = |host| {
-        let url = format!("srt://{host}:{}?passphrase={SECRET}", address.port());
+    let can_connect = |host, passphrase| {
+        let url = format!("srt://{host}:{}?passphrase={passphrase}", address.port());
         Sender::start(&format!("-t 0.5 -f mpegts {url}")).0.wait().unwrap().success()
     };
-    assert!(can_connect("127.0.0.1"));
-    assert!(can_connect("127.0.0.2"), "the call to the second address has failed");
+    assert!(can_connect("127.0.0.1", SECRET));
+    // These are more addresses than the source keeps listeners.
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for host in 10..50 {
+        socket.send_to(&[0], (format!("127.0.0.{host}"), address.port())).unwrap();
+    }
+    assert!(!can_connect("127.0.0.2", "a-wrong-passphrase"));
+    assert!(can_connect("127.0.0.2", SECRET), "the call to the second address has failed");
+    for host in ["0.0.0.0", "127.0.0.2", "127.0.0.3"] {
+        let second = start_encoder(&format!("srt://{host}:{}", address.port()), Some(SECRET));
+        assert!(second.is_err(), "a second listener shares the port on {host}");
+    }
+    let _sender =
+        Sender::start(&format!("-f mpegts srt://127.0.0.3:{}?passphrase={SECRET}", address.port()));
+    assert_eq!(read_chunks(&mut encoder, 10).len(), 10);
 }

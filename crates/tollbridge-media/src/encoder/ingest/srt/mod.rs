@@ -1,6 +1,7 @@
 //! Receives MPEG-TS over SRT, as the listener or as the caller. libsrt checks the passphrase in its
 //! handshake.
 
+mod listener;
 mod socket;
 
 use std::io;
@@ -14,7 +15,8 @@ use super::sink::FeedSink;
 use super::{CLOSE_DELAY, Feed, IDLE_TIMEOUT, POLL_INTERVAL, RESTART_INTERVAL};
 use crate::encoder::{ScopedThread, Secret};
 use crate::ingest_protocol::Input;
-pub(super) use socket::SrtSocket;
+pub(super) use listener::SrtListener;
+use socket::SrtSocket;
 
 /// libsrt 1.5 delivers a message before its time when a blocking read times out, so reads poll.
 const READ_INTERVAL: Duration = Duration::from_millis(5);
@@ -72,7 +74,7 @@ fn is_within_latency(feed: &Feed, socket: &SrtSocket) -> bool {
 
 /// Plays one caller at a time. The messages of the others are discarded, and one of them takes over
 /// when the live caller disconnects or has been silent for [`IDLE_TIMEOUT`].
-pub(super) fn serve_callers(feed: &Arc<Feed>, listener: &SrtSocket) {
+pub(super) fn serve_callers(feed: &Arc<Feed>, mut listener: SrtListener) {
     let mut session: Option<Session> = None;
     let mut waiting: Vec<(SrtSocket, SocketAddr)> = Vec::new();
     let mut accept_time = Instant::now();
@@ -84,7 +86,7 @@ pub(super) fn serve_callers(feed: &Arc<Feed>, listener: &SrtSocket) {
     ) {
         if Instant::now() >= accept_time && !feed.is_stopping() {
             accept_time = Instant::now() + POLL_INTERVAL;
-            if let Ok((socket, sender)) = listener.accept_caller() {
+            if let Some((socket, sender)) = listener.accept_caller() {
                 if session.is_some() {
                     tracing::warn!(%sender, "a second SRT caller waits until the live one stops");
                 }

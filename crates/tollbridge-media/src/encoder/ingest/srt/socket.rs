@@ -3,10 +3,11 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::net::SocketAddr;
+use std::os::fd::IntoRawFd;
 use std::sync::Once;
 use std::{io, ptr};
 
-use socket2::SockAddr;
+use socket2::{SockAddr, Socket};
 
 use crate::encoder::Secret;
 
@@ -14,13 +15,11 @@ use crate::encoder::Secret;
 const SRTO_RCVSYN: c_int = 2;
 const SRTO_FC: c_int = 4;
 const SRTO_RCVBUF: c_int = 6;
-const SRTO_REUSEADDR: c_int = 15;
 const SRTO_RCVDATA: c_int = 20;
 const SRTO_PASSPHRASE: c_int = 26;
 const SRTO_CONNTIMEO: c_int = 36;
 const SRTO_RCVLATENCY: c_int = 43;
 const SRTO_STREAMID: c_int = 46;
-const SRTO_IPV6ONLY: c_int = 54;
 const SRT_EASYNCRCV: c_int = 6002;
 const SRT_LIVE_MAX_PLSIZE: usize = 1456;
 
@@ -51,21 +50,17 @@ unsafe extern "C" {
         value: *mut c_void,
         length: *mut c_int,
     ) -> c_int;
-    fn srt_bind(socket: c_int, address: *const c_void, length: c_int) -> c_int;
+    fn srt_bind_acquire(socket: c_int, udp_socket: c_int) -> c_int;
     fn srt_connect(socket: c_int, address: *const c_void, length: c_int) -> c_int;
-    fn srt_getsockname(socket: c_int, address: *mut c_void, length: *mut c_int) -> c_int;
     fn srt_accept(socket: c_int, address: *mut c_void, length: *mut c_int) -> c_int;
     fn srt_recvmsg(socket: c_int, buffer: *mut u8, length: c_int) -> c_int;
 }
 
-pub(in crate::encoder::ingest) struct SrtSocket(c_int);
+pub(super) struct SrtSocket(c_int);
 
 impl SrtSocket {
     /// The connection's latency is the larger of `latency_ms` and the sender's.
-    pub(in crate::encoder::ingest) fn new(
-        passphrase: Option<&Secret>,
-        latency_ms: Option<u32>,
-    ) -> io::Result<Self> {
+    pub(super) fn new(passphrase: Option<&Secret>, latency_ms: Option<u32>) -> io::Result<Self> {
         static STARTUP: Once = Once::new();
         STARTUP.call_once(|| {
             srt_startup();
@@ -85,19 +80,12 @@ impl SrtSocket {
         Ok(socket)
     }
 
-    /// Returns the bound address. Accepted sockets inherit the options.
-    pub(in crate::encoder::ingest) fn listen_on(
-        &self,
-        address: SocketAddr,
-    ) -> io::Result<SocketAddr> {
-        for option in [SRTO_RCVSYN, SRTO_REUSEADDR, SRTO_IPV6ONLY] {
-            self.set_number(option, 0)?;
-        }
-        let address = SockAddr::from(address);
-        // SAFETY: the pointer and length describe `address`.
-        check_result(unsafe { srt_bind(self.0, address.as_ptr().cast(), address.len() as c_int) })?;
-        check_result(srt_listen(self.0, 4))?;
-        Ok(self.call_with_address(srt_getsockname)?.1)
+    /// Takes over the bound `udp_socket`. Accepted sockets inherit the options.
+    pub(super) fn listen_on(&self, udp_socket: Socket) -> io::Result<()> {
+        self.set_number(SRTO_RCVSYN, 0)?;
+        // SAFETY: the descriptor is open, and only libsrt closes it.
+        check_result(unsafe { srt_bind_acquire(self.0, udp_socket.into_raw_fd()) })?;
+        check_result(srt_listen(self.0, 4)).map(drop)
     }
 
     /// Blocks until the handshake has ended.
@@ -126,8 +114,13 @@ impl SrtSocket {
 
     /// Fails at once if no caller is waiting.
     pub(super) fn accept_caller(&self) -> io::Result<(Self, SocketAddr)> {
-        let (handle, address) = self.call_with_address(srt_accept)?;
-        Ok((Self(handle), address))
+        // SAFETY: the storage holds any socket address, and its length has the size of an int.
+        let (socket, address) = unsafe {
+            SockAddr::try_init(|storage, length| {
+                check_result(srt_accept(self.0, storage.cast(), length.cast())).map(Self)
+            })?
+        };
+        Ok((socket, address.as_socket().ok_or(io::ErrorKind::InvalidData)?))
     }
 
     /// Returns the bytes of the messages that are due, or an error if none is and the connection has
@@ -177,20 +170,6 @@ impl SrtSocket {
         let result =
             unsafe { srt_setsockflag(self.0, option, value.as_ptr(), value.len() as c_int) };
         check_result(result).map(drop)
-    }
-
-    /// Calls a libsrt function that writes a socket address and its length.
-    fn call_with_address(
-        &self,
-        function: unsafe extern "C" fn(c_int, *mut c_void, *mut c_int) -> c_int,
-    ) -> io::Result<(c_int, SocketAddr)> {
-        // SAFETY: the storage holds any socket address, and its length has the size of an int.
-        let (result, address) = unsafe {
-            SockAddr::try_init(|storage, length| {
-                check_result(function(self.0, storage.cast(), length.cast()))
-            })?
-        };
-        Ok((result, address.as_socket().ok_or(io::ErrorKind::InvalidData)?))
     }
 }
 
