@@ -70,6 +70,8 @@ struct Stream {
     tags: SequenceTags,
     /// The header of the frame at which `codec` started, or `None` if that was no IDR or BLA picture.
     sequence_set: Option<nal_units::SequenceHeader>,
+    /// Whether `format` has every parameter set of the stream so far.
+    is_configured: bool,
 }
 
 pub(crate) struct TrackDecoder<'a> {
@@ -101,6 +103,7 @@ impl<'a> TrackDecoder<'a> {
             self.enforce_picture_size(libav::get_declared_size(&format.parameters));
             let (framer, join) = (Framer::new(&format), Join::new(&format, self.output.is_live()));
             self.stream = Some(Stream {
+                is_configured: !libav::get_configuration(&format.parameters).is_empty(),
                 format,
                 framer,
                 codec: None,
@@ -157,8 +160,11 @@ impl<'a> TrackDecoder<'a> {
     /// Replaces the decoder at a new header, because libavcodec keeps the colour tags that it omits.
     /// Any header is new to a decoder that started within a sequence.
     fn follow_sequence_change(&mut self, stream: &mut Stream, packet: &Packet) {
-        let data = packet.data().unwrap_or_default();
-        let Some(set) = nal_units::find_sequence_start(&stream.format.parameters, data) else {
+        let (parameters, data) = (&stream.format.parameters, packet.data().unwrap_or_default());
+        stream.is_configured =
+            stream.is_configured && !nal_units::overrides_configuration(parameters, data);
+        let Some(set) = nal_units::find_sequence_start(parameters, data, stream.is_configured)
+        else {
             return;
         };
         if stream.codec.is_none() {

@@ -11,7 +11,8 @@ const ALTERNATIVE_TRANSFER_TYPE: usize = 147;
 /// What decides the colour tags of a coded video sequence.
 #[derive(Clone, PartialEq)]
 pub(super) struct SequenceHeader {
-    parameter_set: Vec<u8>,
+    /// `None` for an SPS of the decoder's configuration.
+    parameter_set: Option<Vec<u8>>,
     alternative_transfer: Option<u8>,
 }
 
@@ -22,13 +23,37 @@ pub(super) fn has_only_metadata_units(parameters: &Parameters, data: &[u8]) -> b
             .all(|unit| matches!(unit, [header, ..] if header & 0x1f > 5))
 }
 
-/// Returns the header of a frame at which a new decoder could start without losing a picture.
-pub(super) fn find_sequence_start(parameters: &Parameters, data: &[u8]) -> Option<SequenceHeader> {
+/// Returns whether `data` has a parameter set that a decoder cannot get from its configuration.
+pub(super) fn overrides_configuration(parameters: &Parameters, data: &[u8]) -> bool {
+    let id = parameters.id();
+    matches!(id, Id::H264 | Id::HEVC)
+        && split_units(parameters, data).any(|unit| {
+            matches!(
+                (id, get_unit_type(id, unit)),
+                (Id::H264, Some(7 | 8)) | (Id::HEVC, Some(32..=34))
+            ) && !is_in_configuration(parameters, unit)
+        })
+}
+
+fn is_in_configuration(parameters: &Parameters, unit: &[u8]) -> bool {
+    libav::get_configuration(parameters).windows(unit.len()).any(|window| window == unit)
+}
+
+fn get_unit_type(id: Id, unit: &[u8]) -> Option<u8> {
+    unit.first().map(|header| if id == Id::H264 { header & 0x1f } else { (header >> 1) & 0x3f })
+}
+
+/// Returns the header of a frame at which a new decoder could start without losing a picture. The
+/// frame needs parameter sets of its own unless `is_configured`.
+pub(super) fn find_sequence_start(
+    parameters: &Parameters,
+    data: &[u8],
+    is_configured: bool,
+) -> Option<SequenceHeader> {
     let id = Some(parameters.id()).filter(|id| matches!(id, Id::H264 | Id::HEVC))?;
     let (mut sequence_set, mut has_picture_set, mut alternative_transfer) = (None, false, None);
     for unit in split_units(parameters, data) {
-        let header = unit.first()?;
-        match (id, if id == Id::H264 { header & 0x1f } else { (header >> 1) & 0x3f }) {
+        match (id, get_unit_type(id, unit)?) {
             (Id::H264, 7) | (Id::HEVC, 33) => sequence_set = Some(unit),
             (Id::H264, 8) | (Id::HEVC, 34) => has_picture_set = true,
             (Id::H264, 6) | (Id::HEVC, 39) if alternative_transfer.is_none() => {
@@ -37,8 +62,10 @@ pub(super) fn find_sequence_start(parameters: &Parameters, data: &[u8]) -> Optio
             }
             // The slices of an IDR or BLA picture, and then all other slices.
             (Id::H264, 5) | (Id::HEVC, 16..=20) => {
-                let parameter_set = sequence_set.filter(|_| has_picture_set)?.to_vec();
-                return Some(SequenceHeader { parameter_set, alternative_transfer });
+                let can_start = is_configured || (sequence_set.is_some() && has_picture_set);
+                let own_set = sequence_set.filter(|set| !is_in_configuration(parameters, set));
+                let parameter_set = own_set.map(<[u8]>::to_vec);
+                return can_start.then_some(SequenceHeader { parameter_set, alternative_transfer });
             }
             (Id::H264, ..5) | (Id::HEVC, ..=31) => return None,
             _ => {}

@@ -55,3 +55,21 @@ fn h264_message_without_a_slice_is_no_error() {
     let decoded = decode_frames(frames.collect());
     assert_eq!((decoded.list_problems(), decoded.list_pictures().len()), (vec![], 25));
 }
+
+#[test]
+fn alternative_transfer_ends_with_its_message_without_parameter_sets_in_the_frames() {
+    for (codec_name, options, message) in [
+        ("h264", "-x264-params keyint=25", ":alternative-transfer=arib-std-b67"),
+        ("hevc", "-c:v libx265 -x265-params log-level=none:bframes=0:info=0", ":atc-sei=18"),
+    ] {
+        let tags = "-color_trc bt2020-10 -color_primaries bt2020 -colorspace bt2020nc";
+        let parts = [message, ""]
+            .map(|own| encode_frames(1, codec_name, &format!("{options}{own} {tags}")));
+        assert_eq!(parts[0][0].format, parts[1][0].format, "{codec_name}");
+        let [changed, plain] = [parts.concat(), parts[1].clone()].map(decode_frames);
+        let [changed, plain] = [&changed, &plain].map(Decoded::list_pictures);
+        assert_eq!(changed.len(), 50, "{codec_name}");
+        assert!(changed[0].2 != plain[0].2, "{codec_name}: HLG is not converted");
+        assert!(changed[49].2 == plain[24].2, "{codec_name}: SDR is converted as HLG");
+    }
+}

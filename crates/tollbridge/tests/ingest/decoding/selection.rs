@@ -81,7 +81,7 @@ fn assert_played(decoded: &Decoded, expected_heights: &[u32], expected_quarters:
     let mut heights: Vec<_> = pictures.iter().map(|picture| picture.1).collect();
     let sounds = decoded.0.iter().filter_map(|report| match report {
         Report::Sound { time_ms, samples } => {
-            Some((*time_ms, (samples.iter().max()?[0] + 1024) / 8192))
+            Some((*time_ms, samples.iter().max()?[0].saturating_add(1024) / 8192))
         }
         _ => None,
     });
