@@ -11,6 +11,12 @@ const MIN_INTENSIVE_SHARE: f64 = 0.1;
 const BUSY_LOAD: f64 = 0.35;
 /// The time above this load is kept for joins and introductions.
 const MAX_ADMISSION_LOAD: f64 = 0.5;
+/// A session that still asks at this age has found no other supplier. It gets the base layer up to
+/// [`MAX_LOAD`].
+const BASE_FALLBACK_AGE: Duration = Duration::from_secs(2);
+/// The same for the enhancements, and their load limit.
+const ENHANCEMENT_FALLBACK_AGE: Duration = Duration::from_secs(8);
+const MAX_ENHANCEMENT_LOAD: f64 = 0.7;
 /// Children are shed above this load.
 const MAX_LOAD: f64 = 0.8;
 /// The time for which the load exceeds [`MAX_LOAD`] before each step of shedding.
@@ -59,8 +65,19 @@ impl CpuLoad {
     }
 
     /// Returns whether the media of CPU-intensive sessions is restricted.
-    pub fn is_busy(&self) -> bool {
+    fn is_busy(&self) -> bool {
         self.load > BUSY_LOAD && self.intensive_share > MIN_INTENSIVE_SHARE
+    }
+
+    /// Returns whether a CPU-intensive session of `session_age` may take any enhancement.
+    pub fn admits_enhancements(&self, session_age: Duration) -> bool {
+        !self.is_busy()
+            || (session_age > ENHANCEMENT_FALLBACK_AGE && self.load < MAX_ENHANCEMENT_LOAD)
+    }
+
+    /// Returns whether a busy origin gives the base layer to such a session.
+    pub fn admits_base(&self, session_age: Duration) -> bool {
+        self.has_headroom() || (session_age > BASE_FALLBACK_AGE && self.load < MAX_LOAD)
     }
 
     /// Returns whether a busy origin still admits the base layer and first relays.
@@ -89,6 +106,22 @@ mod tests {
                 has_shed |= load.update_load(Duration::from_millis(100), sample).is_some();
             }
             assert_eq!((load.is_busy(), load.has_headroom(), has_shed), expected, "{busy_ms} ms");
+        }
+    }
+
+    #[test]
+    fn session_without_another_supplier_is_served_while_the_load_permits() {
+        for (load, age_s, expected) in [
+            (0.6, 1, (false, false)),
+            (0.6, 3, (true, false)),
+            (0.6, 9, (true, true)),
+            (0.75, 9, (true, false)),
+            (0.9, 9, (false, false)),
+        ] {
+            let cpu_load = CpuLoad { load, intensive_share: 0.2, ..CpuLoad::default() };
+            let age = Duration::from_secs(age_s);
+            let admitted = (cpu_load.admits_base(age), cpu_load.admits_enhancements(age));
+            assert_eq!(admitted, expected, "load {load}, age {age_s} s");
         }
     }
 }

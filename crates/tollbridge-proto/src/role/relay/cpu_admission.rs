@@ -23,10 +23,11 @@ impl Relay {
     pub(super) fn is_request_permitted<S: Suite>(
         &self,
         endpoint: &Endpoint<S>,
+        now: Instant,
         id: SessionId,
         stripe: u8,
     ) -> bool {
-        self.get_permitted_stripes(endpoint, id)
+        self.get_permitted_stripes(endpoint, now, id)
             .is_none_or(|stripes| stripes.contains(stripe.into()))
     }
 
@@ -34,10 +35,11 @@ impl Relay {
     pub(super) fn is_bid_permitted<S: Suite>(
         &self,
         endpoint: &Endpoint<S>,
+        now: Instant,
         id: SessionId,
         bid: &Bid,
     ) -> bool {
-        self.is_request_permitted(endpoint, id, bid.demand.stripe)
+        self.is_request_permitted(endpoint, now, id, bid.demand.stripe)
             || self.get_seed_stripes(bid.is_relay).contains(bid.demand.stripe.into())
     }
 
@@ -45,16 +47,17 @@ impl Relay {
     pub(super) fn restrict_advertisement<S: Suite>(
         &self,
         endpoint: &Endpoint<S>,
+        now: Instant,
         id: SessionId,
         advertisement: &mut Advertisement,
     ) {
-        if let Some(stripes) = self.get_permitted_stripes(endpoint, id) {
+        if let Some(stripes) = self.get_permitted_stripes(endpoint, now, id) {
             advertisement.retain_stripes(stripes | self.get_seed_stripes(true));
         }
     }
 
     /// Updates the load. An excess costs the least valuable subscriptions, and each stripe's best
-    /// relay last. Base children are only asked to move.
+    /// relay last. Base children are only asked to move, and only if CPU-intensive.
     pub(super) fn update_cpu_load<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
@@ -73,9 +76,9 @@ impl Relay {
         for stripe in 0..stream.get_layout().get_stripe_count() {
             let relays = self.allocator.iter_children(stripe).filter(|child| child.is_relay);
             let seed = relays.max_by_key(|child| child.value).map(|child| child.id);
-            let intensive = (self.allocator.iter_children(stripe))
-                .filter(|child| endpoint.is_cpu_intensive_session(child.id));
-            children.extend(intensive.map(|&child| (Some(child.id) == seed, child)));
+            let candidates = (self.allocator.iter_children(stripe))
+                .filter(|child| stripe > 0 || endpoint.is_cpu_intensive_session(child.id));
+            children.extend(candidates.map(|&child| (Some(child.id) == seed, child)));
         }
         children.sort_by_key(|&(is_seed, child)| (is_seed, child.value));
         children.truncate((children.len() as f64 * excess_share).ceil() as usize);
@@ -97,12 +100,16 @@ impl Relay {
     fn get_permitted_stripes<S: Suite>(
         &self,
         endpoint: &Endpoint<S>,
+        now: Instant,
         id: SessionId,
     ) -> Option<StripeSet> {
-        (self.cpu_load.is_busy() && endpoint.is_cpu_intensive_session(id)).then(|| {
-            self.allocator.get_stripes(id)
-                | StripeSet::from_count(self.cpu_load.has_headroom().into())
-        })
+        let age = now - endpoint.get_connections().get(id)?.get_opened_at();
+        (!self.cpu_load.admits_enhancements(age) && endpoint.is_cpu_intensive_session(id)).then(
+            || {
+                self.allocator.get_stripes(id)
+                    | StripeSet::from_count(self.cpu_load.admits_base(age).into())
+            },
+        )
     }
 
     /// Returns the further stripes that a restricted session may bid for.

@@ -259,7 +259,7 @@ impl Relay {
         id: SessionId,
     ) {
         let mut advertisement = self.build_advertisement(endpoint, stream);
-        self.restrict_advertisement(endpoint, id, &mut advertisement);
+        self.restrict_advertisement(endpoint, deadline, id, &mut advertisement);
         endpoint.send_message(deadline, id, &Message::Advertisement(advertisement));
     }
 

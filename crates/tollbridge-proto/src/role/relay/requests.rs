@@ -31,7 +31,7 @@ impl Relay {
         // repairs segments, since all viewers are in that state after the feed's last chunk.
         let is_base_recent = stream.get_base_age(now) < BASE_SILENCE_TIMEOUT || self.is_origin;
         if let Some(segment) = segment.filter(|_| is_base_recent || blocks != 0)
-            && self.is_request_permitted(endpoint, id, stripe)
+            && self.is_request_permitted(endpoint, now, id, stripe)
         {
             let transfer = Transfer::for_request(id, segment, blocks);
             let value = self.allocator.limit_value(id, demand, &stream.get_layout());
