@@ -1,10 +1,11 @@
 //! Too little uplink for everyone's base layer.
 
-use tollbridge_netem::Scenario;
 use tollbridge_netem::records::PeerRole;
+use tollbridge_netem::{LinkId, Scenario};
 use tollbridge_proto::Phase;
 
 use crate::harness::{BaseLayerRun, build_audience, build_options, check_links, load_audience};
+use crate::logged_peer::BlockedSources;
 use crate::seeds::{Checks, check_seeds};
 
 /// The last is the scenario's own.
@@ -56,22 +57,44 @@ fn check_shortage(seed: u64, min_served_share: f64, checks: &mut Checks) {
     });
 }
 
+/// Starts 12 viewers at an origin that can serve only a few.
+fn start_full_origin(seed: u64) -> BaseLayerRun {
+    let mut scenario = build_audience(seed, 12, 25.0);
+    (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 1_500.0);
+    scenario.classes.iter_mut().for_each(|class| class.relay = false);
+    BaseLayerRun::new(&scenario, build_options())
+}
+
+/// Requires a skip for every chunk from each of `viewers` that has had no picture.
+fn check_unserved_skips(run: &mut BaseLayerRun, checks: &mut Checks, mut viewers: Vec<LinkId>) {
+    // The last viewer joins at 5 s, and promise 2 allows it 5 s.
+    let interval_s = 10.0..20.0;
+    run.play_until(interval_s.end);
+    viewers.retain(|&link| run.get_log(link).first_picture_delay.is_none());
+    let counts = viewers.iter().map(|&link| {
+        (format!("link {}", link.0), run.get_log(link).iter_lines(&interval_s).count())
+    });
+    checks.check_each("reported skips", counts, 50..=50);
+}
+
 #[test]
 fn viewer_that_never_receives_a_chunk_reports_skips() {
     check_seeds(&SEEDS, |seed, checks| {
-        let mut scenario = build_audience(seed, 12, 25.0);
-        (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 1_500.0);
-        scenario.classes.iter_mut().for_each(|class| class.relay = false);
-        let mut run = BaseLayerRun::new(&scenario, build_options());
-        // The last viewer joins at 5 s, and promise 2 allows it 5 s.
-        let interval_s = 10.0..20.0;
-        run.play_until(interval_s.end);
-        let mut unserved = run.list_links(PeerRole::Viewer);
-        unserved.retain(|&link| run.get_log(link).first_picture_delay.is_none());
-        let counts = unserved.iter().map(|&link| {
-            (format!("link {}", link.0), run.get_log(link).iter_lines(&interval_s).count())
-        });
-        checks.check_each("reported skips", counts, 50..=50);
+        let mut run = start_full_origin(seed);
+        run.run_until(6.0);
+        let viewers = run.list_links(PeerRole::Viewer);
+        check_unserved_skips(&mut run, checks, viewers);
+    });
+}
+
+#[test]
+fn viewer_that_is_disconnected_before_its_first_skip_reports_skips() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let mut run = start_full_origin(seed);
+        run.run_until(6.0);
+        let viewers = run.list_links(PeerRole::Viewer);
+        viewers.iter().for_each(|&link| run.block_sources(link, BlockedSources::AllExcept(link)));
+        check_unserved_skips(&mut run, checks, viewers);
     });
 }
 
