@@ -21,6 +21,8 @@ const AGREEMENT_FACTOR: f64 = 1.3;
 /// Confirmations postpone a trial for at most this time without congestion, which leaves time for
 /// the upgrade within promise 4's 30 s.
 const MAX_TRIAL_DELAY: Duration = Duration::from_secs(26);
+/// The same for an estimate that agrees with the rate of the last overload, where a trial is likely to fail.
+const MAX_OVERLOADED_TRIAL_DELAY: Duration = Duration::from_secs(120);
 
 /// Limits upgrades only: a layer is dropped when its chunks are late, whatever the estimate.
 #[derive(Debug, Clone, Default)]
@@ -31,6 +33,8 @@ pub struct UpgradeLimit {
     margin_end: Instant,
     /// The rate of the next layer, and since when the link has had no congestion below it.
     pending_upgrade: Option<(Bitrate, Instant)>,
+    /// The capacity at the last congestion.
+    overloaded_capacity: Bitrate,
 }
 
 impl UpgradeLimit {
@@ -46,7 +50,7 @@ impl UpgradeLimit {
         is_congested: bool,
     ) {
         if is_congested {
-            self.margin_end = now + MARGIN_DURATION;
+            (self.margin_end, self.overloaded_capacity) = (now + MARGIN_DURATION, capacity);
         }
         if is_congested || estimate.is_some_and(|estimate| estimate.is_confirmed) {
             self.confirmation = Some((now, capacity));
@@ -72,7 +76,13 @@ impl UpgradeLimit {
                 .filter(|&(pending, _)| pending == rate && !is_congested)
                 .unwrap_or((rate, now))
         });
-        let overdue = self.pending_upgrade.filter(|&(_, since)| now >= since + MAX_TRIAL_DELAY);
+        let (low, high) =
+            (capacity.min(self.overloaded_capacity), capacity.max(self.overloaded_capacity));
+        let max_delay = match high <= low.scale_by(AGREEMENT_FACTOR) {
+            true => MAX_OVERLOADED_TRIAL_DELAY,
+            false => MAX_TRIAL_DELAY,
+        };
+        let overdue = self.pending_upgrade.filter(|&(_, since)| now >= since + max_delay);
         let trial_rate = trial_rate.or(overdue.map(|(rate, _)| rate));
         let share = if now < self.margin_end { CONGESTED_UPGRADE_SHARE } else { UPGRADE_SHARE };
         self.rate = measured_rate.scale_by(share).max(trial_rate.unwrap_or_default());

@@ -78,3 +78,34 @@ fn rate_recovers_when_the_modelled_bucket_is_deeper_than_the_longest_train() {
     }
     assert!(uplink.get_capacity() > STRIPE_RATE * STRIPE_COUNT, "{:?}", uplink.get_capacity());
 }
+
+/// Keeps a queue of 20 ms in a link of 30 Mbit/s, which is three times as fast from 5 s on.
+#[test]
+fn precise_estimate_rises_by_under_a_quarter_before_a_queue_can_refute_it() {
+    const BYTES_PER_MS: f32 = 3_750.0;
+    let (mut uplink, mut path) = (Uplink::new(Instant::ZERO), LinkPath::default());
+    uplink.estimator = Estimator::from_model(model::Model { rate: BYTES_PER_MS, depth: 0.0 });
+    path.assumed_delay = Some(Duration::ZERO);
+    let (mut backlog_bytes, mut ratios) = (0.0_f32, Vec::new());
+    for now_ms in 0..7_000 {
+        let now = Instant::from_test_millis(now_ms);
+        if now_ms.is_multiple_of(Link::UPDATE_INTERVAL.as_millis()) {
+            uplink.update(now, &LinkLoad { is_in_demand: true, ..LinkLoad::default() }, false);
+        }
+        let rate = BYTES_PER_MS * if now_ms < 5_000 { 1.0 } else { 3.0 };
+        backlog_bytes = (backlog_bytes - rate).max(0.0);
+        let bytes = (20.0 * rate - backlog_bytes) as u32;
+        backlog_bytes += bytes as f32;
+        path.is_report_due = now_ms.is_multiple_of(20);
+        let stamp = uplink.stamp_packet(now, &mut path, bytes, PacketKind::Control);
+        let mut report = Report::default();
+        report.last = (stamp.get_reported_sequence())
+            .map(|sequence| DelaySample::new(sequence, Duration::from_millis(20), Duration::ZERO));
+        uplink.handle_report(now, &mut path, &report);
+        ratios.push(uplink.estimator.get_model().rate / BYTES_PER_MS);
+    }
+    let rise_index = 5_000 + ratios[5_000..].iter().position(|&ratio| ratio > 1.1).unwrap();
+    let max_ratio = ratios[rise_index..][..400].iter().copied().fold(0.0, f32::max);
+    assert!(max_ratio < 1.25, "max_ratio {max_ratio}");
+    assert!(ratios[6_999] > 2.5, "final ratio {}", ratios[6_999]);
+}
