@@ -108,9 +108,7 @@ fn viewers_lose_at_most_one_layer_when_the_audience_doubles() {
     });
 }
 
-/// Known issue: relays that move into each other's subtrees form a loop, which is ended but not prevented.
 #[test]
-#[should_panic(expected = " x viewers in a loop")]
 fn moves_form_no_loop_in_the_base_tree() {
     check_seeds(&Vec::from_iter(1..=24), |seed, checks| {
         let mut run = BaseLayerRun::new(&build_audience(seed, 300, 41.0), build_options());
