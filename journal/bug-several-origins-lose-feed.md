@@ -9,8 +9,16 @@
   order steps over adjacent origins. After that alone, a join still took 3.8 s in the simulator, because it chose its first chunk
   from a stalled origin's answer; it now waits for one with the feed. With eight origins cut off, the simulated gaps fell from 20
   s to at most 1.8 s.
-- **Cost:** during an outage or before the start, a viewer sends 2.5 probes a second, after one round of all origins. When the
-  feed returns to only a few origins after a general outage, that rate takes up to 4 s to find one of ten. A browser's probe costs
-  a connection, so it searches for 4 s and then changes origins about every 4 s, as before.
+- **Second fix:** when the feed returned to only a few origins after a general outage, 2.5 probes a second took up to 4 s to find
+  one of ten, and a browser tried one origin in 4 s. An origin without the feed now pings the others once per chunk, and tells
+  its viewers their states. Viewers probe an origin with the feed at once, and omit those without it. On whole peers in virtual
+  time, the base layer returns within 1.2 s.
+- **Cost:** 5 bytes per origin in a pong during a stall. An origin that the others cannot reach gets up to twice as many probes
+  as before, and any other fewer.
+- **Failed attempt:** 5 probes a second found an unreported origin within 3 s, but exceeded the bound of `dial_rate_is_bounded`.
+- **Open:** origins that the primary one cannot reach. A native viewer needs 2 s, plus 200 ms for each. A browser does not search
+  them beyond 4 s: each probe holds a connection, so every browser of a waiting audience would hold one to each such origin.
 - **Tests:** `five_origins_that_lose_the_feed_cost_no_skip`, `eight_origins_that_lose_the_feed_cost_no_skip`,
-  `only_origin_with_the_feed_becomes_primary`.
+  `only_origin_with_the_feed_becomes_primary`, `base_layer_returns_within_1200_ms_when_the_feed_returns_at_one_of_ten`,
+  `feed_that_the_primary_origin_reports_is_found_within_3_s`, `feed_at_one_of_two_unreported_origins_is_found_within_3_s`, and for the
+  open part `feed_that_returns_at_one_origin_is_found_within_3_s` and `feed_that_returns_at_one_origin_is_found_within_3_s_by_a_browser`.

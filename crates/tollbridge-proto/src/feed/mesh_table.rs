@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use super::{OriginReport, Pong, SignerRank};
+use super::{OriginFeedState, OriginReport, Pong, SignerRank};
 use crate::session::PublicKey;
 use crate::stream::Epoch;
 use crate::{Duration, Instant};
 
 /// A pong counts for this long after its ping. It covers one lost ping.
 const PONG_LIFETIME: Duration = Duration::from_millis(2_500);
+/// A feed state counts for this long after its ping. An origin without the feed pings once per chunk.
+const FEED_STATE_LIFETIME: Duration = Duration::from_secs(1);
+/// The feed states in one pong, which must fit a datagram.
+const MAX_FEED_STATE_COUNT: usize = 32;
 
 /// The latest pong of each other origin.
 #[derive(Debug, Default)]
@@ -54,6 +58,19 @@ impl MeshTable {
             playlist: pong.playlist,
         };
         self.pongs.values().map(build_report).collect()
+    }
+
+    /// Returns the other origins' feed states, those with the feed first. It omits an origin whose
+    /// newest chunk is `own_newest_chunk` and that has not reported a stall yet.
+    pub fn list_feed_states(&self, now: Instant, own_newest_chunk: u32) -> Vec<OriginFeedState> {
+        let mut states: Vec<_> = (self.pongs.iter())
+            .filter(|(_, pong)| get_pong_age(now, pong) < FEED_STATE_LIFETIME)
+            .filter(|(_, pong)| pong.is_feed_stalled || pong.newest_chunk != own_newest_chunk)
+            .map(|(key, pong)| OriginFeedState::new(key, !pong.is_feed_stalled))
+            .collect();
+        states.sort_by_key(|state| !state.has_feed);
+        states.truncate(MAX_FEED_STATE_COUNT);
+        states
     }
 
     fn iter_pongs(&self, now: Instant) -> impl Iterator<Item = &Pong> {

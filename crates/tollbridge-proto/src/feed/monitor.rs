@@ -67,6 +67,7 @@ mod tests {
         ends: Vec::new(),
         signer: None,
         playlist: None,
+        other_feeds: Vec::new(),
         newest_chunk: 0,
         keyframe_mask: 0,
     };

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{EndReport, PlaylistReport, SignerRank};
 use crate::Duration;
 use crate::clock::ClockReport;
+use crate::session::PublicKey;
 
 /// The answer of an origin to a ping.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +26,30 @@ pub struct Pong {
     pub signer: Option<SignerRank>,
     /// For another origin, the HLS playlist that the sender has.
     pub playlist: Option<PlaylistReport>,
+    /// For a viewer while `is_feed_stalled`, the other origins whose feed state the sender knows.
+    pub other_feeds: Vec<OriginFeedState>,
     /// The newest chunk that the sender holds.
     pub newest_chunk: u32,
     /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.
     pub keyframe_mask: u32,
+}
+
+/// Whether one origin has the feed. It only orders a viewer's probes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OriginFeedState {
+    key_prefix: [u8; 4],
+    /// Whether that origin receives chunks from a publisher.
+    pub has_feed: bool,
+}
+
+impl OriginFeedState {
+    /// Creates the state of the origin with `key`.
+    pub fn new(key: &PublicKey, has_feed: bool) -> Self {
+        Self { key_prefix: std::array::from_fn(|index| key.0[index]), has_feed }
+    }
+
+    /// Returns whether this is the state of the origin with `key`.
+    pub fn matches_key(&self, key: &PublicKey) -> bool {
+        key.0.starts_with(&self.key_prefix)
+    }
 }

@@ -7,7 +7,7 @@ use super::ownership::OwnerRecord;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
     EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus, MeshReport,
-    Participation, Pong, Rank, SignerRank, SplitReport,
+    OriginFeedState, Participation, Pong, Rank, SignerRank, SplitReport,
 };
 use crate::clock::MAX_AGREEING_STEP;
 use crate::session::{PublicKey, SessionId};
@@ -194,6 +194,11 @@ impl PublisherSelector {
             origins: self.mesh.list_origin_reports(now),
             udp_silence,
         }
+    }
+
+    /// Returns the other origins' feed states, for an origin that has stalled at `newest_chunk`.
+    pub fn list_other_feeds(&self, now: Instant, newest_chunk: u32) -> Vec<OriginFeedState> {
+        self.mesh.list_feed_states(now, newest_chunk)
     }
 
     /// Returns the followed publisher, if it is live and its broadcast continues.

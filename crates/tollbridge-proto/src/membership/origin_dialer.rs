@@ -10,6 +10,8 @@ use crate::{Duration, Instant};
 
 /// The sustained interval between probes, and the time for which a dial is expected to take.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// The sustained interval between the extra probes to origins that are reported to have the feed.
+const REPORTED_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The origins that an urgent search probes per call.
 const URGENT_PROBE_COUNT: usize = 4;
 /// The sustained interval between dials: 40,000 viewers then cause each of ten origins 1,000
@@ -52,7 +54,12 @@ pub struct OriginDialer {
     setup_ends_at: Instant,
     /// Whether a probe costs a connection of the transport.
     has_setup: bool,
-    probes: TokenBucket,
+    /// An attempt takes two tokens, and a skipped turn one. That bounds the rate at which a search
+    /// probes a single origin.
+    turns: TokenBucket,
+    reported_probes: TokenBucket,
+    /// Selects the next of the origins that are reported to have the feed.
+    reported_index: usize,
     dials: TokenBucket,
     /// The dials that may still be in progress.
     pending_dials: TokenBucket,
@@ -70,7 +77,9 @@ impl OriginDialer {
             has_dialled: false,
             setup_ends_at: Instant::ZERO,
             has_setup: false,
-            probes: TokenBucket::new(PROBE_INTERVAL),
+            turns: TokenBucket::new(PROBE_INTERVAL / 2),
+            reported_probes: TokenBucket::new(REPORTED_PROBE_INTERVAL),
+            reported_index: first_index,
             dials: TokenBucket::new(DIAL_INTERVAL),
             pending_dials: TokenBucket::new(PROBE_INTERVAL),
             pending_feed_dials: TokenBucket::new(PROBE_INTERVAL),
@@ -78,12 +87,14 @@ impl OriginDialer {
         }
     }
 
-    /// Returns the attempts to make now. An urgent search may first probe every origin twice.
+    /// Returns the attempts to make now. An urgent search may first probe every origin twice. A
+    /// search for the feed spends the turns of `skipped_indices` without a probe.
     pub fn poll_attempts(
         &mut self,
         now: Instant,
         search: OriginSearch,
         origin_count: usize,
+        skipped_indices: &[usize],
     ) -> SmallVec<[Attempt; URGENT_PROBE_COUNT]> {
         if now < self.setup_ends_at {
             return SmallVec::new();
@@ -104,24 +115,41 @@ impl OriginDialer {
             _ => (1, 1),
         };
         let stride = if search == OriginSearch::Feed { compute_stride(origin_count) } else { 1 };
+        let is_feed_round = search == OriginSearch::Feed && !self.has_setup;
         self.refusals.retain(|(_, retry_at)| now < *retry_at);
         let mut attempts = SmallVec::new();
         for _ in 0..origin_count {
             if attempts.len() == max_count
                 || !self.dials.has_token(now, get_dial_burst(search))
-                || !self.probes.has_token(now, burst)
+                || !self.turns.has_token(now, 2 * burst - 1)
             {
                 break;
             }
             let index = self.next_index % origin_count;
             self.next_index = index + stride;
-            if self.refusals.iter().all(|(other, _)| *other != index) {
-                self.probes.take_token(now, burst);
+            if self.is_refused(now, index) {
+                continue;
+            }
+            self.turns.take_token(now, 2 * burst);
+            if !(is_feed_round && skipped_indices.contains(&index)) {
+                self.turns.take_token(now, 2 * burst);
                 let is_dial = is_join && self.take_dial(now, search, false);
                 attempts.push(if is_dial { Attempt::Dial(index) } else { Attempt::Probe(index) });
             }
         }
         attempts
+    }
+
+    /// Returns a probe to the next of `fed_indices`, which are reported to have the feed, if it is due.
+    pub fn poll_reported_probe(&mut self, now: Instant, fed_indices: &[usize]) -> Option<Attempt> {
+        let position = self.reported_index.checked_rem(fed_indices.len())?;
+        let mut indices = fed_indices[position..].iter().chain(&fed_indices[..position]).copied();
+        let index = indices.find(|&index| !self.is_refused(now, index))?;
+        let is_due = self.dials.has_token(now, DIAL_BURST)
+            && self.pending_feed_dials.has_token(now, 1)
+            && self.reported_probes.take_token(now, PARALLEL_DIAL_COUNT);
+        self.reported_index += usize::from(is_due);
+        is_due.then_some(Attempt::Probe(index))
     }
 
     /// Makes no attempt for `setup_time`. Over a transport with a set-up, a probe costs a connection.
@@ -154,6 +182,10 @@ impl OriginDialer {
     /// Records that the origin `index` is busy, and must get no attempt before `retry_at`.
     pub fn record_refusal(&mut self, index: usize, retry_at: Instant) {
         self.refusals.push((index, retry_at));
+    }
+
+    fn is_refused(&self, now: Instant, index: usize) -> bool {
+        self.refusals.iter().any(|&(other, retry_at)| other == index && now < retry_at)
     }
 }
 

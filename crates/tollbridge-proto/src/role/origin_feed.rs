@@ -146,6 +146,20 @@ impl OriginFeed {
     }
 
     /// Returns the answer to a viewer's ping.
+    pub fn build_viewer_pong<S: Suite>(
+        &self,
+        stream: &StreamState<S>,
+        now: Instant,
+        ping_sent_at: Duration,
+    ) -> Pong {
+        let mut pong = self.build_pong(stream, now, ping_sent_at);
+        if pong.is_feed_stalled {
+            pong.other_feeds = self.selector.list_other_feeds(now, pong.newest_chunk);
+        }
+        pong
+    }
+
+    /// Returns what the answers to a viewer's ping and to an origin's have in common.
     pub fn build_pong<S: Suite>(
         &self,
         stream: &StreamState<S>,
@@ -169,6 +183,7 @@ impl OriginFeed {
             ends: self.selector.list_ends(now),
             signer: None,
             playlist: None,
+            other_feeds: Vec::new(),
             newest_chunk,
             keyframe_mask: (0..u32::BITS)
                 .filter(is_keyframe)

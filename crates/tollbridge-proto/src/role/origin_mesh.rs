@@ -24,14 +24,15 @@ impl OriginMesh {
         self.sessions.len()
     }
 
-    /// Dials and pings if that is due, which is once per chunk while a last chunk `is_changing`.
+    /// Dials and pings if that is due, which is once per chunk if `is_urgent`: while a last chunk
+    /// can change, or the origin lacks the feed.
     pub fn run_tick<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
         now: Instant,
-        is_changing: bool,
+        is_urgent: bool,
     ) {
-        let interval = if is_changing { CHUNK_DURATION } else { PING_INTERVAL };
+        let interval = if is_urgent { CHUNK_DURATION } else { PING_INTERVAL };
         if self.pinged_at.is_none_or(|pinged_at| now - pinged_at >= interval) {
             self.pinged_at = Some(now);
             self.sessions.iter().for_each(|&id| send_ping(endpoint, now, id));

@@ -107,3 +107,25 @@ fn viewer_plays_behind_a_path_mtu_of_1_128() {
 fn viewer_behind_a_smaller_path_mtu_plays_or_names_the_cause() {
     assert_ne!(join_with_mtu(1_000), Phase::Joining, "the phase names no cause");
 }
+
+#[test]
+fn base_layer_returns_within_1200_ms_when_the_feed_returns_at_one_of_ten() {
+    const ORIGIN_COUNT: usize = 10;
+    let mut network = Network::new(ORIGIN_COUNT, 3);
+    let [publisher, viewer] = [PUBLISHER_ROLE, Role::Viewer].map(|role| network.add_node(role));
+    network.run_for(10_000);
+    for fed_index in 0..ORIGIN_COUNT {
+        let origins = &mut network.nodes[..ORIGIN_COUNT];
+        origins.iter_mut().for_each(|origin| origin.blocked_sender = Some(publisher));
+        network.run_for(20_000);
+        network.nodes[fed_index].blocked_sender = None;
+        let has_feed = (0..500).any(|_| {
+            network.run_for(10);
+            network.get_phase(fed_index) == Phase::Live
+        });
+        assert!(has_feed, "fed_index={fed_index}");
+        network.run_for(1_200);
+        let base_age_ms = network.get_status(viewer).base_age_ms;
+        assert!(base_age_ms < Some(1_200), "fed_index={fed_index}: {base_age_ms:?}");
+    }
+}

@@ -23,6 +23,8 @@ enum OriginState {
 struct Viewer {
     selector: OriginSelector,
     origins: [OriginState; ORIGIN_COUNT],
+    /// The origins whose states each stalled origin knows.
+    reported_indices: Vec<usize>,
     is_base_silent: bool,
     now: Instant,
     probes: Vec<usize>,
@@ -35,6 +37,7 @@ impl Viewer {
         let mut viewer = Self {
             selector: OriginSelector::new(fastrand::Rng::with_seed(seed)),
             origins: [OriginState::Live; ORIGIN_COUNT],
+            reported_indices: Vec::new(),
             is_base_silent: false,
             now: Instant::from_test_millis(0),
             probes: Vec::new(),
@@ -55,15 +58,20 @@ impl Viewer {
             self.dials.extend(&dials);
             for index in ping.map(SessionId::get_index).into_iter().chain(dials) {
                 if matches!(self.origins[index], OriginState::Live | OriginState::Stalled) {
-                    let is_stalled = self.origins[index] == OriginState::Stalled;
-                    self.selector.handle_pong(
-                        self.now,
-                        SessionId::from_index(index as u16),
-                        is_stalled,
-                    );
+                    self.answer_ping(index);
                 }
             }
         }
+    }
+
+    fn answer_ping(&mut self, index: usize) {
+        let id = SessionId::from_index(index as u16);
+        let is_stalled = self.origins[index] == OriginState::Stalled;
+        self.selector.handle_pong(self.now, id, is_stalled);
+        let states = (self.reported_indices.iter())
+            .filter(|&&other| is_stalled && other != index)
+            .map(|&other| (other, self.origins[other] != OriginState::Stalled));
+        self.selector.record_feed_states(id, states);
     }
 
     /// Returns the origin that `attempt` leads to a dial of.
@@ -141,9 +149,11 @@ fn long_stall_costs_a_transport_with_a_setup_one_connection_in_about_4_s() {
 }
 
 /// Requires that a viewer finds, within 3 s, the one origin at which the feed returns after 20 s.
-fn check_partial_feed_return(setup_ms: u64) {
+/// The primary origin knows the states of the first `reported_count` origins.
+fn check_partial_feed_return(setup_ms: u64, reported_count: usize) {
     for live_index in 0..ORIGIN_COUNT {
         let mut viewer = Viewer::new(1);
+        viewer.reported_indices = (0..reported_count).collect();
         viewer.selector.allow_setup(viewer.now, Duration::from_millis(setup_ms));
         (viewer.origins, viewer.is_base_silent) = ([OriginState::Stalled; ORIGIN_COUNT], true);
         viewer.run_for(20_000);
@@ -153,18 +163,50 @@ fn check_partial_feed_return(setup_ms: u64) {
     }
 }
 
-/// Known issue: after its first round, a search for the feed probes one origin per 400 ms.
+#[test]
+fn feed_that_the_primary_origin_reports_is_found_within_3_s() {
+    check_partial_feed_return(0, ORIGIN_COUNT);
+    check_partial_feed_return(900, ORIGIN_COUNT);
+}
+
+#[test]
+fn feed_at_one_of_two_unreported_origins_is_found_within_3_s() {
+    check_partial_feed_return(0, ORIGIN_COUNT - 2);
+}
+
+/// Known issue: after its first round, a search probes one unreported origin per 400 ms.
 #[test]
 #[should_panic(expected = "the search takes over 3 s")]
 fn feed_that_returns_at_one_origin_is_found_within_3_s() {
-    check_partial_feed_return(0);
+    check_partial_feed_return(0, 0);
 }
 
-/// Known issue: after 4 s of a stall, a transport with a set-up tries one origin in about 4 s.
+/// Known issue: without a report, a transport with a set-up tries one origin in about 4 s.
 #[test]
 #[should_panic(expected = "the search takes over 3 s")]
 fn feed_that_returns_at_one_origin_is_found_within_3_s_by_a_browser() {
-    check_partial_feed_return(900);
+    check_partial_feed_return(900, 0);
+}
+
+#[test]
+fn long_stall_costs_few_probes_to_origins_that_are_reported_to_lack_the_feed() {
+    let mut viewer = Viewer::new(1);
+    viewer.reported_indices = (0..ORIGIN_COUNT).collect();
+    (viewer.origins, viewer.is_base_silent) = ([OriginState::Stalled; ORIGIN_COUNT], true);
+    viewer.run_for(60_000);
+    assert!(viewer.probes.len() <= 90, "{} probes", viewer.probes.len());
+}
+
+#[test]
+fn busy_origin_that_is_reported_to_have_the_feed_gets_no_early_probe() {
+    let mut viewer = Viewer::new(1);
+    viewer.reported_indices = (0..ORIGIN_COUNT).collect();
+    (viewer.origins, viewer.is_base_silent) = ([OriginState::Stalled; ORIGIN_COUNT], true);
+    let busy_index = (viewer.get_primary_index().unwrap() + 1) % ORIGIN_COUNT;
+    viewer.origins[busy_index] = OriginState::Busy;
+    viewer.selector.record_refusal(busy_index, Instant::NEVER);
+    viewer.run_for(20_000);
+    assert!(!viewer.probes.contains(&busy_index), "{:?}", viewer.probes);
 }
 
 #[test]

@@ -12,7 +12,8 @@ use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, SignedCla
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
-    Message, Participation, PeerTag, Pong, Query, Rank, Reachability, StripeSet, TreePath,
+    Message, OriginFeedState, Participation, PeerTag, Pong, Query, Rank, Reachability, StripeSet,
+    TreePath,
 };
 
 /// Number of variants of [`Message`].
@@ -347,6 +348,9 @@ impl<'a> Generator<'a, '_> {
             ends: self.generate_ends()?.into_iter().map(|end| (end, true)).collect(),
             signer: None,
             playlist: None,
+            other_feeds: (self.known_keys.iter().take(3))
+                .map(|key| Ok(OriginFeedState::new(key, self.input.arbitrary()?)))
+                .collect::<Result<_>>()?,
             newest_chunk: self.generate_chunk()?,
             keyframe_mask: self.generate_number()? as u32,
         })

@@ -13,7 +13,7 @@ use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
 use crate::session::{InboundPolicy, PublicKey, SessionId};
 use crate::transport::ReachabilityTester;
-use crate::wire::{Demand, Message, Query, Reachability};
+use crate::wire::{Demand, Message, Pong, Query, Reachability};
 use crate::{Duration, Instant, Suite};
 
 /// The strongest neighbours, whose sessions stay open as holders even while they are not parents.
@@ -67,8 +67,22 @@ impl Membership {
         self.stalled_at.is_some_and(|stalled_at| now - stalled_at < playout_delay)
     }
 
-    pub fn handle_pong(&mut self, now: Instant, id: SessionId, is_feed_stalled: bool) {
-        self.origins.handle_pong(now, id, is_feed_stalled);
+    /// Handles the `pong` of the origin `id`. `is_current` says that its clock is the viewer's.
+    pub fn handle_pong<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        pong: &Pong,
+        is_current: bool,
+    ) {
+        self.origins.handle_pong(now, id, pong.is_feed_stalled || !is_current);
+        let origins = endpoint.get_directory().get_origins().iter().enumerate();
+        let states = origins.filter_map(|(index, origin)| {
+            let state = pong.other_feeds.iter().find(|state| state.matches_key(&origin.key))?;
+            Some((index, state.has_feed))
+        });
+        self.origins.record_feed_states(id, states);
     }
 
     pub fn run_tick<S: Suite>(
