@@ -7,8 +7,13 @@
   old record then skipped for 28 s.
 - **Fix:** the publisher feeds both processes. It first sends the new address a challenge in the old session, so that one process
   with both addresses gets one feed. A viewer replaces its session at an outdated address that has lost the feed.
-- **Cost:** one more feed in the publisher's uplink, and one more origin in its counts, until the old process stops. A publisher that
-  starts after the change knows only the new address.
+- **Second fix:** the old process took a whole feed until it was stopped, and its viewers never left it. A viewer's turn to that
+  origin now probes the new address, and an old process without clients gets only the base layer. Ending its session would have
+  left later viewers with a cached record without a picture.
+- **Cost:** one more feed in the publisher's uplink while the old process has clients, and one more origin in its counts until that
+  stops. With one origin, viewers leave within 3 minutes of their lookup; with ten, it takes up to ten times as long. A publisher
+  that starts after the change knows only the new address.
 - **Tests:** `publisher_follows_a_changed_record_once_the_new_address_answers`,
   `viewer_with_a_cached_record_plays_while_the_record_changes_and_changes_back`,
-  `process_that_answers_at_its_old_and_new_address_gets_one_feed`, `viewer_leaves_an_outdated_address_that_answers_without_the_feed`.
+  `process_that_answers_at_its_old_and_new_address_gets_one_feed`, `viewer_leaves_an_outdated_address_that_answers_without_the_feed`,
+  `viewers_leave_an_old_process_which_then_gets_only_the_base_layer_until_one_returns`.

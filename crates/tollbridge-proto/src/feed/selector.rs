@@ -166,6 +166,7 @@ impl PublisherSelector {
             },
             complete_layer_count: None,
             received_block_bytes: 0,
+            has_clients: false,
         }
     }
 

@@ -103,6 +103,8 @@ pub struct FeedAnswer {
     pub complete_layer_count: Option<u8>,
     /// The size of all blocks that have arrived in this session.
     pub received_block_bytes: u64,
+    /// Whether the origin has a viewer's session, or sends the stream outside the overlay.
+    pub has_clients: bool,
 }
 
 /// Whether an epoch produces chunks.

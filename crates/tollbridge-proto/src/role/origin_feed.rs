@@ -219,6 +219,7 @@ impl OriginFeed {
         now: Instant,
         id: SessionId,
         status: &FeedStatus,
+        has_egress: bool,
     ) {
         // The publisher is the only supplier, and a status shows that the requests were merely lost.
         self.downloads.reset_backoff(id);
@@ -251,6 +252,8 @@ impl OriginFeed {
             header.map_or(0, |header| header.layout.count_complete_layers(mask) as u8)
         });
         answer.received_block_bytes = endpoint.get_connections()[id].received_block_bytes;
+        answer.has_clients = has_egress
+            || endpoint.get_connections().iter().any(|other| other.get_kind() == PeerKind::Viewer);
         endpoint.renew_lease(now, id);
         endpoint.send_message(now, id, &Message::FeedAnswer(Box::new(answer)));
     }

@@ -1,6 +1,6 @@
 //! Origins with several addresses, or with a new one.
 
-use tollbridge_proto::{Duration, Phase, Role};
+use tollbridge_proto::{Duration, LAYER_COUNT, Phase, Role};
 
 use crate::network::{Network, PUBLISHER_ROLE, build_contact, get_locator};
 
@@ -120,4 +120,36 @@ fn viewer_leaves_an_outdated_address_that_answers_without_the_feed() {
     let parent = status.stripes.first().map(|stripe| stripe.parent);
     assert_eq!(parent, Some(contact.locator.get_address()));
     assert_eq!((status.phase, status.counters.skipped_chunk_count), (Phase::Live, 0));
+}
+
+#[test]
+fn viewers_leave_an_old_process_which_then_gets_only_the_base_layer_until_one_returns() {
+    let mut network = Network::new(1, 3);
+    let [publisher, viewer] = [PUBLISHER_ROLE, Role::Viewer].map(|role| network.add_node(role));
+    let measure_feed_bytes = |network: &mut Network| {
+        let sent_bytes = network.get_status(publisher).counters.sent.get_total();
+        network.run_for(10_000);
+        network.get_status(publisher).counters.sent.get_total() - sent_bytes
+    };
+    network.run_for(10_000);
+    let single_feed_bytes = measure_feed_bytes(&mut network);
+    let contact = build_contact(0, network.add_node_with_key(Role::Origin, 0));
+    for index in [publisher, viewer] {
+        network.nodes[index].peer.set_origins(network.now, vec![contact]);
+    }
+    network.nodes[viewer].outcomes.clear();
+    network.run_for(200_000);
+    let parent = network.get_status(viewer).stripes[0].parent;
+    assert_eq!(parent, contact.locator.get_address());
+    assert!(network.nodes[viewer].outcomes.iter().all(|outcome| *outcome == Ok(LAYER_COUNT)));
+    // The base layer is a fifth of this feed.
+    let feed_bytes = measure_feed_bytes(&mut network);
+    assert!(feed_bytes < single_feed_bytes * 13 / 10, "{feed_bytes} of {single_feed_bytes} bytes");
+    assert_eq!(network.get_status(publisher).feed.unwrap().delivered_layer_count, LAYER_COUNT);
+
+    let cached_record_viewer = network.add_node(Role::Viewer);
+    network.run_for(15_000);
+    let outcomes = &network.nodes[cached_record_viewer].outcomes;
+    assert!(outcomes.iter().all(Result::is_ok) && outcomes.len() > 60, "{outcomes:?}");
+    assert_eq!(outcomes.last(), Some(&Ok(LAYER_COUNT)));
 }

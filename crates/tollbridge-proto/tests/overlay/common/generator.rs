@@ -198,6 +198,7 @@ impl<'a> Generator<'a, '_> {
             end_state: EndState::Received,
             complete_layer_count: Some(stripe),
             received_block_bytes: self.generate_number()?,
+            has_clients: flag,
         })
     }
 

@@ -59,6 +59,9 @@ impl Membership {
             // In an outage, pings in place of probes would keep sessions to all origins open.
             let session =
                 endpoint.find_connection(&origin.key).filter(|_| !self.origins.is_feed_stalled());
+            // Without a primary origin, any working session is better than a handshake.
+            let session = session
+                .filter(|&id| self.origins.get_primary().is_none() || !is_outdated(endpoint, id));
             match session.filter(|&id| self.is_working_session(endpoint, now, id)) {
                 Some(id) => self.send_initial_requests(endpoint, stream, relay, now, id),
                 None if attempt == Attempt::Dial(index) => {
@@ -88,11 +91,7 @@ impl Membership {
             !endpoint.get_connections()[id].is_established()
                 && endpoint.get_contact(id) == Some(contact)
         };
-        // After a change of a DNS record, the process at the old address may still answer.
-        let has_moved = |id| {
-            let origins = endpoint.get_directory().get_origins();
-            has_feed && endpoint.get_contact(id).is_some_and(|own| !origins.contains(&own))
-        };
+        let has_moved = |id| has_feed && is_outdated(endpoint, id);
         if session.is_some_and(|id| self.is_working_session(endpoint, now, id) && !has_moved(id)) {
             let is_useful =
                 has_feed || (self.candidate.is_none() && session != self.origins.get_primary());
@@ -159,6 +158,13 @@ impl Membership {
             self.origins.get_primary().is_none() && connection.get_silence(now) > max_silence;
         connection.is_established() && !is_suspect
     }
+}
+
+/// Returns whether the session `id` has an address that a DNS record no longer lists. The process
+/// there may still answer.
+fn is_outdated<S: Suite>(endpoint: &Endpoint<S>, id: SessionId) -> bool {
+    let origins = endpoint.get_directory().get_origins();
+    endpoint.get_contact(id).is_some_and(|own| !origins.contains(&own))
 }
 
 fn send_ping<S: Suite>(
