@@ -212,7 +212,11 @@ impl FeedMonitor {
         content.lost_chunk_count = if is_lost { content.lost_chunk_count + 1 } else { 0 };
         content.silent_chunk_count = if is_audible { 0 } else { content.silent_chunk_count + 1 };
         session.has_had_sound |= peak.is_some();
-        content.is_sound_expected |= is_audible || (self.is_live && peak.is_some());
+        if !content.is_sound_expected && (is_audible || (self.is_live && peak.is_some())) {
+            // The time before an audio track has started is not its silence.
+            (content.is_sound_expected, content.silent_chunk_count) =
+                (true, u32::from(!is_audible));
+        }
         if let Some(number) = absent_track.filter(|_| content.lost_chunk_count == LOST_CHUNK_COUNT)
         {
             tracing::warn!("audio track {number} is selected, but the feed has no data for it");
@@ -321,6 +325,15 @@ mod tests {
             });
             assert_eq!(faults, expected, "is_live = {is_live}, peak = {peak:?}");
         }
+    }
+
+    #[test]
+    fn silence_of_an_audio_track_that_starts_late_counts_from_its_start() {
+        let faults = list_faults(|monitor, time_ms| {
+            monitor.is_live = true;
+            (time_ms >= 15_000).then_some(0)
+        });
+        assert_eq!(faults, [(24_800, Some(FeedFault::SoundSilent))]);
     }
 
     #[test]
