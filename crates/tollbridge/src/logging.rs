@@ -4,11 +4,14 @@ use std::io::{self, Write};
 use std::num::NonZeroU32;
 
 use governor::{DefaultKeyedRateLimiter, Quota};
+use serde_json::json;
 use tracing::callsite::Identifier;
 use tracing::level_filters::LevelFilter;
 use tracing::{Event, Subscriber};
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
@@ -37,25 +40,43 @@ pub struct Arguments {
     log_format: LogFormat,
 }
 
-#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+#[derive(Debug, Clone, Copy, Default, clap::ValueEnum)]
 enum LogFormat {
+    #[default]
     Text,
     Json,
 }
 
+impl LogFormat {
+    fn format_error(self, message: &str) -> String {
+        match self {
+            Self::Text => format!("error: {message}\n"),
+            Self::Json => {
+                let mut timestamp = String::new();
+                // Writing to a string cannot fail.
+                let _ = SystemTime.format_time(&mut Writer::new(&mut timestamp));
+                let line = json!({"timestamp": timestamp, "level": "ERROR", "message": message});
+                format!("{line}\n")
+            }
+        }
+    }
+}
+
 /// Standard error. A node writes it on a thread of its own, so that a stalled reader blocks no other.
 #[derive(Default)]
-pub struct ErrorOutput(Option<(NonBlocking, WorkerGuard)>);
+pub struct ErrorOutput {
+    queue: Option<(NonBlocking, WorkerGuard)>,
+    format: LogFormat,
+}
 
 impl ErrorOutput {
-    /// Writes the queued lines and then `last_message`. A node does not wait for a stalled reader.
-    pub fn finish_output(self, last_message: &str) {
-        let Some((mut writer, guard)) = self.0 else { return anstream::eprint!("{last_message}") };
+    /// Writes the queued lines and then the fatal `error`, at any log level. A node does not wait for
+    /// a stalled reader.
+    pub fn finish_output(self, error: Option<&str>) {
+        let line = error.map_or_else(String::new, |error| self.format.format_error(error));
+        let Some((mut writer, guard)) = self.queue else { return anstream::eprint!("{line}") };
         // Dropping the guard flushes the queue, and reports a full one on standard output.
-        run_with_timeout({
-            let last_message = last_message.to_owned();
-            move || writer.write_all(last_message.as_bytes()).map(|()| drop(guard))
-        });
+        run_with_timeout(move || writer.write_all(line.as_bytes()).map(|()| drop(guard)));
     }
 }
 
@@ -97,5 +118,5 @@ pub fn install_subscriber(arguments: &Arguments, is_node: bool) -> ErrorOutput {
         .with((is_node && !is_debugging).then_some(rate_limit))
         .with(targets.with_default(library_level))
         .init();
-    ErrorOutput(queue)
+    ErrorOutput { queue, format: arguments.log_format }
 }

@@ -37,10 +37,10 @@ struct Cli {
 fn main() -> ExitCode {
     let mut error_output = ErrorOutput::default();
     let (exit_code, message) = match run_command_line(&mut error_output) {
-        Ok(exit_code) => (exit_code, String::new()),
-        Err(error) => (ERROR_EXIT_STATUS.into(), redact_secrets(&format!("error: {error:#}\n"))),
+        Ok(exit_code) => (exit_code, None),
+        Err(error) => (ERROR_EXIT_STATUS.into(), Some(redact_secrets(&format!("{error:#}")))),
     };
-    error_output.finish_output(&message);
+    error_output.finish_output(message.as_deref());
     exit_code
 }
 

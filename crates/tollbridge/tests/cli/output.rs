@@ -123,3 +123,16 @@ fn create_closed_pipe() -> PipeWriter {
     drop(reader);
     writer
 }
+
+#[test]
+fn fatal_error_is_a_json_line_in_the_json_log_format() {
+    let stream = create_stream_with_scenario();
+    for command in ["check absent", "view absent", "view absent --log-level off"] {
+        let output = stream.run_command(&format!("{command} --log-format json"));
+        let text = String::from_utf8(output.stderr).unwrap();
+        let line: serde_json::Value = serde_json::from_str(&text).expect(&text);
+        assert_eq!((output.status.code(), line["level"].as_str()), (Some(2), Some("ERROR")));
+        assert!(line["message"].as_str().unwrap().contains("absent"), "{line}");
+        assert!(line["timestamp"].as_str().unwrap().ends_with('Z'), "{line}");
+    }
+}
