@@ -81,6 +81,11 @@ impl ClockReport {
         self.timeline == other.timeline && self.stream_time > other.stream_time + max_lead
     }
 
+    /// Returns the reading as that of a timeline which no longer runs.
+    pub(crate) fn mark_stopped(self) -> Self {
+        Self { feed_age: self.feed_age.max(RUNNING_TIMEOUT), ..self }
+    }
+
     fn is_fresher_than(&self, other: &Self) -> bool {
         self.feed_age + EPOCH_TIMEOUT < other.feed_age
     }
@@ -186,6 +191,11 @@ impl StreamClock {
     /// Forgets a clock that is known to be wrong.
     pub fn discard_timeline(&mut self) {
         *self = Self { is_discarded: true, ..Self::default() };
+    }
+
+    /// Records that the timeline no longer runs, until its next chunk.
+    pub fn mark_stopped(&mut self, now: Instant) {
+        self.feed_age = Some((now, self.get_feed_age(now).max(RUNNING_TIMEOUT)));
     }
 
     /// Records that the timeline is final.

@@ -35,8 +35,8 @@ pub use clock::StreamClock;
 pub use config::{Mechanisms, PeerConfig, Role, StreamDescriptor, ViewerLimits};
 pub use event::{Event, PacketBuffer, PlayedChunk, SkipReason, Transmit};
 pub use feed::{
-    DEFAULT_PRIORITY, EndLedger, EndReport, EndSnapshot, EndState, MeshReport, OriginReport,
-    PlaylistReport, RequestError, SigningPermission, SigningState, SourceState,
+    DEFAULT_PRIORITY, EndLedger, EndNumbers, EndReport, EndSnapshot, EndState, MeshReport,
+    OriginReport, PlaylistReport, RequestError, SigningPermission, SigningState, SourceState,
 };
 pub use manifest::{ManifestOrigin, StreamManifest};
 pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer};

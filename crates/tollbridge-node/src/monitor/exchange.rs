@@ -71,35 +71,34 @@ async fn exchange_reports(
     let key = node.get_public_keys().session_key;
     let origins = node.access_peer(|peer, _| peer.get_origins().to_vec()).await?;
     origin_names.extend(origins.iter().map(|o| (o.key, o.locator.get_address().to_string())));
-    let own_id = if node.get_role() == Role::Origin { ServerId::Origin(key) } else { publisher_id };
+    let is_origin = node.get_role() == Role::Origin;
+    let own_id = if is_origin { ServerId::Origin(key) } else { publisher_id };
     let mut builder = ReportBuilder { started_at: read_clock(), hls_samples: VecDeque::new() };
     let mut table = ServerTable::new(builder.started_at, own_id, origin_names);
     let mut ticks = interval(REPORT_INTERVAL.into());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let (status, viewer_counts, payloads, end_number) = node
+        let (status, viewer_counts, payloads, end_numbers) = node
             .access_peer(|peer, now| {
-                let ends = peer.get_end_ledger_mut().map(|ends| ends.list_reports(now));
-                let end_number = ends.iter().flatten().map(|end| end.number).max().unwrap_or(0);
                 (
                     peer.get_status(now),
                     peer.count_viewers(now),
                     peer.take_server_reports(),
-                    end_number,
+                    peer.get_end_numbers(),
                 )
             })
             .await?;
         let (now, unix_ms) = (read_clock(), read_unix_time().as_millis());
+        table.set_end_numbers(end_numbers);
         for (arrival, payload) in payloads {
             table.handle_payload(arrival, &payload);
         }
         table.set_own_report(now, builder.build_report(now, &node, &status, viewer_counts));
-        table.record_end_number(now, end_number);
         table.remove_stale_publishers(now, status.phase == Phase::Ended);
         monitor.send_modify(|monitor| {
             monitor.update_overview(now, unix_ms, &status, &table);
-            monitor.overview.end_number = end_number;
+            monitor.overview.end_number = if is_origin { end_numbers.latest } else { 0 };
         });
         for payload in table.build_payloads(now) {
             node.send_server_reports(payload).await?;

@@ -1,11 +1,11 @@
 //! The newest report of every origin and publisher.
 //!
-//! Sessions exist only between a publisher and an origin, so each server forwards the reports of the
-//! other role. A report therefore takes at most two hops, and cannot circulate.
+//! Each server sends its own report, and forwards those of the other role, so a current report takes
+//! at most two hops and cannot circulate. It also passes on the publishers that are down.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tollbridge_proto::session::PublicKey;
-use tollbridge_proto::{Duration, Instant, MAX_SERVER_REPORTS_BYTES, Phase};
+use tollbridge_proto::{Duration, EndNumbers, Instant, MAX_SERVER_REPORTS_BYTES, Phase};
 
 use super::report::{ServerId, ServerReport};
 
@@ -45,6 +45,19 @@ impl Server {
     }
 }
 
+/// One report in a payload.
+#[derive(Debug, Serialize, Deserialize)]
+struct ReportMessage {
+    age: Duration,
+    id: ServerId,
+    report: ServerReport,
+    previous_end_number: u64,
+    /// Whether this is the last report of a publisher that is down.
+    is_down: bool,
+    /// Whether an origin forwards it, which it does only for the publishers.
+    is_forwarded_by_origin: bool,
+}
+
 #[derive(Debug)]
 struct Entry {
     id: ServerId,
@@ -52,10 +65,14 @@ struct Entry {
     /// When the report was made or, without one, when the table was.
     reported_at: Instant,
     report: Option<ServerReport>,
+    /// The number of the latest end before a publisher's broadcast.
+    previous_end_number: u64,
     /// Whether it has been found down since that report. The loss of the forwarders is no recovery.
     is_down: bool,
     /// Whether its uptime has grown. A forwarder that was paused repeats a report of any age.
     has_advanced: bool,
+    /// When the first report of a publisher arrived, unless it has replaced an earlier process.
+    added_at: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -64,9 +81,7 @@ pub(super) struct ServerTable {
     entries: Vec<Entry>,
     created_at: Instant,
     has_ended: bool,
-    end_number: Option<u64>,
-    /// When this node last saw a broadcast end.
-    ended_at: Option<Instant>,
+    end_numbers: EndNumbers,
 }
 
 impl ServerTable {
@@ -76,88 +91,91 @@ impl ServerTable {
         for (key, name) in origins {
             let id = ServerId::Origin(key);
             if entries.iter().all(|entry| entry.id != id) {
-                entries.push(Entry {
-                    id,
-                    name,
-                    reported_at: now,
-                    report: None,
-                    is_down: false,
-                    has_advanced: false,
-                });
+                entries.push(Entry::new(id, name, now));
             }
         }
-        Self {
-            own_id,
-            entries,
-            created_at: now,
-            has_ended: false,
-            end_number: None,
-            ended_at: None,
-        }
+        let end_numbers = EndNumbers::default();
+        Self { own_id, entries, created_at: now, has_ended: false, end_numbers }
     }
 
     /// Starts a reporting interval. Call it after the payloads that have arrived.
     pub fn set_own_report(&mut self, now: Instant, report: ServerReport) {
-        self.set_report(now, self.own_id.clone(), report);
+        let message = ReportMessage {
+            age: Duration::ZERO,
+            id: self.own_id.clone(),
+            report,
+            previous_end_number: self.end_numbers.previous,
+            is_down: false,
+            is_forwarded_by_origin: false,
+        };
+        self.set_report(now, message);
         self.detect_down_servers(now);
     }
 
     /// Records the reports of `payload`, up to the first malformed one.
     pub fn handle_payload(&mut self, arrival: Instant, mut payload: &[u8]) {
-        while let Ok(((age, id, report), rest)) =
-            postcard::take_from_bytes::<(Duration, _, _)>(payload)
-        {
-            self.set_report(arrival - age, id, report);
+        while let Ok((message, rest)) = postcard::take_from_bytes::<ReportMessage>(payload) {
+            if message.is_down {
+                self.add_down_publisher(arrival, message);
+            } else if !(message.is_forwarded_by_origin && self.own_id.is_origin()) {
+                self.set_report(arrival, message);
+            }
             payload = rest;
         }
     }
 
-    /// Returns this node's report and the current ones of the other role, in one payload per datagram.
+    /// Returns this node's report, the current ones of the other role, and the last ones of the
+    /// publishers that are down, in one payload per datagram.
     pub fn build_payloads(&self, now: Instant) -> Vec<Vec<u8>> {
         let mut payloads = Vec::<Vec<u8>>::new();
-        for entry in self.entries.iter().filter(|entry| entry.is_current(now)) {
-            if (entry.id == self.own_id || self.is_neighbour(entry))
-                && let Some(report) = &entry.report
-                && let Ok(bytes) =
-                    postcard::to_stdvec(&(now - entry.reported_at, &entry.id, report))
-            {
-                match payloads.last_mut() {
-                    Some(last) if last.len() + bytes.len() <= MAX_SERVER_REPORTS_BYTES => {
-                        last.extend(bytes)
-                    }
-                    _ => payloads.push(bytes),
+        let messages = self.entries.iter().filter_map(|entry| self.build_message(now, entry));
+        for bytes in messages.filter_map(|message| postcard::to_stdvec(&message).ok()) {
+            match payloads.last_mut() {
+                Some(last) if last.len() + bytes.len() <= MAX_SERVER_REPORTS_BYTES => {
+                    last.extend(bytes)
                 }
+                _ => payloads.push(bytes),
             }
         }
         payloads
     }
 
-    /// Records the `number` of the latest end. This node may have missed that end's phase.
-    pub fn record_end_number(&mut self, now: Instant, number: u64) {
-        if self.end_number.replace(number).is_some_and(|previous| previous < number) {
-            self.ended_at = Some(now);
-        }
+    /// Records which ends this node knows.
+    pub fn set_end_numbers(&mut self, end_numbers: EndNumbers) {
+        self.end_numbers = end_numbers;
     }
 
     /// Removes the publishers that are no longer expected. `has_ended` is whether this node's
     /// broadcast has ended.
     pub fn remove_stale_publishers(&mut self, now: Instant, has_ended: bool) {
-        if !std::mem::replace(&mut self.has_ended, has_ended) && has_ended {
-            self.ended_at = Some(now);
-        }
+        self.has_ended = has_ended;
         self.entries.retain(|entry| {
-            let lifetime = if entry.has_ended(self.ended_at) || !entry.has_advanced {
+            let lifetime = if entry.has_ended(self.end_numbers) || !entry.has_advanced {
                 REPORT_LIFETIME
             } else {
                 PUBLISHER_LIFETIME
             };
             entry.id.is_origin() || now - entry.reported_at <= lifetime
         });
+        // A pause of this host hides the time between a process's last report and its successor's start.
+        let indices = 0..self.entries.len();
+        let mut pairs = indices.clone().flat_map(|old| indices.clone().map(move |new| (old, new)));
+        if let Some((old, new)) = pairs.find(|&(old, new)| {
+            let (old, new) = (&self.entries[old], &self.entries[new]);
+            !old.id.is_origin()
+                && old.name == new.name
+                && !old.is_current(now)
+                && new.is_current(now)
+                && Some(old.reported_at) <= new.added_at
+        }) {
+            self.entries[new].added_at = None;
+            self.entries.remove(old);
+        }
     }
 
     /// Returns whether `id` is a listed publisher whose broadcast has ended.
     pub fn has_publisher_ended(&self, id: &ServerId) -> bool {
-        self.entries.iter().any(|entry| entry.id == *id && entry.has_ended(self.ended_at))
+        self.entries.iter().any(|entry| entry.id == *id && entry.has_ended(self.end_numbers))
     }
 
     /// Lists the origins if `is_origin`, and otherwise the publishers.
@@ -204,64 +222,113 @@ impl ServerTable {
         entry.id.is_origin() != self.own_id.is_origin()
     }
 
-    fn set_report(&mut self, reported_at: Instant, id: ServerId, report: ServerReport) {
-        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.id == id) {
+    fn build_message(&self, now: Instant, entry: &Entry) -> Option<ReportMessage> {
+        let is_current = entry.is_current(now);
+        let is_sent = match is_current {
+            true => entry.id == self.own_id || self.is_neighbour(entry),
+            false => entry.is_down && !entry.id.is_origin(),
+        };
+        Some(ReportMessage {
+            age: now - entry.reported_at,
+            id: entry.id.clone(),
+            report: entry.report.as_ref().filter(|_| is_sent)?.clone(),
+            previous_end_number: entry.previous_end_number,
+            is_down: !is_current,
+            is_forwarded_by_origin: self.own_id.is_origin() && entry.id != self.own_id,
+        })
+    }
+
+    fn set_report(&mut self, arrival: Instant, message: ReportMessage) {
+        let reported_at = arrival - message.age;
+        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.id == message.id) {
             if entry.report.is_none() || entry.reported_at <= reported_at {
-                entry.has_advanced |=
-                    entry.report.as_ref().is_some_and(|old| old.uptime_ms < report.uptime_ms);
-                (entry.reported_at, entry.report, entry.is_down) =
-                    (reported_at, Some(report), false);
+                entry.set_report(reported_at, message);
             }
-        } else if let ServerId::Publisher { name, .. } = id.clone() {
-            // A publisher replaces the oldest of the same name whose last report precedes its start.
-            let started_at = reported_at - Duration::from_millis(report.uptime_ms);
-            let predecessors = self.entries.iter().enumerate().filter(|(_, entry)| {
-                !entry.id.is_origin() && entry.name == name && entry.reported_at <= started_at
-            });
-            if let Some((index, _)) = predecessors.min_by_key(|(_, entry)| entry.reported_at) {
-                self.entries.remove(index);
-            }
-            let publishers = self.entries.iter().enumerate().filter(|(_, e)| !e.id.is_origin());
-            if publishers.clone().count() >= MAX_PUBLISHER_COUNT
-                && let Some((index, _)) = publishers.min_by_key(|(_, entry)| entry.reported_at)
-            {
-                self.entries.remove(index);
-            }
+        } else if let ServerId::Publisher { name, .. } = message.id.clone() {
             let is_replaced = self.entries.iter().any(|entry| {
                 entry.name == name && entry.get_start_time().is_some_and(|at| at >= reported_at)
             });
             // A report from before this node's start may be the last of an earlier broadcast.
-            if !is_replaced && reported_at >= self.created_at {
-                self.entries.push(Entry {
-                    id,
-                    name,
-                    reported_at,
-                    report: Some(report),
-                    is_down: false,
-                    has_advanced: false,
-                });
+            if is_replaced || reported_at < self.created_at {
+                return;
             }
+            // A publisher replaces the oldest of the same name whose last report precedes its start.
+            let started_at = reported_at - Duration::from_millis(message.report.uptime_ms);
+            let predecessors = self.entries.iter().enumerate().filter(|(_, entry)| {
+                !entry.id.is_origin() && entry.name == name && entry.reported_at <= started_at
+            });
+            let index = predecessors.min_by_key(|(_, entry)| entry.reported_at).map(|(i, _)| i);
+            let predecessor = index.map(|index| self.entries.remove(index));
+            let mut entry = Entry::new(message.id.clone(), name, reported_at);
+            entry.set_report(reported_at, message);
+            match predecessor {
+                Some(predecessor) => {
+                    entry.has_advanced = predecessor.has_advanced;
+                    // A process that fails at its start has not heard of any end.
+                    entry.previous_end_number =
+                        entry.previous_end_number.max(predecessor.previous_end_number);
+                }
+                None => entry.added_at = Some(arrival),
+            }
+            self.add_publisher(entry);
         }
+    }
+
+    /// Lists a publisher that went down before this node started, unless its name has returned.
+    fn add_down_publisher(&mut self, arrival: Instant, message: ReportMessage) {
+        let ServerId::Publisher { name, .. } = message.id.clone() else { return };
+        let publishers = self.entries.iter().filter(|entry| !entry.id.is_origin());
+        if publishers.clone().count() < MAX_PUBLISHER_COUNT
+            && publishers.clone().all(|entry| entry.name != name)
+        {
+            let mut entry = Entry::new(message.id.clone(), name, arrival);
+            entry.set_report(arrival - message.age, message);
+            self.entries.push(Entry { has_advanced: true, is_down: true, ..entry });
+        }
+    }
+
+    fn add_publisher(&mut self, entry: Entry) {
+        let publishers = self.entries.iter().enumerate().filter(|(_, e)| !e.id.is_origin());
+        if publishers.clone().count() >= MAX_PUBLISHER_COUNT
+            && let Some((index, _)) = publishers.min_by_key(|(_, entry)| entry.reported_at)
+        {
+            self.entries.remove(index);
+        }
+        self.entries.push(entry);
     }
 }
 
 impl Entry {
+    fn new(id: ServerId, name: String, reported_at: Instant) -> Self {
+        Self {
+            id,
+            name,
+            reported_at,
+            report: None,
+            previous_end_number: 0,
+            is_down: false,
+            has_advanced: false,
+            added_at: None,
+        }
+    }
+
+    fn set_report(&mut self, reported_at: Instant, message: ReportMessage) {
+        self.has_advanced |=
+            self.report.as_ref().is_some_and(|old| old.uptime_ms < message.report.uptime_ms);
+        self.previous_end_number = self.previous_end_number.max(message.previous_end_number);
+        (self.reported_at, self.report, self.is_down) = (reported_at, Some(message.report), false);
+    }
+
     fn is_current(&self, now: Instant) -> bool {
         self.report.is_some() && now - self.reported_at <= REPORT_LIFETIME
     }
 
-    /// Returns whether this is a publisher whose broadcast has ended, so that it exits. One that
-    /// started after `ended_at`, or has kept running, belongs to the next broadcast.
-    fn has_ended(&self, ended_at: Option<Instant>) -> bool {
-        let Some(report) = self.report.as_ref().filter(|_| !self.id.is_origin()) else {
-            return false;
-        };
-        report.phase == Phase::Ended
-            || ended_at.is_some_and(|ended_at| {
-                self.get_start_time() <= Some(ended_at)
-                    && (report.phase == Phase::Draining
-                        || self.reported_at <= ended_at + REPORT_LIFETIME)
-            })
+    /// Returns whether this is a publisher whose broadcast has ended, so that it exits.
+    fn has_ended(&self, end_numbers: EndNumbers) -> bool {
+        let report = self.report.as_ref().filter(|_| !self.id.is_origin());
+        report.is_some_and(|report| {
+            report.phase == Phase::Ended || self.previous_end_number < end_numbers.latest
+        })
     }
 
     fn get_start_time(&self) -> Option<Instant> {

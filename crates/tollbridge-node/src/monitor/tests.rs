@@ -3,9 +3,9 @@
 mod delivery;
 
 use tollbridge_media::IngestStatus;
-use tollbridge_proto::MAX_SERVER_REPORTS_BYTES;
 use tollbridge_proto::audience::{AudienceSummary, ViewerCounts};
 use tollbridge_proto::session::PublicKey;
+use tollbridge_proto::{EndNumbers, MAX_SERVER_REPORTS_BYTES};
 
 use super::history::{Figures, MAX_INTERVAL_COUNT};
 use super::incidents::MAX_ENDED_COUNT;
@@ -21,6 +21,7 @@ struct TestServer {
     table: ServerTable,
     monitor: Monitor,
     report: ServerReport,
+    previous_end_number: u64,
 }
 
 struct Deployment {
@@ -50,6 +51,7 @@ impl Deployment {
             table: ServerTable::new(self.now, id, origins.into()),
             monitor: Monitor::default(),
             report: ServerReport { phase, ..ServerReport::default() },
+            previous_end_number: self.end_number,
         });
     }
 
@@ -60,10 +62,15 @@ impl Deployment {
     fn run_tick(&mut self) {
         self.now += TICK;
         let mut payloads = Vec::new();
-        for TestServer { is_origin, table, monitor, report, .. } in &mut self.servers {
+        for TestServer { is_origin, table, monitor, report, previous_end_number, .. } in
+            &mut self.servers
+        {
+            table.set_end_numbers(EndNumbers {
+                latest: self.end_number,
+                previous: *previous_end_number,
+            });
             table.set_own_report(self.now, report.clone());
             report.uptime_ms += TICK.as_millis();
-            table.record_end_number(self.now, self.end_number);
             table.remove_stale_publishers(self.now, report.phase == Phase::Ended);
             let mut status = Status { phase: report.phase, ..Status::default() };
             status.audience.origin_count = 2;
@@ -71,7 +78,7 @@ impl Deployment {
             payloads.extend(table.build_payloads(self.now).into_iter().map(|p| (*is_origin, p)));
         }
         for (is_origin, payload) in payloads {
-            for server in self.servers.iter_mut().filter(|server| server.is_origin != is_origin) {
+            for server in self.servers.iter_mut().filter(|server| server.is_origin || is_origin) {
                 server.table.handle_payload(self.now, &payload);
             }
         }
@@ -85,6 +92,7 @@ impl Deployment {
     fn end_broadcast(&mut self) {
         self.servers.retain(|server| server.is_origin);
         self.set_phases(Phase::Ended);
+        self.end_number += 1;
     }
 
     fn count_takeovers(&self) -> usize {
@@ -128,17 +136,19 @@ fn restarted_publisher_replaces_its_entry_and_a_running_one_of_that_name_does_no
 }
 
 #[test]
-fn origin_is_unknown_without_a_publisher_and_the_end_is_no_fault() {
+fn stopped_origin_is_unknown_without_a_publisher_and_the_end_is_no_fault() {
     let mut deployment = Deployment::start();
     deployment.end_broadcast();
+    let origin = deployment.servers.remove(1);
     deployment.assert_alarms_after(10, &[]);
     assert_eq!(deployment.servers[0].monitor.get_overview().origins[1].state, ServerState::Unknown);
+    deployment.servers.push(origin);
     deployment.start_server("main", Phase::Waiting);
     deployment.assert_alarms_after(10, &[]);
     let history = deployment.servers[0].monitor.get_history(None);
     assert!(history.incidents.is_empty());
-    // The last report of the other origin said "live", and counted for 2 s more.
-    assert_eq!(history.end_unix_s - history.start_unix_s, 12);
+    // The last report of the other origin said "live", and counted for 2.5 s more.
+    assert_eq!(history.end_unix_s - history.start_unix_s, 13);
 }
 
 #[test]
@@ -194,9 +204,7 @@ fn origin_stays_down_without_a_publisher_until_the_end() {
     deployment.assert_alarms_after(4, &[]);
 }
 
-/// Known issue: only publishers forward reports, and only those of running servers.
 #[test]
-#[should_panic(expected = "at a")]
 fn origin_that_returns_without_a_publisher_clears_its_alarm() {
     let mut deployment = Deployment::start();
     deployment.kill_server("b");
@@ -208,9 +216,7 @@ fn origin_that_returns_without_a_publisher_clears_its_alarm() {
     deployment.assert_alarms_after(20, &expected.each_ref().map(String::as_str));
 }
 
-/// Known issue: only publishers forward reports, and only those of running servers.
 #[test]
-#[should_panic(expected = "at b")]
 fn restarted_origin_learns_that_a_publisher_is_down() {
     let mut deployment = Deployment::start();
     let expected = ["Publisher standby is down or unreachable"];
@@ -369,5 +375,41 @@ fn origin_that_was_paused_across_an_end_reports_no_former_publisher() {
     let paused_origin = deployment.servers.remove(0);
     (0..10).for_each(|_| deployment.run_tick());
     deployment.servers.push(paused_origin);
+    deployment.assert_alarms_after(10, &[]);
+}
+
+#[test]
+fn restart_that_fails_at_once_does_not_clear_the_alarm() {
+    let mut deployment = Deployment::start();
+    let expected = ["Publisher standby is down or unreachable"];
+    deployment.kill_server("standby");
+    deployment.assert_alarms_after(8, &expected);
+    deployment.start_server("standby", Phase::Joining);
+    deployment.run_tick();
+    deployment.kill_server("standby");
+    deployment.assert_alarms_after(10, &expected);
+}
+
+#[test]
+fn publisher_that_restarts_while_an_origin_is_paused_replaces_its_entry() {
+    let mut deployment = Deployment::start();
+    let paused_origin = deployment.servers.remove(0);
+    deployment.kill_server("standby");
+    deployment.start_server("standby", Phase::Standby);
+    // The clock of the paused origin omits the first 10 s of the new process.
+    deployment.servers[2].report.uptime_ms = 10_000;
+    deployment.servers.push(paused_origin);
+    deployment.assert_alarms_after(10, &[]);
+}
+
+#[test]
+fn publisher_that_exits_long_after_its_end_is_not_down() {
+    let mut deployment = Deployment::start();
+    deployment.end_number += 1;
+    deployment.kill_server("standby");
+    deployment.start_server("next", Phase::Live);
+    deployment.servers[2].report.phase = Phase::Stalled;
+    deployment.assert_alarms_after(4, &[]);
+    deployment.kill_server("main");
     deployment.assert_alarms_after(10, &[]);
 }

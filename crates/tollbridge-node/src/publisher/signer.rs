@@ -29,6 +29,8 @@ pub(super) struct Signer<'a> {
     /// The lowest number that the source has not used on the current schedule.
     next_chunk: u32,
     has_source_ended: bool,
+    /// Whether the source has ended while another publisher may have been live behind a split.
+    is_end_deferred: bool,
     /// The epoch for whose start a keyframe has been requested.
     requested_epoch: Option<Epoch>,
     /// The chunks that were dropped as late or repeated since the last published one.
@@ -48,6 +50,7 @@ impl<'a> Signer<'a> {
                 + publisher.duration.unwrap_or(Duration::MAX),
             next_chunk: publisher.schedule.first_chunk,
             has_source_ended: false,
+            is_end_deferred: false,
             requested_epoch: None,
             dropped_count: 0,
             published_chunk: None,
@@ -71,6 +74,9 @@ impl<'a> Signer<'a> {
             if is_last && (state.is_rival_live || state.is_standby) {
                 return self.finish_broadcast();
             }
+            if is_last && state.is_owner_hidden {
+                self.defer_end();
+            }
             let epoch = header.and_then(|header| self.select_epoch(header, permission, &schedule));
             if let Some((epoch, (header, payloads))) = epoch.zip(chunk)
                 && self.publish_chunk(&ChunkHeader { epoch, ..header }, &payloads)?
@@ -92,7 +98,9 @@ impl<'a> Signer<'a> {
                     tracing::info!("another publisher has ended the broadcast");
                     return self.finish_broadcast();
                 }
-                SigningPermission::Denied if is_last => return self.finish_broadcast(),
+                SigningPermission::Denied if is_last && !self.is_end_deferred => {
+                    return self.finish_broadcast();
+                }
                 SigningPermission::Continue(_) => continue,
                 SigningPermission::Start(epoch) => {
                     if self.requested_epoch.replace(epoch) != Some(epoch) {
@@ -111,6 +119,17 @@ impl<'a> Signer<'a> {
             {
                 self.source.set_layout(layout)?;
             }
+        }
+    }
+
+    /// Replaces the source by empty last chunks, which the node refuses until the end is safe.
+    fn defer_end(&mut self) {
+        self.has_source_ended = true;
+        if !std::mem::replace(&mut self.is_end_deferred, true) {
+            tracing::warn!(
+                "the source has ended, but an origin of the previous publisher does not answer; \
+                 the broadcast ends once it does, or with POST /end"
+            );
         }
     }
 

@@ -9,8 +9,8 @@ use super::publisher_end::PublisherEnd;
 use super::selection::HybridClock;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
-    EPOCH_TIMEOUT, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError, SignerRank,
-    SourceState,
+    EPOCH_TIMEOUT, EndNumbers, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError,
+    SignerRank, SourceState,
 };
 use crate::clock::MAX_AGREEING_STEP;
 use crate::session::{Contact, SessionId};
@@ -55,6 +55,9 @@ pub struct SigningState {
     /// Whether the broadcast is another publisher's, so that the end of this one's source does not
     /// end it.
     pub is_standby: bool,
+    /// Whether the previous publisher may still feed an origin that does not answer. The end of this
+    /// one's source must then wait, since a split cannot be told from a crash.
+    pub is_owner_hidden: bool,
     /// The layout of the newest epoch of the broadcast, at the origins.
     pub live_layout: Option<Layout>,
     /// Whether the broadcast ends.
@@ -169,7 +172,7 @@ impl SigningElection {
         Some(FeedStatus {
             sent_at: now - Instant::ZERO,
             echo,
-            is_answered: self.origins.has_answer(now, id),
+            origins: self.origins.iter_connected_answers(now).map(|a| a.split.origin_id).collect(),
             name_hash: self.name_hash,
             unix_time: self.hybrid_clock.get_unix_time(),
             uptime: now - self.started_at,
@@ -196,6 +199,7 @@ impl SigningElection {
         answer: &FeedAnswer,
         clock: &mut StreamClock,
     ) {
+        let answer = &self.end.correct_answer(answer, clock.get_timeline());
         if self.origins.iter_answers(now).next().is_none()
             || now - self.answered_at >= MAX_ANSWER_GAP
         {
@@ -234,9 +238,10 @@ impl SigningElection {
         if self.has_lost_epoch(now) {
             self.ownership.record_loss();
         }
+        self.ownership.record_evidence(now, answer, self.get_signed_epoch());
         let answers: Vec<_> = self.origins.iter_connected_answers(now).collect();
         let own = self.get_signer_rank(now);
-        self.ownership.record_answers(&answers, self.candidacy.total_origin_count, own);
+        self.ownership.record_answers(now, &answers, self.candidacy.total_origin_count, own);
         let rivals = self.list_rivals(now);
         self.candidacy.compare_rivals(
             now,
@@ -275,7 +280,16 @@ impl SigningElection {
         let answers = self.origins.iter_answers(now).filter(|answer| !answer.is_epoch_ending);
         let newest_answer = answers.max_by_key(|answer| answer.epoch.map(|(epoch, _)| epoch));
         let live_layout = newest_answer.and_then(|answer| Layout::new(answer.layer_kbps?).ok());
-        SigningState { permission, stream_time, is_rival_live, is_standby, live_layout, end }
+        let is_owner_hidden = self.end.is_active() && self.ownership.is_owner_hidden(now);
+        SigningState {
+            permission,
+            stream_time,
+            is_rival_live,
+            is_standby,
+            is_owner_hidden,
+            live_layout,
+            end,
+        }
     }
 
     /// Returns whether the chunk with `header` may be sent to the origins, and records it if so.
@@ -290,6 +304,7 @@ impl SigningElection {
             _ if is_repeated => return false,
             // A standby whose source has ended only stops.
             _ if header.is_last && (state.is_rival_live || state.is_standby) => return false,
+            _ if header.is_last && state.is_owner_hidden => return false,
             (SigningPermission::Continue(epoch), Some(signed)) if epoch == header.epoch => {
                 signed.started_at
             }
@@ -378,6 +393,11 @@ impl SigningElection {
         }
     }
 
+    /// Returns the numbers of the ends that this publisher knows.
+    pub fn get_end_numbers(&self) -> EndNumbers {
+        self.end.get_numbers()
+    }
+
     /// Returns this publisher's epoch, rank and takeovers.
     pub fn get_summary(&self, now: Instant) -> FeedSummary {
         self.get_rank(now).summarize(self.get_live_epoch(now), self.takeover_count)
@@ -422,6 +442,7 @@ impl SigningElection {
         let (unix_time, has_begun) = (self.hybrid_clock.get_unix_time(), self.has_begun());
         if self.end.record_answer(now, asked_at, answer, unix_time, has_begun) {
             self.has_seen_epoch = false;
+            self.ownership.clear_evidence();
             self.origins.request_statuses(now);
         }
         // Just after a restart, the other publisher may be this one's previous process.
@@ -529,7 +550,6 @@ impl SigningElection {
         match self.signed {
             _ if !self.end.is_active() => self.end.is_ended_by_other(),
             _ if self.ownership.has_greater_signer(self.get_signer_rank(now)) => true,
-            _ if self.ownership.is_owner_hidden() && !self.has_majority(now) => true,
             Some(_) => self.has_lost_epoch(now),
             None if self.has_stood_by => true,
             None if has_answer(|answer| answer.is_restarted_signer) => {
@@ -548,10 +568,6 @@ impl SigningElection {
                 || (epochs().any(|(epoch, _)| epoch > own)
                     && epochs().all(|(epoch, _)| epoch != own))
         })
-    }
-
-    fn has_majority(&self, now: Instant) -> bool {
-        2 * self.origins.iter_connected_answers(now).count() > self.candidacy.total_origin_count
     }
 
     fn get_signer_rank(&self, now: Instant) -> Option<SignerRank> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::status::MAX_ROUND_TRIP;
 use crate::clock::{ClockReport, DRIFT_BOUND, MAX_AGREEING_STEP};
-use crate::stream::Timeline;
+use crate::stream::{Timeline, get_chunk_time};
 use crate::{Duration, Instant};
 
 /// The tolerated difference between two servers' estimates of one stream clock.
@@ -91,7 +91,7 @@ impl EndReport {
     }
 
     /// Returns whether the end is in the future of `clock`, which must then be wrong.
-    pub(super) fn is_ahead_of(&self, clock: &ClockReport) -> bool {
+    fn is_ahead_of(&self, clock: &ClockReport) -> bool {
         self.timeline == Some(clock.timeline)
             && self.stream_time > clock.stream_time + MAX_AGREEING_STEP
     }
@@ -131,6 +131,15 @@ impl EndReport {
     }
 }
 
+/// Relates a server to the ends of broadcasts. A number is 0 if there is no such end.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct EndNumbers {
+    /// The greatest number of an end that it knows.
+    pub latest: u64,
+    /// At a publisher, the same of an end that precedes its own broadcast.
+    pub previous: u64,
+}
+
 /// The latest end of each recent timeline, and the most recent earlier ends.
 #[derive(Debug, Clone, Default)]
 pub struct EndTable {
@@ -152,6 +161,26 @@ impl EndTable {
     /// Returns the greatest number of an end, or 0.
     pub fn get_max_number(&self) -> u64 {
         self.entries.first().map_or(0, |(_, end)| end.number)
+    }
+
+    /// Returns whether the table has `end`, with the same stream time.
+    pub fn has_end(&self, end: &EndReport) -> bool {
+        let get_identity = |end: &EndReport| (end.number, end.stream_time);
+        self.entries.iter().any(|(_, known)| get_identity(known) == get_identity(end))
+    }
+
+    /// Returns whether an end is in the future of `clock`, whose host has thus missed a pause.
+    pub fn is_ahead_of(&self, clock: &ClockReport) -> bool {
+        self.entries.iter().any(|(_, end)| end.is_ahead_of(clock))
+    }
+
+    /// Returns whether the newest chunk of `clock` belongs to a broadcast that has ended.
+    pub fn has_ended_feed(&self, clock: &ClockReport) -> bool {
+        self.entries.iter().any(|(_, end)| {
+            end.timeline == Some(clock.timeline)
+                && clock.stream_time - clock.feed_age
+                    <= get_chunk_time(end.last_chunk) + MAX_ROUND_TRIP
+        })
     }
 
     /// Merges `reports` that were made no earlier than `made_at`. Returns those that a process has

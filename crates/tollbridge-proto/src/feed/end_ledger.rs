@@ -3,6 +3,7 @@
 use super::end::EndTable;
 use super::status::MAX_ROUND_TRIP;
 use super::{EPOCH_TIMEOUT, EndReport};
+use crate::clock::ClockReport;
 use crate::stream::get_chunk_time;
 use crate::{Duration, Instant};
 
@@ -59,6 +60,21 @@ impl EndLedger {
     /// Returns whether the end `number` counts at this origin.
     pub(super) fn has_end(&self, now: Instant, number: u64) -> bool {
         self.list_reports(now).iter().any(|end| end.number == number)
+    }
+
+    /// Returns whether an end is in the future of `clock`, which must then be wrong.
+    pub(super) fn is_ahead_of(&self, clock: &ClockReport) -> bool {
+        self.table.is_ahead_of(clock)
+    }
+
+    /// Returns whether the newest chunk of `clock` belongs to a broadcast that has ended.
+    pub(super) fn has_ended_feed(&self, clock: &ClockReport) -> bool {
+        self.table.has_ended_feed(clock)
+    }
+
+    /// Returns the greatest number of an end, or 0.
+    pub(crate) fn get_max_number(&self) -> u64 {
+        self.table.get_max_number()
     }
 
     /// Returns whether a restart would restore every end.

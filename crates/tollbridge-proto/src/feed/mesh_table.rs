@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{OriginFeedState, OriginReport, Pong, SignerRank};
+use super::{OriginEvidence, OriginFeedState, OriginReport, Pong, SignerRank};
 use crate::session::PublicKey;
 use crate::stream::Epoch;
 use crate::{Duration, Instant};
@@ -28,9 +28,22 @@ impl MeshTable {
         }
     }
 
-    /// Returns the number of origins that answer, plus one for this origin.
-    pub fn count_origins(&self, now: Instant) -> u8 {
-        (self.iter_pongs(now).count() + 1).try_into().unwrap_or(u8::MAX)
+    /// Returns whether each other origin last had a live publisher that does not sign `own_epoch`.
+    pub fn list_evidence(&self, now: Instant, own_epoch: Option<Epoch>) -> Vec<OriginEvidence> {
+        let build_evidence = |(key, pong): (&PublicKey, &Pong)| {
+            let has_publisher = pong.signer.is_some_and(|signer| Some(signer.epoch) != own_epoch);
+            // A publisher without a feed is not live, and its own statuses must outweigh that.
+            let margin = if has_publisher { Duration::ZERO } else { PONG_LIFETIME };
+            let age = get_pong_age(now, pong);
+            let is_answering = age < PONG_LIFETIME;
+            OriginEvidence { id: (*key).into(), age: age + margin, has_publisher, is_answering }
+        };
+        self.pongs.iter().map(build_evidence).collect()
+    }
+
+    /// Forgets the live publishers, whose broadcast has ended.
+    pub fn clear_signers(&mut self) {
+        self.pongs.values_mut().for_each(|pong| pong.signer = None);
     }
 
     /// Returns the greatest live publisher of another origin that does not sign `own_epoch`.

@@ -64,11 +64,6 @@ impl OriginTable {
         }
     }
 
-    /// Returns whether the origin `id` has an answer that has not expired.
-    pub fn has_answer(&self, now: Instant, id: SessionId) -> bool {
-        self.origins.iter().any(|origin| origin.id == Some(id) && origin.get_answer(now).is_some())
-    }
-
     /// Returns the answers that have not expired.
     pub fn iter_answers(&self, now: Instant) -> impl Iterator<Item = &FeedAnswer> {
         self.origins.iter().filter_map(move |origin| origin.get_answer(now))

@@ -45,6 +45,19 @@ impl ProcessStart {
         }
     }
 
+    /// Returns whether the process started before `end`, which it has just been told again or for the
+    /// first time. `earlier` is this value from before the process knew of `end`, if it is still known.
+    ///
+    /// A later reading may come from a clock that has missed a pause, so the age must confirm it.
+    pub fn is_confirmed_before(
+        &self,
+        earlier: Option<&Self>,
+        uptime: Duration,
+        end: &EndReport,
+    ) -> bool {
+        self.is_before(uptime, end) && earlier.unwrap_or(&Self::default()).is_before(uptime, end)
+    }
+
     fn find_time_us(&self, timeline: Timeline) -> Option<i64> {
         self.times_us.iter().find(|(other, _)| *other == timeline).map(|(_, time_us)| *time_us)
     }

@@ -3,9 +3,9 @@
 use super::end::{CLOCK_TOLERANCE, EndTable};
 use super::selection::HybridClock;
 use super::status::MAX_ROUND_TRIP;
-use super::{EndReport, EndState, FeedAnswer, Participation, ProcessStart};
+use super::{EndNumbers, EndReport, EndState, FeedAnswer, Participation, ProcessStart};
 use crate::clock::ClockReport;
-use crate::stream::{ChunkHeader, get_chunk_at};
+use crate::stream::{ChunkHeader, Timeline, get_chunk_at};
 use crate::{Duration, Instant};
 
 /// An end is confirmed once this many origins have stored it, so that it outlasts one disk.
@@ -20,6 +20,8 @@ pub(super) struct PublisherEnd {
     start: ProcessStart,
     /// The ends that origins have reported. An origin may discard this publisher's own.
     table: EndTable,
+    /// The greatest number in `table` while `participation` was active.
+    previous_number: u64,
     participation: Participation,
     /// When `participation` ceased to be active.
     ended_at: Instant,
@@ -38,6 +40,7 @@ impl PublisherEnd {
             started_at: now,
             start: ProcessStart::default(),
             table: EndTable::default(),
+            previous_number: 0,
             participation: Participation::Active,
             ended_at: now,
             connected_at: Instant::NEVER,
@@ -65,6 +68,25 @@ impl PublisherEnd {
 
     pub fn list_reports(&self, now: Instant) -> Vec<EndReport> {
         self.table.list_reports(now)
+    }
+
+    pub fn get_numbers(&self) -> EndNumbers {
+        EndNumbers { latest: self.table.get_max_number(), previous: self.previous_number }
+    }
+
+    /// Returns `answer` without what the known ends disprove. An origin whose host was paused still
+    /// takes an ended broadcast for running. `timeline` is this publisher's.
+    pub fn correct_answer(&self, answer: &FeedAnswer, timeline: Option<Timeline>) -> FeedAnswer {
+        let (clock, epoch) = match answer.clock {
+            Some(clock) if self.table.is_ahead_of(&clock) => (None, None),
+            Some(clock)
+                if Some(clock.timeline) != timeline && self.table.has_ended_feed(&clock) =>
+            {
+                (Some(clock.mark_stopped()), answer.epoch)
+            }
+            clock => (clock, answer.epoch),
+        };
+        FeedAnswer { clock, epoch, ..answer.clone() }
     }
 
     pub fn get_participation(&self, now: Instant) -> Participation {
@@ -134,6 +156,7 @@ impl PublisherEnd {
         has_begun: bool,
     ) -> bool {
         let uptime = asked_at - self.started_at;
+        let (earlier_start, earlier_table) = (self.start.clone(), self.table.clone());
         if let Some(report) = &answer.clock {
             self.start.record_clock(uptime, report);
         }
@@ -145,11 +168,15 @@ impl PublisherEnd {
             let is_in_first_outage =
                 !has_begun && end.age > Some(asked_at - self.connected_at - MAX_ROUND_TRIP);
             let end = if is_in_first_outage { *end } else { end.raise_age(unix_time) };
-            self.start.is_before(uptime, &end.complete_age(unix_time))
+            let earlier = (!earlier_table.has_end(&end)).then_some(&earlier_start);
+            self.start.is_confirmed_before(earlier, uptime, &end.complete_age(unix_time))
         };
         let new_ends = self.table.merge_reports(now, asked_at, &answer.ends);
         if self.is_active() && new_ends.iter().any(is_applicable) {
             self.set_participation(now, Participation::Ended, EndState::Received);
+        }
+        if self.is_active() {
+            self.previous_number = self.table.get_max_number();
         }
         !new_ends.is_empty()
     }

@@ -7,9 +7,9 @@ use super::ownership::OwnerRecord;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
     EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus, MeshReport,
-    OriginFeedState, Participation, Pong, Rank, SignerRank, SplitReport,
+    OriginFeedState, OriginId, Participation, Pong, Rank, SignerRank, SplitReport,
 };
-use crate::clock::MAX_AGREEING_STEP;
+use crate::clock::{ClockReport, MAX_AGREEING_STEP};
 use crate::session::{PublicKey, SessionId};
 use crate::stream::{Epoch, get_chunk_at};
 use crate::{Duration, FeedSummary, Instant, StreamClock};
@@ -134,6 +134,9 @@ impl PublisherSelector {
                 self.record_publisher(now, id, status, is_ending);
             }
         }
+        let mesh_evidence = self.mesh.list_evidence(now, status.get_epoch());
+        let mut origins = self.owner.complete_evidence(now, mesh_evidence);
+        origins.retain(|evidence| !status.origins.contains(&evidence.id));
         let followed = self.followed.as_ref();
         let signer = followed.filter(|own| !own.is_ending);
         FeedAnswer {
@@ -152,8 +155,8 @@ impl PublisherSelector {
                 .is_some_and(|own| status.is_restart_of(&own.status, now - own.status_at)),
             has_other_publisher: self.candidates.iter_others(now, id).next().is_some(),
             split: SplitReport {
-                owner_origin_count: self.owner.get_origin_count(),
-                mesh_origin_count: self.mesh.count_origins(now),
+                origin_id: OriginId::default(),
+                origins,
                 remote_signer: self.mesh.find_signer(now, status.get_epoch()),
             },
             max_selection: self.candidates.get_max_selection(),
@@ -225,17 +228,12 @@ impl PublisherSelector {
         if self.ends.merge_reports(now, sent_at, ends) {
             // A clock that is before an end has missed a pause. It would date the processes of the
             // next broadcast before that end.
-            let own = clock.get_report(now);
-            if self
-                .ends
-                .list_reports(now)
-                .iter()
-                .any(|end| own.is_some_and(|own| end.is_ahead_of(&own)))
-            {
+            if clock.get_report(now).is_some_and(|own| self.ends.is_ahead_of(&own)) {
                 clock.discard_timeline();
             }
             self.reported_broadcast = ReportedBroadcast::Unknown;
             self.owner = OwnerRecord::default();
+            self.mesh.clear_signers();
             self.followed = self.followed.take().map(|own| FollowedEpoch {
                 is_ending: self.is_end_applicable(now, &own.status, own.status_at),
                 ..own
@@ -362,9 +360,17 @@ impl PublisherSelector {
         (status, is_ending): (&FeedStatus, bool),
         clock: &mut StreamClock,
     ) {
-        let Some(report) = status.clock else { return };
+        let Some(report) = status.clock.filter(|own| !self.ends.is_ahead_of(own)) else { return };
         let is_excluded = self.is_excluded(now, status, is_ending);
         // The timeline of an ended broadcast replaces no other.
+        let has_ended_feed =
+            |own: ClockReport| own.timeline != report.timeline && self.ends.has_ended_feed(&own);
+        if !is_excluded
+            && report.feed_age < EPOCH_TIMEOUT
+            && clock.get_report(now).is_some_and(has_ended_feed)
+        {
+            clock.mark_stopped(now);
+        }
         if !is_excluded || clock.get_timeline().is_none() {
             clock.adopt_preferred_timeline(now, sent_at, now, &report);
         }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::end::CLOCK_TOLERANCE;
-use super::{EndReport, ProcessStart, Rank, SplitReport};
+use super::{EndReport, OriginId, ProcessStart, Rank, SplitReport};
 use crate::clock::ClockReport;
 use crate::stream::Epoch;
 use crate::{Duration, Instant, LAYER_COUNT};
@@ -18,8 +18,8 @@ pub struct FeedStatus {
     pub sent_at: Duration,
     /// The `sent_at` of the origin's last answer, plus the time for which the publisher held it.
     pub echo: Option<Duration>,
-    /// Whether that answer is recent enough to count.
-    pub is_answered: bool,
+    /// The origins that answer it.
+    pub origins: Vec<OriginId>,
     /// A hash of the publisher's name, which a restart does not change.
     pub name_hash: u32,
     /// The publisher's wall clock, or zero.

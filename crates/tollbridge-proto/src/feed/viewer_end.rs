@@ -21,6 +21,8 @@ pub struct BroadcastBounds {
     /// The last chunk of the viewer's broadcast, once that is final. The inner `None` is a chunk
     /// that has no number on the viewer's clock.
     pub last_chunk: Option<Option<u32>>,
+    /// The last chunk so far, if the broadcast has ended and may still get its buffered input.
+    pub open_last_chunk: Option<u32>,
 }
 
 /// The ends that a viewer knows.
@@ -85,6 +87,7 @@ impl ViewerEnd {
         self.origin_clock = pong.clock.or(known_clock);
         self.asked_at = self.asked_at.max(sent_at);
         let uptime = sent_at - self.started_at;
+        let (earlier_start, earlier_table) = (self.start.clone(), self.table.clone());
         if let Some(report) = &pong.clock {
             self.start.record_clock(uptime, report);
         }
@@ -94,7 +97,10 @@ impl ViewerEnd {
             self.unix_time.map_or(Duration::ZERO, |(read_at, time)| time + (now - read_at));
         let is_applicable =
             |end: &EndReport| self.start.is_before(uptime, &end.complete_age(unix_time));
-        let applicable_ends = new_ends.iter().filter(|end| is_applicable(end));
+        let applicable_ends = new_ends.iter().filter(|end| {
+            let earlier = (!earlier_table.has_end(end)).then_some(&earlier_start);
+            self.start.is_confirmed_before(earlier, uptime, &end.complete_age(unix_time))
+        });
         self.applicable_numbers.extend(applicable_ends.map(|end| end.number));
         let known_ends = self.table.list_reports(now);
         self.applicable_numbers.retain(|&number| known_ends.iter().any(|end| end.number == number));
@@ -104,6 +110,7 @@ impl ViewerEnd {
         let mut bounds = BroadcastBounds {
             earlier_last_chunk: self.earlier_last_chunk.min(live_chunk),
             last_chunk: None,
+            open_last_chunk: None,
         };
         // The origins may have discarded this viewer's end. The oldest that they still have is then
         // that of a later broadcast, whose publisher has started since the previous pong.
@@ -127,6 +134,9 @@ impl ViewerEnd {
                 let closed = announced.or(other).filter(|(_, is_final)| *is_final);
                 let last_chunk = closed.map(|(end, _)| convert_last_chunk(end, clock));
                 bounds.last_chunk = bounds.last_chunk.into_iter().chain(last_chunk).min();
+                let open = announced.filter(|(_, is_final)| !is_final);
+                bounds.open_last_chunk = (bounds.open_last_chunk)
+                    .or(open.and_then(|(end, _)| convert_last_chunk(end, clock)));
             } else if clock.is_some_and(|clock| Some(clock.timeline) == known.timeline) {
                 let (end, is_final) = announced.copied().unwrap_or((known, true));
                 bounds.earlier_last_chunk = Some(if is_final { end.last_chunk } else { u32::MAX });

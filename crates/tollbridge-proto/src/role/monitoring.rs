@@ -6,7 +6,7 @@ use super::{Peer, RoleState};
 use crate::audience::ViewerCounts;
 use crate::connection::PeerKind;
 use crate::wire::Message;
-use crate::{Instant, Suite};
+use crate::{EndNumbers, Instant, Suite};
 
 /// The largest payload of [`Peer::send_server_reports`], which leaves room for the feed's messages.
 pub const MAX_SERVER_REPORTS_BYTES: usize = 800;
@@ -29,8 +29,8 @@ impl ServerReportQueue {
 }
 
 impl<S: Suite> Peer<S> {
-    /// Sends `payload`, unreliably, from a publisher to its origins or from an origin to its
-    /// publishers. It is dropped at a viewer, and if it exceeds [`MAX_SERVER_REPORTS_BYTES`].
+    /// Sends `payload`, unreliably, from a publisher to its origins or from an origin to all
+    /// servers. It is dropped at a viewer, and if it exceeds [`MAX_SERVER_REPORTS_BYTES`].
     pub fn send_server_reports(&mut self, now: Instant, payload: &[u8]) {
         let connections = self.endpoint.get_connections();
         let receivers: Vec<_> = match &self.role {
@@ -39,7 +39,8 @@ impl<S: Suite> Peer<S> {
                 connections.iter().filter(|other| other.get_kind() == PeerKind::Origin).collect()
             }
             RoleState::Origin(origin) => {
-                origin.iter_publishers().filter_map(|id| connections.get(id)).collect()
+                let ids = origin.iter_publishers().chain(origin.mesh.iter_sessions());
+                ids.filter_map(|id| connections.get(id)).collect()
             }
             RoleState::Viewer(_) => return,
         };
@@ -53,6 +54,17 @@ impl<S: Suite> Peer<S> {
     /// Removes and returns the payloads that other servers have sent, each with its arrival time.
     pub fn take_server_reports(&mut self) -> VecDeque<(Instant, Vec<u8>)> {
         std::mem::take(&mut self.server_reports.0)
+    }
+
+    /// Returns the numbers of the ends that this origin or publisher knows.
+    pub fn get_end_numbers(&mut self) -> EndNumbers {
+        match &mut self.role {
+            RoleState::Publisher(publisher) => publisher.election.get_end_numbers(),
+            RoleState::Origin(origin) => {
+                EndNumbers { latest: origin.get_end_ledger_mut().get_max_number(), previous: 0 }
+            }
+            RoleState::Viewer(_) => EndNumbers::default(),
+        }
     }
 
     /// At an origin, counts the viewers that report to it. It visits every session.

@@ -251,6 +251,7 @@ impl OriginFeed {
                 (stream.get_store().get_header(chunk), stream.get_store().get_complete_mask(chunk));
             header.map_or(0, |header| header.layout.count_complete_layers(mask) as u8)
         });
+        answer.split.origin_id = endpoint.get_local_key().into();
         answer.received_block_bytes = endpoint.get_connections()[id].received_block_bytes;
         answer.has_clients = has_egress
             || endpoint.get_connections().iter().any(|other| other.get_kind() == PeerKind::Viewer);

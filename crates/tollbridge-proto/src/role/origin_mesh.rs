@@ -24,6 +24,10 @@ impl OriginMesh {
         self.sessions.len()
     }
 
+    pub fn iter_sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.iter().copied()
+    }
+
     /// Dials and pings if that is due, which is once per chunk if `is_urgent`: while a last chunk
     /// can change, or the origin lacks the feed.
     pub fn run_tick<S: Suite>(

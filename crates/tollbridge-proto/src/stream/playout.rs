@@ -37,6 +37,7 @@ pub struct Playout {
     /// No later broadcast changes either.
     signed_last_chunk: Option<u32>,
     announced_last_chunk: Option<u32>,
+    open_last_chunk: Option<u32>,
     /// The last chunk of a broadcast that had ended at the join.
     earlier_last_chunk: Option<u32>,
     /// The chunk that was being published at the first poll.
@@ -70,6 +71,7 @@ impl Playout {
             decodable_layer_count: 0,
             signed_last_chunk: None,
             announced_last_chunk: None,
+            open_last_chunk: None,
             earlier_last_chunk: None,
             joined_chunk: None,
             epoch: None,
@@ -137,6 +139,12 @@ impl Playout {
     /// greatest counts, because an origin may learn of further chunks after an outage.
     pub fn set_last_chunk(&mut self, chunk: u32) {
         self.announced_last_chunk = self.announced_last_chunk.max(Some(chunk));
+    }
+
+    /// Records that the broadcast has ended with `chunk` or later. Until the last chunk is known,
+    /// another epoch after `chunk` counts as the next broadcast.
+    pub fn set_open_last_chunk(&mut self, chunk: u32) {
+        self.open_last_chunk = self.open_last_chunk.max(Some(chunk));
     }
 
     /// Ends the playout without a further chunk. Returns [`Event::Ended`] unless that was reported.
@@ -217,6 +225,12 @@ impl Playout {
         let due_time = self.get_due_time(chunk);
         if self.state != State::Playing || stream_time < due_time {
             return None;
+        }
+        if last_chunk.is_none()
+            && self.open_last_chunk.is_some_and(|last| last < chunk)
+            && store.get_header(chunk).is_some_and(|header| Some(header.epoch) != self.epoch)
+        {
+            return self.end_playout();
         }
         let may_play = self.has_played || self.find_keyframe(store) == Some(chunk);
         match last_chunk == Some(chunk) || chunk.max(reported_chunk) == u32::MAX {

@@ -441,6 +441,132 @@ fn origin_that_was_paused_across_an_end_does_not_rewind_the_next_broadcast() {
     assert_eq!(network.get_phase(STANDBY), Phase::Standby);
 }
 
+const UNIX_OFFSET: Option<Duration> = Some(Duration::from_secs(1_000));
+
+/// Returns a broadcast that has run for 20 s, whose servers have correct wall clocks.
+fn start_broadcast_with_wall_clocks() -> Network {
+    let mut network = crate::start_broadcast();
+    ORIGINS.chain([PRIMARY]).for_each(|index| network.get_node(index).unix_offset = UNIX_OFFSET);
+    network.run_for(20.0);
+    network
+}
+
+/// Takes the origins `indices` out of `network` while `run_pause` runs. Their monotonic clocks omit
+/// that time, and their wall clocks do not.
+fn pause_origins(network: &mut Network, indices: &[usize], run_pause: impl FnOnce(&mut Network)) {
+    let mut paused: Vec<_> = indices.iter().filter_map(|i| network.nodes.remove_entry(i)).collect();
+    let stopped_at = network.now;
+    run_pause(network);
+    let pause = std::mem::replace(&mut network.now, stopped_at) - stopped_at;
+    network.nodes.values_mut().for_each(|node| node.clock.0 += pause);
+    paused.iter_mut().for_each(|(_, node)| node.unix_offset = UNIX_OFFSET.map(|time| time + pause));
+    network.nodes.extend(paused);
+}
+
+/// Asserts that the next broadcast plays, also at a viewer that joins, without renumbering.
+#[track_caller]
+fn assert_next_broadcast_continues(network: &mut Network) {
+    network.run_for(6.0);
+    network.start_viewer(VIEWERS.start);
+    crate::assert_recovery(network, PRIMARY);
+    assert!(
+        VIEWERS.into_iter().all(|viewer| network.nodes[&viewer].list_renumberings().is_empty())
+    );
+}
+
+/// Returns a network whose origins have just resumed from a pause in which the next broadcast started.
+fn start_next_broadcast_in_a_pause() -> Network {
+    let mut network = start_broadcast_with_wall_clocks();
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    assert_everything_ends(&mut network);
+    pause_origins(&mut network, &Vec::from_iter(ORIGINS), |network| {
+        network.run_for(10.0);
+        start_next_broadcast(network, PRIMARY);
+        network.run_for(12.0);
+    });
+    network
+}
+
+#[test]
+fn origins_that_pause_after_an_end_do_not_end_what_starts_in_the_pause() {
+    assert_next_broadcast_continues(&mut start_next_broadcast_in_a_pause());
+}
+
+/// Known issue: the publisher cannot tell this from `unconnected_standby_with_a_fast_wall_clock_ends`.
+#[test]
+#[should_panic(expected = "the old end has stopped the publisher")]
+fn origins_whose_wall_clocks_pause_too_do_not_end_what_starts_in_the_pause() {
+    let mut network = start_next_broadcast_in_a_pause();
+    ORIGINS.for_each(|origin| network.get_node(origin).unix_offset = UNIX_OFFSET);
+    network.run_for(8.0);
+    assert_eq!(network.get_phase(PRIMARY), Phase::Live, "the old end has stopped the publisher");
+}
+
+#[test]
+fn origin_that_pauses_around_an_end_does_not_disturb_the_next_timeline() {
+    for (is_paused_before, is_end_stored) in [(true, true), (false, true), (false, false)] {
+        let mut network = start_broadcast_with_wall_clocks();
+        if !is_paused_before {
+            assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+            network.run_for(2.0);
+        }
+        pause_origins(&mut network, &[ORIGINS.start], |network| {
+            if is_paused_before {
+                network.run_for(35.0);
+                assert_eq!(request_end(network, PRIMARY), Ok(()));
+            }
+            network.run_for(6.0);
+            network.nodes.retain(|&index, _| ORIGINS.contains(&index));
+            let (origin, now) = (ORIGINS.start + 1, network.now);
+            let ends =
+                network.get_node(origin).peer.get_end_ledger_mut().unwrap().list_reports(now);
+            network.start_origin(origin);
+            if is_end_stored {
+                network
+                    .get_node(origin)
+                    .peer
+                    .get_end_ledger_mut()
+                    .unwrap()
+                    .restore_ends(now, &ends);
+            }
+            start_next_broadcast(network, PRIMARY);
+            network.run_for(10.0);
+        });
+        assert_next_broadcast_continues(&mut network);
+    }
+}
+
+#[test]
+fn viewer_plays_nothing_of_the_next_broadcast_before_its_last_chunk_is_final() {
+    let mut network = crate::start_broadcast();
+    // Each viewer pings at another time.
+    for viewer in VIEWERS {
+        network.start_viewer(viewer);
+        network.run_for(0.33);
+    }
+    network.run_for(8.0);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(0.1);
+    network.nodes.remove(&PRIMARY);
+    network.run_for(0.2);
+    network.start_publisher(STANDBY, 0);
+    for _ in 0..4 {
+        for origin in ORIGINS {
+            let now = network.now;
+            let ends =
+                network.get_node(origin).peer.get_end_ledger_mut().unwrap().list_reports(now);
+            network.start_origin(origin);
+            network.get_node(origin).peer.get_end_ledger_mut().unwrap().restore_ends(now, &ends);
+        }
+        network.run_for(0.6);
+    }
+    network.run_for(8.0);
+    for viewer in VIEWERS.map(|viewer| &network.nodes[&viewer]) {
+        let mut signers = viewer.lines.iter().filter_map(|line| line.played);
+        assert!(viewer.has_ended && signers.all(|(signer, _)| signer == PRIMARY));
+    }
+}
+
 /// Ends the broadcast while a standby, whose wall clock is `clock_error_s` fast, has reached no
 /// origin yet. Then it applies `restart` to every origin, and heals the partition.
 fn assert_unconnected_standby_ends(restart: fn(usize) -> Action, clock_error_s: i64) {
@@ -471,26 +597,35 @@ fn unconnected_standby_with_a_fast_wall_clock_ends() {
 
 #[test]
 fn one_wrong_wall_clock_does_not_end_the_next_broadcast_after_a_reboot() {
-    for (ender_error_s, lost_s, next_error_s) in [(25, 0, 0), (0, 25, 0), (0, 0, -25)] {
-        let mut run = execute_with_disks(find_partition_seed(), &[]);
-        step_wall_clock(&mut run, PRIMARY, ender_error_s);
-        run.run_for(1.0);
-        run.apply_action(&END_REQUEST);
-        run.run_for(5.0);
-        run.apply_action(&Action::KillServers);
-        for index in [PRIMARY, VIEWERS.start] {
-            run.apply_action(&Action::Restart(index));
-            step_wall_clock(&mut run, index, next_error_s);
-        }
-        run.run_for(40.0);
-        ORIGINS.for_each(|origin| run.reboot_origin(origin, Duration::from_secs(lost_s)));
-        run.run_for(15.0);
-        assert_eq!(
-            [PRIMARY, VIEWERS.start].map(|index| run.network.get_phase(index)),
-            [Phase::Live; 2],
-            "errors of {ender_error_s}, {lost_s} and {next_error_s} s"
-        );
+    [(25, 0, 0), (0, 25, 0), (0, 0, -25)].into_iter().for_each(assert_broadcast_outlasts_a_reboot);
+}
+
+/// Known issue: both estimates of the end's age are too low, as if the end had followed the start.
+#[test]
+#[should_panic(expected = "errors of 0, 25 and -25 s")]
+fn two_wrong_wall_clocks_do_not_end_the_next_broadcast_after_a_reboot() {
+    assert_broadcast_outlasts_a_reboot((0, 25, -25));
+}
+
+fn assert_broadcast_outlasts_a_reboot((ender_error_s, lost_s, next_error_s): (i64, u64, i64)) {
+    let mut run = execute_with_disks(find_partition_seed(), &[]);
+    step_wall_clock(&mut run, PRIMARY, ender_error_s);
+    run.run_for(1.0);
+    run.apply_action(&END_REQUEST);
+    run.run_for(5.0);
+    run.apply_action(&Action::KillServers);
+    for index in [PRIMARY, VIEWERS.start] {
+        run.apply_action(&Action::Restart(index));
+        step_wall_clock(&mut run, index, next_error_s);
     }
+    run.run_for(40.0);
+    ORIGINS.for_each(|origin| run.reboot_origin(origin, Duration::from_secs(lost_s)));
+    run.run_for(15.0);
+    assert_eq!(
+        [PRIMARY, VIEWERS.start].map(|index| run.network.get_phase(index)),
+        [Phase::Live; 2],
+        "errors of {ender_error_s}, {lost_s} and {next_error_s} s"
+    );
 }
 
 #[test]

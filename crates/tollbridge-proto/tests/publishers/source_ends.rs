@@ -54,6 +54,53 @@ fn source_of_a_former_standby_ends_the_broadcast_with_one_of_two_origins() {
 }
 
 #[test]
+fn deferred_end_completes_when_the_origin_returns_or_on_request() {
+    for (has_three_origins, is_requested) in
+        [false, true].into_iter().flat_map(|a| [(a, false), (a, true)])
+    {
+        let mut network = match has_three_origins {
+            true => start_broadcast_with_three_origins(),
+            false => start_broadcast_with_standby(0),
+        };
+        network.nodes.retain(|index, _| ![PRIMARY, ORIGINS.start].contains(index));
+        assert!(!end_source(&mut network, STANDBY));
+        let now = network.now;
+        let state = network.get_node(STANDBY).peer.get_signing_state(now).unwrap();
+        assert!(state.is_owner_hidden && !state.is_standby, "the standby would exit: {state:?}");
+        match is_requested {
+            true => network.get_node(STANDBY).request_end(now, 0).unwrap(),
+            false => network.start_origin(ORIGINS.start),
+        }
+        assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
+    }
+}
+
+#[test]
+fn source_of_a_standby_does_not_end_the_broadcast_at_an_origin_that_the_owner_lacked() {
+    for is_origin_down in [false, true] {
+        let mut network = start_broadcast_with_standby(0);
+        network.cuts.insert((PRIMARY, ORIGINS.start));
+        network.nodes.retain(|&index, _| index != ORIGINS.start || !is_origin_down);
+        network.run_for(8.0);
+        split_nodes(&mut network, &[STANDBY, ORIGINS.start], ORIGINS.end);
+        if is_origin_down {
+            network.start_origin(ORIGINS.start);
+        }
+        assert!(!end_source(&mut network, STANDBY), "the broadcast has ended");
+    }
+}
+
+#[test]
+fn source_of_a_later_publisher_ends_the_broadcast_if_an_origin_stopped_after_the_previous_one() {
+    let mut network = crate::start_broadcast();
+    network.nodes.remove(&PRIMARY);
+    network.run_for(10.0);
+    network.nodes.remove(&ORIGINS.start);
+    network.start_publisher(STANDBY, 0);
+    assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
+}
+
+#[test]
 fn source_of_a_former_standby_ends_the_broadcast_after_a_publisher_and_an_origin_fail_in_turn() {
     for [first, second] in [[PRIMARY, ORIGINS.start], [ORIGINS.start, PRIMARY]] {
         let mut network = start_broadcast_with_standby(0);
@@ -149,17 +196,19 @@ fn in_a_split_only_the_source_of_the_earlier_publisher_ends_the_broadcast() {
 }
 
 #[test]
-fn source_of_a_former_standby_ends_the_broadcast_with_two_of_three_origins() {
-    let mut network = start_broadcast_with_three_origins();
-    network.nodes.retain(|index, _| ![PRIMARY, THREE_ORIGINS.start].contains(index));
-    assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
-}
-
-/// Known issue: the standby cannot tell this from the previous test's failure of the same nodes.
-#[test]
-#[should_panic(expected = "the broadcast has ended")]
 fn source_of_a_standby_with_most_origins_does_not_end_the_broadcast_in_a_split_of_the_origins() {
     let mut network = start_broadcast_with_three_origins();
     split_nodes(&mut network, &[PRIMARY, THREE_ORIGINS.start], THREE_ORIGINS.end);
+    assert!(!end_source(&mut network, STANDBY), "the broadcast has ended");
+}
+
+/// Known issue: the standby cannot tell this from a first start with one origin down.
+#[test]
+#[should_panic(expected = "the broadcast has ended")]
+fn source_of_a_standby_whose_whole_side_has_restarted_does_not_end_the_broadcast() {
+    let mut network = start_broadcast_with_standby(0);
+    split_nodes(&mut network, &[STANDBY, ORIGINS.start], ORIGINS.end);
+    network.start_origin(ORIGINS.start);
+    network.start_publisher(STANDBY, 0);
     assert!(!end_source(&mut network, STANDBY), "the broadcast has ended");
 }

@@ -326,6 +326,25 @@ fn viewer_that_joins_after_an_end_waits_for_the_next_broadcast() {
 }
 
 #[test]
+fn duration_of_a_standby_ends_the_broadcast_once_the_lost_origin_returns() {
+    let stream = Stream::create(&["127.0.0.1", "127.0.0.1"], "");
+    let [lost_origin, origin] = [0, 1].map(|index| stream.start_origin(index, ""));
+    let publisher = stream.start_publisher("--name main");
+    [&lost_origin, &origin].into_iter().for_each(|node| wait_for_phase(node, Phase::Live));
+    let mut standby = stream.start_publisher("--name standby --duration 15s");
+    standby.wait_for_status("it stands by at both origins", |status| {
+        status.phase == Phase::Standby && status.audience.origin_count == 2
+    });
+    [&publisher, &lost_origin].into_iter().for_each(|node| node.send_signal(Signal::KILL));
+    wait_for_phase(&standby, Phase::Live);
+    wait_for_phase(&standby, Phase::Stalled);
+    drop(lost_origin);
+    let _origin = stream.start_origin(0, "");
+    assert!(standby.wait_for_exit().success());
+    assert_eq!(origin.get_status().phase, Phase::Ended);
+}
+
+#[test]
 fn nodes_without_an_origin_are_unreachable_until_one_starts() {
     let stream = Stream::create(&["127.0.0.1"], "");
     let nodes = [stream.start_publisher(""), stream.start_viewer("")];

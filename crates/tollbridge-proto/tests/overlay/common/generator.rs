@@ -212,7 +212,7 @@ impl<'a> Generator<'a, '_> {
             rank: Rank::default(),
             start: Default::default(),
             max_selection: self.generate_number()?,
-            is_answered: true,
+            origins: vec![Default::default()],
             name_hash: chunk,
             is_owner: true,
             is_followed: true,
