@@ -50,6 +50,11 @@ impl BaseLayer {
         self.state >= RecoveryState::Silent
     }
 
+    /// Returns whether segments have arrived before, and one is missing.
+    pub fn is_interrupted(self) -> bool {
+        (RecoveryState::Missed..RecoveryState::Joining).contains(&self.state)
+    }
+
     /// Returns whether a segment is missing, and the next may still arrive within the horizon.
     pub fn is_recovering(self) -> bool {
         (RecoveryState::Missed..RecoveryState::Stopped).contains(&self.state)

@@ -135,6 +135,11 @@ impl<S: Suite> Peer<S> {
             }
             self.process_connection_events(now);
         }
+        if let Some(id) = self.endpoint.take_challenger()
+            && let RoleState::Viewer(viewer) = &mut self.role
+        {
+            viewer.handle_challenge(&mut self.endpoint, &self.stream, now, id);
+        }
         let Some(mut packet) = packet else { return };
         while let Some(message) = self.endpoint.read_message(now, &mut packet) {
             if let Message::ServerReports(payload) = message {

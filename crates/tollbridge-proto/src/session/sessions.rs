@@ -72,6 +72,8 @@ pub struct Sessions<S: Suite> {
     pub(super) key_exchanges: VecDeque<KeyExchange<S>>,
     pub(super) counters: HandshakeCounters,
     pub(super) prober: Prober,
+    /// The session whose challenge was answered last, until the caller takes it.
+    pub(super) challenger: Option<SessionId>,
     pub(super) handshake_timeout: HandshakeTimeout,
     pub(super) origin_retransmissions: TokenBucket,
     /// The first slot of the sessions that are compared for an eviction.
@@ -105,6 +107,7 @@ impl<S: Suite> Sessions<S> {
             key_exchanges: VecDeque::new(),
             counters: HandshakeCounters::default(),
             prober: Prober::default(),
+            challenger: None,
             handshake_timeout: HandshakeTimeout::default(),
             origin_retransmissions: TokenBucket::new(ORIGIN_RETRANSMIT_INTERVAL),
             eviction_index: 0,

@@ -65,6 +65,8 @@ pub(super) struct SessionState<S: SessionCrypto> {
     client: IpAddr,
     /// The value of an unanswered challenge to another address of the remote key.
     pub pending_challenge: Option<u64>,
+    /// The value of the last challenge that was answered, or else 0.
+    pub answered_challenge: u64,
     pub local_incarnation: u64,
     pub local_sequence: u32,
     pub remote_incarnation: u64,
@@ -177,6 +179,7 @@ impl<S: SessionCrypto> Session<S> {
             instance,
             client: get_client_network(contact.locator.get_address().ip()),
             pending_challenge: None,
+            answered_challenge: 0,
             local_incarnation,
             local_sequence: 0,
             remote_incarnation: 0,

@@ -1,5 +1,7 @@
 //! Transport packets: the caller's data, control messages, address changes and stateless resets.
 
+use std::mem::replace;
+
 use rand_chacha::rand_core::RngCore;
 
 use super::packet::{self, CONTROL_FLAG, CONTROL_PACKET_BYTES, Control, Header, Transport};
@@ -38,6 +40,12 @@ impl<S: Suite> Sessions<S> {
             buffer.truncate(start);
         }
         destination
+    }
+
+    /// Returns the session whose challenge the last datagram was, unless it repeats the previous one.
+    /// A neighbour sends one to validate a new address of this peer.
+    pub fn take_challenger(&mut self) -> Option<SessionId> {
+        self.challenger.take()
     }
 
     pub(super) fn send_control(&mut self, id: SessionId, control: Control) {
@@ -135,7 +143,13 @@ impl<S: Suite> Sessions<S> {
         };
         let is_current_epoch = receiver_index == current_index;
         match control {
-            Control::EchoRequest(value) => self.send_control(id, Control::EchoReply(value)),
+            Control::EchoRequest(value) => {
+                // The value 0 only confirms new keys.
+                if value != 0 && replace(&mut session.state.answered_challenge, value) != value {
+                    self.challenger = Some(id);
+                }
+                self.send_control(id, Control::EchoReply(value));
+            }
             Control::EchoReply(value) => {
                 let state = &mut session.state;
                 if is_current_epoch && now >= state.installed_at + PREVIOUS_EPOCH_RETENTION {

@@ -52,6 +52,23 @@ impl<S: Suite> Endpoint<S> {
         packet
     }
 
+    /// Returns the connection whose challenge the last datagram was.
+    pub fn take_challenger(&mut self) -> Option<SessionId> {
+        let id = self.sessions.take_challenger()?;
+        self.connections.get(id).is_some_and(|c| c.is_established()).then_some(id)
+    }
+
+    /// Records that `id` reaches this peer at a new address. If no session has had a packet for
+    /// `min_silence`, all pending answers went to the old address, and every other neighbour counts
+    /// as unresponsive until it sends a packet or a challenge.
+    pub fn record_challenge(&mut self, now: Instant, id: SessionId, min_silence: Duration) {
+        if now - std::mem::replace(&mut self.received_at, now) > min_silence {
+            self.answer_clock.record_answer(now);
+            self.connections.mark_all_unresponsive();
+        }
+        self.connections[id].record_packet(now, Duration::ZERO);
+    }
+
     /// Returns the next message of `packet` that the role must handle. It ends at a malformed
     /// message, and when the connection does.
     pub fn read_message<'a>(

@@ -7,7 +7,7 @@ mod round;
 use smallvec::SmallVec;
 
 use crate::allocation::Subscriptions;
-use crate::connection::Endpoint;
+use crate::connection::{Connection, Endpoint};
 use crate::delivery::{
     Availability, CatchUp, CreditController, DownlinkState, DownloadScheduler, OverflowDetector,
     ReceiveWindow, Recovery, StreamState,
@@ -89,6 +89,19 @@ impl Reception {
         self.subscriptions.parents.remove_supplier(now, id, key);
         self.subscriptions.remove_backup(id);
         self.downloads.remove_source(now, id);
+    }
+
+    /// Makes the segments due again that were expected from `id` or from an unresponsive neighbour.
+    pub fn restart_downloads<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+    ) {
+        let is_responsive =
+            |source| endpoint.get_connections().get(source).is_some_and(Connection::is_responsive);
+        self.downloads.restart_downloads(|source| source == id || !is_responsive(source));
+        self.request_schedule(now);
     }
 
     pub fn list_sources(&self) -> SmallVec<[SessionId; 4]> {
