@@ -23,6 +23,10 @@ impl Reception {
         let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
         let is_parent = self.subscriptions.parents.is_parent(stripe, id);
         self.subscriptions.record_block(now, stripe, id);
+        if let Some(deadlines) = stream.get_deadlines(now) {
+            let queue_delay = endpoint.get_connections()[id].get_feedback_age(now);
+            self.stale_blocks.record_block(deadlines.get_age(chunk), queue_delay);
+        }
         let is_expected = self.subscriptions.is_stripe_supplier(stripe, id)
             || self.downloads.is_source(id, chunk, stripe);
         if !is_expected && endpoint.get_connections()[id].get_idle_time(now) > CHUNK_DURATION {

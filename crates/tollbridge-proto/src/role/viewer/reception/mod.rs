@@ -10,7 +10,7 @@ use crate::allocation::Subscriptions;
 use crate::connection::{Connection, Endpoint};
 use crate::delivery::{
     Availability, CatchUp, CreditController, DownlinkState, DownloadScheduler, OverflowDetector,
-    ReceiveWindow, Recovery, StreamState,
+    ReceiveWindow, Recovery, StaleBlockDetector, StreamState,
 };
 use crate::feed::EpochFilter;
 use crate::session::{PublicKey, SessionId};
@@ -19,6 +19,8 @@ use crate::{Bitrate, Duration, Instant, Mechanisms, Suite};
 
 /// A paused stripe loses its children at this lag.
 const MAX_PAUSED_LAG: Duration = Duration::from_secs(1);
+/// The least delay of a queue that only stale blocks show. It closes the receive window.
+const MIN_STALE_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
 pub struct Reception {
     pub subscriptions: Subscriptions,
@@ -28,6 +30,9 @@ pub struct Reception {
     credit: CreditController,
     downloads: DownloadScheduler,
     overflow: OverflowDetector,
+    stale_blocks: StaleBlockDetector,
+    /// Whether the viewer's own packets have queued in the downlink for over a second.
+    has_stale_queue: bool,
     epochs: EpochFilter,
     tag: PeerTag,
     mechanisms: Mechanisms,
@@ -54,6 +59,8 @@ impl Reception {
             credit: CreditController::default(),
             downloads: DownloadScheduler::new(random.fork()),
             overflow: OverflowDetector::default(),
+            stale_blocks: StaleBlockDetector::default(),
+            has_stale_queue: false,
             epochs: EpochFilter::default(),
             schedule_at: Instant::NEVER,
         }
@@ -172,11 +179,14 @@ impl Reception {
             subscriptions.get_needs().iter().filter(|need| subscriptions.is_pushed(need.stripe));
         let link = endpoint.get_link();
         let headroom = link.get_downlink_capacity() - pushed.map(|need| need.rate).sum::<Bitrate>();
-        self.window.update(
-            (link.get_downlink_queue_delay(now), link.get_cross_traffic_delay(now)),
-            (link.get_downlink_capacity(), headroom),
-            round_trip,
-        );
+        self.has_stale_queue = self.stale_blocks.detect_queue(now, endpoint.get_answer_lag(now))
+            && !link.has_dominant_cross_traffic();
+        let queue_delay = link.get_downlink_queue_delay(now);
+        let delays = match self.has_stale_queue {
+            true => (queue_delay.max(MIN_STALE_QUEUE_DELAY), Duration::ZERO),
+            false => (queue_delay, link.get_cross_traffic_delay(now)),
+        };
+        self.window.update(delays, (link.get_downlink_capacity(), headroom), round_trip);
     }
 
     /// Returns the number of layers that may be pushed into an overloaded or silent downlink.

@@ -266,7 +266,7 @@ impl Reception {
             is_queued: self.window.is_queued(),
             is_window_closed: self.window.is_closed(),
             has_cross_traffic: (self.window.has_cross_traffic() && !is_catching_up)
-                || endpoint.has_standing_uplink_queue(now),
+                || (endpoint.has_standing_uplink_queue(now) && !self.has_stale_queue),
             recovery: base.state,
         };
         let credit = self.credit.update_credit(now, input);
