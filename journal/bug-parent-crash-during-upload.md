@@ -45,5 +45,15 @@ Feedback that takes the whole playout delay can repair and pause nothing in time
 
 - **A lost packet** costs its layer until the next keyframe (`promise_4_holds_on_a_lossy_link_during_an_upload`). Only forward error correction would help.
   The base layer has its duplicate: at 0.1 % loss, skips fell from 2 % to none.
-- **A downlink that falls to a third** has a gap of 3.5 s (`promise_3_holds_when_the_downlink_slows_during_an_upload`). This is new, since the viewer
-  used to play only the base layer. Promise 4 requires four layers before the fall, and no parent can learn of it sooner.
+- **A downlink that falls below about half of the pushed rate** has a gap as long as the queue. No parent can learn of it sooner.
+
+## A downlink that slows during the upload
+
+The fix above caused this, since the viewer used to play only the base layer. A developer, which is a model, found it in the simulator.
+
+- **Symptom:** A fall from 8 to 2.5 Mbit/s left a gap of 3.3 to 3.7 s.
+- **Cause:** Five layers overflowed the downlink's queue within 0.5 s, and the pause spent 3 s in the uplink. Both copies of the base layer met the full queue in each chunk period.
+- **Fix:** The viewer leaves out the best layer that fits, as promise 4 allows, unless a third of its downlink holds that layer.
+- **Result:** On eight new seeds, 27 violators became none. A deeper fall still breaks promise 3 (`promise_3_holds_when_the_downlink_collapses_during_an_upload`).
+- **Cost:** Such a viewer plays one layer less while the upload lasts. The efficiency of `steady-upload` falls from 0.95 to 0.77, and that of `parent-crash-during-upload` from 0.67 to 0.64.
+- **Test:** `promise_3_holds_when_the_downlink_slows_during_an_upload`, which was expected to fail before.

@@ -451,3 +451,14 @@ fn stopped_answer_clock_delays_no_repair_while_media_flows() {
         assert_eq!(viewer.poll_request(140).is_some(), is_flowing);
     }
 }
+
+#[test]
+fn restart_repeats_only_the_requests_to_a_lost_source_before_their_timeout() {
+    for is_lost in [false, true] {
+        let mut viewer = Viewer::new(&[0]);
+        viewer.advertisements.truncate(1);
+        let request = viewer.poll_request(0).unwrap();
+        viewer.scheduler.restart_downloads(|_| is_lost);
+        assert_eq!(viewer.poll_request(1), is_lost.then_some(request));
+    }
+}

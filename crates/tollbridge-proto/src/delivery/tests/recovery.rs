@@ -24,6 +24,9 @@ fn state_follows_the_age_of_the_last_segment() {
     assert_eq!(BaseLayer::new(Duration::MAX, HORIZON).state, Joining);
     let is_recovering = |age_ms| create_base_layer(age_ms).is_recovering();
     assert_eq!([399, 400, 2_999, 3_000].map(is_recovering), [false, true, true, false]);
+    let is_interrupted = |age_ms| create_base_layer(age_ms).is_interrupted();
+    assert_eq!([399, 400, 3_000].map(is_interrupted), [false, true, true]);
+    assert!(!BaseLayer::new(Duration::MAX, HORIZON).is_interrupted());
 }
 
 #[test]

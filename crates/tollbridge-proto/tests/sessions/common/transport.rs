@@ -78,6 +78,24 @@ fn address_change_is_followed_after_one_round_trip() {
 }
 
 #[test]
+fn each_new_address_is_reported_as_one_challenge() {
+    let mut network = Network::create_connected_pair();
+    for number in [5, 6] {
+        network.nodes[0].address = create_address(number);
+        // The other side gets no echo reply, so it repeats its challenge.
+        let challengers = [(); 2].map(|()| {
+            network.send(0, 1, &[0; 100]);
+            network.run_for_millis(30);
+            network.loss_ratio = 1.0;
+            network.run_for_millis(200);
+            network.loss_ratio = 0.0;
+            network.nodes[0].sessions.take_challenger()
+        });
+        assert_eq!(challengers, [Some(network.get_id(0, 1)), None]);
+    }
+}
+
+#[test]
 fn address_change_survives_loss() {
     let mut network = Network::create_connected_pair();
     network.loss_ratio = 0.3;
