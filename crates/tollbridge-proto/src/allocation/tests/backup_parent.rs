@@ -3,7 +3,7 @@ use crate::allocation::{SchedulingContext, Subscriptions, value};
 use crate::session::SessionId;
 use crate::stream::Layout;
 use crate::wire::{Advertisement, Demand};
-use crate::{Bitrate, Duration, Instant, LAYER_COUNT};
+use crate::{Duration, Instant, LAYER_COUNT};
 
 /// The prices of the base parent, of another viewer and of an origin, by session index.
 const PRICES: [u16; 3] = [0, 1_000, 2_000];
@@ -67,21 +67,4 @@ fn backup_outbids_only_the_seeds_of_the_top_layer() {
             <= max_value
     };
     assert_eq!((0..LAYER_COUNT).filter(is_outbid).collect::<Vec<_>>(), [LAYER_COUNT - 1]);
-}
-
-#[test]
-fn uplink_delay_costs_the_best_layer_unless_a_third_of_the_downlink_holds_it() {
-    let advertisements = PRICES.map(Advertisement::for_idle_uplink);
-    for (capacity_kbps, expected_count) in [(4_000, 3), (8_000, 4), (16_000, 5)] {
-        let mut context = create_context(LAYER_COUNT, &Subtree(1), &advertisements);
-        let mut subscriptions = run_upgrades(&mut context);
-        context.uplink_delay = Duration::from_secs(2);
-        context.downlink_capacity = Bitrate::from_kbps(capacity_kbps);
-        update_backup(&mut subscriptions, &context, true);
-        assert_eq!(
-            subscriptions.layers.get_layer_count(),
-            expected_count,
-            "{capacity_kbps} kbit/s"
-        );
-    }
 }

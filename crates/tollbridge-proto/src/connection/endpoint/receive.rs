@@ -33,15 +33,14 @@ impl<S: Suite> Endpoint<S> {
         self.process_session_events(now);
         let is_malformed = result.is_err_and(|reason| reason.is_malformed());
         self.counters.dropped_datagram_count += u64::from(is_malformed);
+        let is_session_control = matches!(result, Ok(None));
         let is_open = |(id, _): &(SessionId, _)| {
             self.connections.get(*id).is_some_and(|c| c.is_established())
         };
         let Some((id, plaintext)) = result.ok().flatten().filter(is_open) else {
             // A block of a closed session has its full size on a link, even if `S` elides it.
-            self.link.handle_stray_packet(
-                now,
-                (packet_bytes * S::PAYLOAD_SCALE).min(MAX_DATAGRAM_BYTES),
-            );
+            let scale = if is_session_control { 1 } else { S::PAYLOAD_SCALE };
+            self.link.handle_stray_packet(now, (packet_bytes * scale).min(MAX_DATAGRAM_BYTES));
             return None;
         };
         if source.get_transport() != TransportId::WEBSOCKET {
