@@ -7,7 +7,7 @@ Known from earlier runs. A tester, which is a model, reproduced it on real proce
   waited for the timeouts of the lost requests, and sent new ones to neighbours whose NATs dropped them. The packets of new sessions also raised its
   estimate, so it refilled its uplink with 1.3 s of padding or media ahead of the requests.
 - **Fix:** The first challenge from a neighbour repeats the requests, right behind the echo reply. After a silence, the neighbours that have not followed
-  count as unresponsive. No estimate ends a collapse during a gap.
+  count as unresponsive. No estimate ends a collapse before the base layer is pushed again.
 - **Tests:** `promise_3_holds_after_a_collapse_with_an_address_change`, which was expected to fail before, `each_new_address_is_reported_as_one_challenge`.
 
 The second workload has the links of the fault search. Three times a run, 4 to 10 of 40 viewers collapse, and 60 % of all change their
@@ -24,6 +24,9 @@ address from 0.5 s before that to 2 s after it. Counts are the gaps above 2.6, 2
 
 A neighbour repeats its challenge for every 100 ms of the viewer's queued packets. Answering each with requests fetched every segment up to five times, and
 cost half as many skips again.
+
+With the collapse lasting only through the gap, the uplink still filled right after the first segment, and 2 of 8 runs had over 3 s of skips. The simulator had added to that: it counted each
+handshake packet as a full block, which raised the estimate. With both corrected, skips fell from 8,500 to 2,600 per million. The tester's script passes on real processes.
 
 ## Open
 

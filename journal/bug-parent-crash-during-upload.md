@@ -45,15 +45,17 @@ Feedback that takes the whole playout delay can repair and pause nothing in time
 
 - **A lost packet** costs its layer until the next keyframe (`promise_4_holds_on_a_lossy_link_during_an_upload`). Only forward error correction would help.
   The base layer has its duplicate: at 0.1 % loss, skips fell from 2 % to none.
-- **A downlink that falls below about half of the pushed rate** has a gap as long as the queue. No parent can learn of it sooner.
+- **A downlink that falls to a third** has a gap of 3.5 s (`promise_3_holds_when_the_downlink_slows_during_an_upload`). This is new, since the viewer
+  used to play only the base layer. Promise 4 requires four layers before the fall, and no parent can learn of it sooner.
 
-## A downlink that slows during the upload
+  Leaving out the best layer during an upload, as promise 4 allows, took that scenario from 27 violators to none on eight seeds. It is not kept. A fall to 1 Mbit/s still had
+  10 violators in two runs, the efficiency of `steady-upload` fell from 0.95 to 0.77, and without a margin one late segment broke promise 4 in one of its 24 runs, with no fault at all.
 
-The fix above caused this, since the viewer used to play only the base layer. A developer, which is a model, found it in the simulator.
+## An undetected queue
 
-- **Symptom:** A fall from 8 to 2.5 Mbit/s left a gap of 3.3 to 3.7 s.
-- **Cause:** Five layers overflowed the downlink's queue within 0.5 s, and the pause spent 3 s in the uplink. Both copies of the base layer met the full queue in each chunk period.
-- **Fix:** The viewer leaves out the best layer that fits, as promise 4 allows, unless a third of its downlink holds that layer.
-- **Result:** On eight new seeds, 27 violators became none. A deeper fall still breaks promise 3 (`promise_3_holds_when_the_downlink_collapses_during_an_upload`).
-- **Cost:** Such a viewer plays one layer less while the upload lasts. The efficiency of `steady-upload` falls from 0.95 to 0.77, and that of `parent-crash-during-upload` from 0.67 to 0.64.
-- **Test:** `promise_3_holds_when_the_downlink_slows_during_an_upload`, which was expected to fail before.
+A developer, which is a model, traced this in the simulator.
+
+- **Symptom:** 3 of 40 runs of `parent-crash-during-upload` had a gap of 3.1 to 4.0 s, at a viewer without a second subscription.
+- **Cause:** A late answer resembles an early answer to a later question, and cleared every question before it. No report then found its question, so the queue never counted as long.
+- **Fix:** Only a report clears the requests for reports. The late reports of two neighbours overrule other answers. The same 40 runs have no violator.
+- **Test:** `late_reports_of_two_neighbours_show_an_uplink_delay_despite_an_early_answer`.

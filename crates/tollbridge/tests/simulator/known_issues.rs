@@ -1,7 +1,7 @@
 //! The open breaks of promises 3 and 4. Each scenario makes one kind frequent, so that it shows on
 //! several seeds whatever the course of a run.
 
-use crate::failures::assert_no_failure;
+use crate::failures::{Failure, assert_no_failure};
 use crate::gates::evaluate_gates;
 
 #[track_caller]
@@ -72,9 +72,7 @@ fn promise_3_holds_after_a_collapse_with_varying_delay() {
     assert_scenario_gates("collapse-during-delay-episodes");
 }
 
-/// Known issue: the collapse leaves no time for a second fault.
 #[test]
-#[should_panic(expected = " x promise 3")]
 fn promise_3_holds_after_a_collapse_with_an_address_change() {
     assert_scenario_gates("link-collapse-with-address-change");
 }
@@ -98,6 +96,19 @@ fn promise_3_holds_during_a_download_behind_a_deep_buffer() {
 #[should_panic(expected = " x promise 4")]
 fn promise_4_holds_during_a_download_behind_a_2_s_buffer() {
     assert_scenario_gates("download-behind-2-s-buffer");
+}
+
+#[test]
+fn promise_3_holds_after_a_dip_below_the_minimum_downlink() {
+    let (_, failures) = evaluate_gates("scenarios/known-issues/dip-below-minimum-downlink.toml");
+    let is_promise_3 = |failure: &Failure| failure.summary.ends_with("promise 3");
+    assert_no_failure(&failures.into_iter().filter(is_promise_3).collect::<Vec<_>>());
+}
+
+#[test]
+fn own_queue_on_cellular_links_rarely_breaks_promise_3() {
+    let count = evaluate_mean_metric("cellular-links", "base_gap_violation_count");
+    assert!(count < 1.5, "{count} violators per run");
 }
 
 /// Known issue: fading links with deep buffers lose the base layer for over 3 s.

@@ -88,6 +88,22 @@ fn uplink_delay_starts_with_a_report_after_1_s_and_ends_with_one_within_half_of_
     assert_eq!(delays_ms, [0, 1_200, 600, 0]);
 }
 
+#[test]
+fn late_reports_of_two_neighbours_show_an_uplink_delay_despite_an_early_answer() {
+    let mut clock = AnswerClock::new(START, true);
+    let reports = [(0, 0), (0, 10), (1, 20)];
+    for (index, sent_ms) in reports {
+        clock.record_question(create_question(index, sent_ms));
+    }
+    clock.record_answer(Instant::from_test_millis(1_000));
+    let delays_ms = reports.map(|(index, sent_ms)| {
+        clock.record_packet(Instant::from_test_millis(sent_ms + 2_500));
+        clock.record_report(SessionId::from_index(index as _), sent_ms as u8);
+        clock.get_uplink_delay().as_millis()
+    });
+    assert_eq!(delays_ms, [0, 0, 2_500]);
+}
+
 proptest! {
     #[test]
     fn clock_stops_at_the_first_question_after_the_answered_one(
