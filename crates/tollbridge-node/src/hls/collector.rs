@@ -36,7 +36,9 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
         let next_chunk = hls.lock_state().window.get_next_chunk();
         let hls_egress = hls.lock_state().pacer.measure_egress(read_clock());
         let egress = hls.file_pacer.add_egress(read_clock(), hls_egress);
-        let playlist = hls.lock_state().window.build_report();
+        // No other origin must yield to a playlist that this one has no uplink to serve.
+        let is_available = hls.lock_state().pacer.is_available();
+        let playlist = hls.lock_state().window.build_report().filter(|_| is_available);
         let (allowance, file_allowance, mesh, snapshot) = (hls.node)
             .access_peer(move |peer, now| {
                 let mesh = peer.exchange_playlist_report(now, playlist);

@@ -5,10 +5,14 @@
 
 use tollbridge_proto::{Duration, Instant, MeshReport, OriginReport, PlaylistReport};
 
-use super::window::{SEGMENT_CHUNK_COUNT, START_SEGMENT_COUNT, SegmentWindow};
+use super::window::{
+    LISTED_SEGMENT_COUNT, SEGMENT_CHUNK_COUNT, START_SEGMENT_COUNT, SegmentWindow,
+};
 
 /// The chunks of the segments that a live player has still to load.
 const COMPARED_CHUNK_COUNT: u32 = (START_SEGMENT_COUNT as u32 + 1) * SEGMENT_CHUNK_COUNT;
+/// The chunks of a whole playlist, with its unlisted segment.
+const LISTED_CHUNK_COUNT: u32 = (LISTED_SEGMENT_COUNT as u32 + 1) * SEGMENT_CHUNK_COUNT;
 /// An origin has answered this long after a pause of this one, if it can.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 /// A longer interval between updates is a pause of this origin.
@@ -65,7 +69,19 @@ impl IsolationDetector {
             .fold(own.last_media_chunk, |chunk, (_, other)| chunk.max(other.last_media_chunk));
             let is_behind =
                 playlists().any(|(origin, other)| match other.timeline == own.timeline {
-                    true => count_chunk_deficit(own, other, last_media_chunk, is_ended) > tolerance,
+                    true => {
+                        let count_chunks = |count| {
+                            count_media_chunks([own, other], last_media_chunk, count, is_ended)
+                        };
+                        let [own_count, other_count] = count_chunks(COMPARED_CHUNK_COUNT);
+                        // A CDN that returned would replace the segments that it has listed by gaps.
+                        let lacks_earlier_segments =
+                            self.is_isolated && other_count == own_count && {
+                                let [own_count, other_count] = count_chunks(LISTED_CHUNK_COUNT);
+                                other_count > own_count
+                            };
+                        other_count > own_count + tolerance || lacks_earlier_segments
+                    }
                     false if origin.is_feed_stalled => {
                         let lead = own.idle_chunk_count.saturating_sub(other.idle_chunk_count);
                         is_ended && !window.is_live() && lead > COMPARED_CHUNK_COUNT
@@ -74,8 +90,14 @@ impl IsolationDetector {
                 });
             let may_be_behind = match is_ended {
                 true => {
-                    now - self.live_at > ENDED_PLAYLIST_DURATION
-                        && mesh.fed_origin_count > 2 * current_origins().count() + 1
+                    let end_age = now - self.live_at;
+                    let exited_count = (mesh.origins.iter())
+                        .filter(|origin| {
+                            origin.has_exited && origin.age <= end_age + MAX_FAILURE_LEAD
+                        })
+                        .count();
+                    end_age > ENDED_PLAYLIST_DURATION
+                        && mesh.fed_origin_count > 2 * current_origins().count() + 1 + exited_count
                 }
                 false => {
                     count_gap_chunks(own) > tolerance
@@ -102,30 +124,31 @@ impl IsolationDetector {
     }
 }
 
-/// Returns how many more of the chunks up to `last_media_chunk` `other` has than `own`. The origin with
+/// Returns how many of the `count` chunks up to `last_media_chunk` each playlist has. The origin with
 /// the most has no deficit, so one always serves. Live playlists are compared only as far as both reach.
-fn count_chunk_deficit(
-    own: PlaylistReport,
-    other: PlaylistReport,
+fn count_media_chunks(
+    [own, other]: [PlaylistReport; 2],
     last_media_chunk: u32,
+    count: u32,
     is_ended: bool,
-) -> usize {
+) -> [usize; 2] {
     let newest_chunk =
         if is_ended { last_media_chunk } else { last_media_chunk.min(own.last_chunk) };
     let last_chunk = if is_ended { newest_chunk } else { newest_chunk.min(other.last_chunk) };
-    let [own_count, other_count] = [own, other].map(|playlist| {
-        let chunks = iter_compared_chunks(newest_chunk);
+    [own, other].map(|playlist| {
+        let chunks = iter_newest_chunks(newest_chunk, count);
         chunks.filter(|&chunk| chunk <= last_chunk && has_chunk(playlist, chunk)).count()
-    });
-    other_count.saturating_sub(own_count)
+    })
 }
 
 fn count_gap_chunks(playlist: PlaylistReport) -> usize {
-    iter_compared_chunks(playlist.last_chunk).filter(|&chunk| !has_chunk(playlist, chunk)).count()
+    iter_newest_chunks(playlist.last_chunk, COMPARED_CHUNK_COUNT)
+        .filter(|&chunk| !has_chunk(playlist, chunk))
+        .count()
 }
 
-fn iter_compared_chunks(newest_chunk: u32) -> impl Iterator<Item = u32> {
-    newest_chunk.saturating_sub(COMPARED_CHUNK_COUNT - 1)..=newest_chunk
+fn iter_newest_chunks(newest_chunk: u32, count: u32) -> impl Iterator<Item = u32> {
+    newest_chunk.saturating_sub(count - 1)..=newest_chunk
 }
 
 fn has_chunk(playlist: PlaylistReport, chunk: u32) -> bool {
@@ -170,7 +193,7 @@ mod tests {
 
     fn report_silent(age_s: u64, is_feed_stalled: bool) -> OriginReport {
         let age = Duration::from_secs(age_s);
-        OriginReport { age, is_current: false, is_feed_stalled, playlist: None }
+        OriginReport { age, is_current: false, has_exited: false, is_feed_stalled, playlist: None }
     }
 
     /// Returns the result `uptime_s` after a pause.
@@ -198,7 +221,7 @@ mod tests {
     #[test]
     fn origin_with_more_gaps_is_isolated_until_they_have_passed() {
         let mut detector = IsolationDetector::default();
-        for end in (51..=121).step_by(10) {
+        for end in (51..=551).step_by(10) {
             let (own, other) = (build_window(end, &[(50, 70)]), build_window(end + 10, &[]));
             let mesh = MeshReport {
                 fed_origin_count: 2,
@@ -206,7 +229,7 @@ mod tests {
                 ..Default::default()
             };
             detector.update_state(Instant::ZERO, &own, Duration::ZERO, &mesh);
-            assert_eq!(detector.is_isolated(), (71..=101).contains(&end), "{end}");
+            assert_eq!(detector.is_isolated(), (71..=521).contains(&end), "{end}");
             assert!(!is_behind(&other, &own), "{end}");
         }
     }
@@ -301,6 +324,29 @@ mod tests {
                 detector.update_state(now, &own, outage_age, &mesh);
             }
             assert_eq!(detector.is_isolated(), expected, "{udp_silence:?}");
+        }
+    }
+
+    #[test]
+    fn recovered_origin_serves_if_the_other_has_a_newer_gap() {
+        let mut detector = IsolationDetector::default();
+        for (end, lost, expected) in
+            [(81, &[][..], true), (151, &[], true), (161, &[(152, 158)], false)]
+        {
+            let (own, other) = (build_window(end, &[(50, 80)]), build_window(end, lost));
+            let origins = vec![report_current(&other)];
+            let mesh = MeshReport { fed_origin_count: 2, origins, ..Default::default() };
+            detector.update_state(Instant::ZERO, &own, Duration::ZERO, &mesh);
+            assert_eq!(detector.is_isolated(), expected, "{end}");
+        }
+    }
+
+    #[test]
+    fn ended_playlist_stays_after_the_other_origin_has_exited() {
+        let ended = build_ended_window(105, &[]);
+        for (age_s, expected) in [(100, false), (300, true)] {
+            let origin = OriginReport { has_exited: true, ..report_silent(age_s, true) };
+            assert_eq!(is_isolated_after(100, &ended, 2, &[origin]), expected, "{age_s}");
         }
     }
 

@@ -36,6 +36,11 @@ impl Pacer {
         self.allowance = allowance;
     }
 
+    /// Returns whether any rendition can play within the allowance.
+    pub fn is_available(&self) -> bool {
+        self.allowance >= MIN_ALLOWANCE
+    }
+
     pub fn get_sent_byte_count(&self) -> u64 {
         self.sent_byte_count
     }
@@ -43,7 +48,7 @@ impl Pacer {
     /// Returns whether a response of `byte_count` can start within `max_delay`, and reserves its time.
     pub fn admit_response(&mut self, now: Instant, byte_count: usize, max_delay: Duration) -> bool {
         let starts_at = self.admitted_until.max(self.sent_until).max(now);
-        let is_admitted = self.allowance >= MIN_ALLOWANCE && starts_at - now <= max_delay;
+        let is_admitted = self.is_available() && starts_at - now <= max_delay;
         match is_admitted {
             true => self.admitted_until = starts_at + self.get_transfer_time(byte_count),
             false => self.refused_at = Some(now),
@@ -54,7 +59,7 @@ impl Pacer {
     /// Returns whether a segment of the lowest rendition would be admitted without the higher ones.
     fn take_priority(&mut self, now: Instant, byte_count: usize) -> bool {
         let starts_at = self.prioritized_until.max(now);
-        let has_priority = self.allowance >= MIN_ALLOWANCE && starts_at - now <= MAX_SEGMENT_DELAY;
+        let has_priority = self.is_available() && starts_at - now <= MAX_SEGMENT_DELAY;
         if has_priority {
             self.prioritized_until = starts_at + self.get_transfer_time(byte_count);
         }
@@ -76,7 +81,7 @@ impl Pacer {
     /// Returns the delay before the next `byte_count` bytes of an admitted response, or `None` if the
     /// overlay has taken the uplink back and the response must end.
     pub fn schedule_part(&mut self, now: Instant, byte_count: usize) -> Option<Duration> {
-        (self.allowance >= MIN_ALLOWANCE).then(|| {
+        self.is_available().then(|| {
             let send_at = self.sent_until.max(now);
             self.sent_until = send_at + self.get_transfer_time(byte_count);
             self.sent_byte_count += byte_count as u64;

@@ -186,7 +186,7 @@ impl SegmentWindow {
         self.run.clear();
         (self.live_count, self.epoch, self.reported_sequence) = (0, None, 0);
         // The time before the first segment is no gap.
-        self.live_report = PlaylistReport { media_mask: u16::MAX, ..PlaylistReport::default() };
+        self.live_report = PlaylistReport { media_mask: u64::MAX, ..PlaylistReport::default() };
     }
 
     fn append_segment(&mut self, chunks: Range<u32>) -> Option<Arc<MediaSegment>> {

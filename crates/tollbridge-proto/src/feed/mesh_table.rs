@@ -1,6 +1,6 @@
 //! What the other origins have recently told an origin about their feeds and wall clocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{OriginEvidence, OriginFeedState, OriginReport, Pong, SignerRank};
 use crate::session::PublicKey;
@@ -18,6 +18,8 @@ const MAX_FEED_STATE_COUNT: usize = 32;
 #[derive(Debug, Default)]
 pub(super) struct MeshTable {
     pongs: BTreeMap<PublicKey, Pong>,
+    /// The origins that have closed their session since that pong.
+    exited: BTreeSet<PublicKey>,
 }
 
 impl MeshTable {
@@ -25,6 +27,14 @@ impl MeshTable {
     pub fn record_pong(&mut self, key: PublicKey, pong: Pong) {
         if self.pongs.get(&key).is_none_or(|known| known.ping_sent_at <= pong.ping_sent_at) {
             self.pongs.insert(key, pong);
+            self.exited.remove(&key);
+        }
+    }
+
+    /// Records the end of the session with `key`. A timeout takes longer than a pong counts.
+    pub fn remove_session(&mut self, now: Instant, key: PublicKey) {
+        if self.pongs.get(&key).is_some_and(|pong| get_pong_age(now, pong) < PONG_LIFETIME) {
+            self.exited.insert(key);
         }
     }
 
@@ -64,13 +74,14 @@ impl MeshTable {
     }
 
     pub fn list_origin_reports(&self, now: Instant) -> Vec<OriginReport> {
-        let build_report = |pong: &Pong| OriginReport {
+        let build_report = |(key, pong): (&PublicKey, &Pong)| OriginReport {
             age: get_pong_age(now, pong),
             is_current: get_pong_age(now, pong) < PONG_LIFETIME,
+            has_exited: self.exited.contains(key),
             is_feed_stalled: pong.is_feed_stalled,
             playlist: pong.playlist,
         };
-        self.pongs.values().map(build_report).collect()
+        self.pongs.iter().map(build_report).collect()
     }
 
     /// Returns the other origins' feed states, those with the feed first. It omits an origin whose

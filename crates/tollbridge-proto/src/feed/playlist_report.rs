@@ -15,7 +15,7 @@ pub struct PlaylistReport {
     /// The last chunk of the newest segment that is no gap.
     pub last_media_chunk: u32,
     /// Bit `i` is set if the segment `i` before that one is no gap.
-    pub media_mask: u16,
+    pub media_mask: u64,
     /// The chunk intervals since that segment. Unlike the numbers, it compares across timelines.
     pub idle_chunk_count: u32,
     /// The discontinuity sequence number of the newest segment.
@@ -29,6 +29,8 @@ pub struct OriginReport {
     pub age: Duration,
     /// Whether `age` is that of an origin that still answers.
     pub is_current: bool,
+    /// Whether it closed its session while it still answered, as it does at its exit.
+    pub has_exited: bool,
     /// Whether the origin had stopped receiving chunks.
     pub is_feed_stalled: bool,
     /// Absent if the origin had no playlist to serve.

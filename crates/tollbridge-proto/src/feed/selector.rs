@@ -205,6 +205,11 @@ impl PublisherSelector {
         self.mesh.list_feed_states(now, newest_chunk)
     }
 
+    /// Records that the session with the origin `key` has ended.
+    pub fn remove_origin(&mut self, now: Instant, key: PublicKey) {
+        self.mesh.remove_session(now, key);
+    }
+
     /// Returns the followed publisher, if it is live and its broadcast continues.
     pub fn get_live_signer(&self, now: Instant, clock: &StreamClock) -> Option<SignerRank> {
         let (epoch, state) = self.get_epoch_state(now, clock)?;

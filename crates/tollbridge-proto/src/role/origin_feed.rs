@@ -10,7 +10,7 @@ use crate::feed::{
     AudienceClock, EndLedger, FeedStatus, MeshReport, PlaylistReport, PublisherSelector,
 };
 use crate::parameters::get_stripe_wire_rate;
-use crate::session::SessionId;
+use crate::session::{PublicKey, SessionId};
 use crate::stream::{InsertOutcome, Segment};
 use crate::wire::{Advertisement, Block, Message, Pong};
 use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, Phase, Status, Suite};
@@ -78,7 +78,8 @@ impl OriginFeed {
         self.downloads.poll_timeout()
     }
 
-    pub fn remove_session(&mut self, now: Instant, id: SessionId) {
+    pub fn remove_session(&mut self, now: Instant, id: SessionId, key: PublicKey) {
+        self.selector.remove_origin(now, key);
         self.selector.remove_session(id);
         self.downloads.remove_source(now, id);
     }
