@@ -131,3 +131,21 @@ fn moves_form_no_loop_in_the_base_tree() {
         checks.check_each("viewers in a loop", counts, ..=0);
     });
 }
+
+/// Known issue: an origin takes the queues of its many throttled children for its own uplink's.
+#[test]
+#[should_panic(expected = " x seconds below a quarter of the uplink")]
+fn throttled_downlinks_leave_the_uplink_estimate_of_an_origin() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let mut run = start_scenario("throttled-downlinks", seed);
+        run.run_until(10.0);
+        let origins = run.list_links(PeerRole::Origin);
+        let mut low_count = 0;
+        for time_s in 10..70 {
+            run.run_until(time_s.into());
+            let is_low = |link: &&LinkId| run.get_status(**link).uplink_estimate_kbps < 10_000;
+            low_count += origins.iter().filter(is_low).count();
+        }
+        checks.check_value("seconds below a quarter of the uplink", low_count, ..=1);
+    });
+}
