@@ -22,18 +22,45 @@ pub struct FeedMonitor {
     has_begun: bool,
     /// When the last chunk was played.
     played_at: Option<Instant>,
+    has_skipped: bool,
+    /// Whether the last answer showed an end.
+    has_ended: bool,
+    /// When an answer last showed an outage before the end.
+    stalled_at: Option<Instant>,
 }
 
 impl FeedMonitor {
     /// Creates the state of a viewer that starts at `now`.
     pub fn new(now: Instant) -> Self {
-        Self { contacted_at: now, is_feed_absent: false, has_begun: false, played_at: None }
+        Self {
+            contacted_at: now,
+            is_feed_absent: false,
+            has_begun: false,
+            played_at: None,
+            has_skipped: false,
+            has_ended: false,
+            stalled_at: None,
+        }
     }
 
     /// Records an origin's answer.
     pub fn record_answer(&mut self, now: Instant, pong: &Pong) {
         (self.contacted_at, self.is_feed_absent) = (now, pong.is_feed_stalled || pong.has_ended);
         self.has_begun = !pong.has_ended && (self.has_begun || pong.newest_chunk > 0);
+        self.has_ended = pong.has_ended;
+        self.stalled_at =
+            (pong.is_feed_stalled && !pong.has_ended).then_some(now).or(self.stalled_at);
+    }
+
+    /// Returns whether the feed has ended, and had no outage within `playout_delay`. Every chunk
+    /// that is still due then exists.
+    pub fn has_complete_ending(&self, now: Instant, playout_delay: Duration) -> bool {
+        self.has_ended && self.stalled_at.is_none_or(|time| now - time >= playout_delay)
+    }
+
+    /// Records that a chunk was skipped, so that the viewer has joined a broadcast.
+    pub fn record_skip(&mut self) {
+        self.has_skipped = true;
     }
 
     /// Records that a chunk was played.
@@ -48,7 +75,8 @@ impl FeedMonitor {
         if now - self.contacted_at > ANSWER_TIMEOUT && !is_playing {
             Some(Phase::Unreachable)
         } else {
-            let phase = if self.has_begun { Phase::Stalled } else { Phase::Waiting };
+            let phase =
+                if self.has_begun || self.has_skipped { Phase::Stalled } else { Phase::Waiting };
             (self.is_feed_absent && self.played_at.is_none()).then_some(phase)
         }
     }
@@ -83,6 +111,23 @@ mod tests {
         ] {
             monitor.record_answer(Instant::ZERO, &Pong { newest_chunk, has_ended, ..EMPTY_PONG });
             assert_eq!(monitor.get_phase(Instant::ZERO), Some(expected), "{newest_chunk}");
+        }
+    }
+
+    #[test]
+    fn viewer_that_only_skips_does_not_wait_or_blame_the_feed_at_the_end() {
+        let (playout_delay, now) = (Duration::from_secs(3), Instant::from_test_millis(10_000));
+        for (outage_age_s, expected) in [(1, false), (5, true)] {
+            let mut monitor = FeedMonitor::new(Instant::ZERO);
+            monitor.record_answer(now - Duration::from_secs(outage_age_s), &EMPTY_PONG);
+            monitor.record_skip();
+            monitor.record_answer(now, &Pong { newest_chunk: 50, has_ended: true, ..EMPTY_PONG });
+            assert_eq!(monitor.get_phase(now), Some(Phase::Stalled));
+            assert_eq!(
+                monitor.has_complete_ending(now, playout_delay),
+                expected,
+                "{outage_age_s} s"
+            );
         }
     }
 
