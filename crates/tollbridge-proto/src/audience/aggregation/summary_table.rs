@@ -25,6 +25,11 @@ impl SummaryTable {
         self.0.retain(|&id, (expires_at, _)| now < *expires_at && is_open(id));
     }
 
+    /// Returns whether a summary arrived before `time`.
+    pub fn has_summary_before(&self, time: Instant) -> bool {
+        self.0.values().any(|(expires_at, _)| *expires_at < time + TOTAL_LIFETIME)
+    }
+
     pub fn iter_summaries(&self) -> impl ExactSizeIterator<Item = &AudienceSummary> {
         self.0.values().map(|(_, summary)| summary)
     }

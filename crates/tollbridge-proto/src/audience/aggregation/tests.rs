@@ -275,9 +275,7 @@ proptest! {
     }
 }
 
-/// Known issue: the share of a dead origin outlasts the move of its viewers to the others.
 #[test]
-#[should_panic(expected = "the total counts viewers twice")]
 fn viewers_of_a_dead_origin_count_once() {
     let mut overlay = Overlay::new(2, &[1; 20]);
     overlay.run_for(Duration::from_secs(5));
