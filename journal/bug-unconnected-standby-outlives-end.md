@@ -26,4 +26,5 @@ virtual machine was paused since an old end, where the other verdict stops a liv
 **Test.** `unconnected_standby_ends_after_every_origin_reboots`, `unconnected_standby_with_a_fast_wall_clock_ends`,
 `end_on_another_timeline_outlasts_a_reboot`, `one_wrong_wall_clock_does_not_end_the_next_broadcast_after_a_reboot` and
 `wrong_wall_clock_of_a_publisher_spares_no_process_on_another_timeline`.
-`standby_with_a_fast_wall_clock_that_signs_on_another_timeline_ends` is expected to fail.
+`standby_with_a_fast_wall_clock_that_signs_on_another_timeline_ends` and `two_wrong_wall_clocks_do_not_end_the_next_broadcast_after_a_reboot`
+are expected to fail. In the second, no clock is left that could tell the end from one that followed the start, as in `unconnected_standby_ends_after_every_origin_reboots`.
