@@ -293,6 +293,9 @@ impl<S: Suite> Peer<S> {
 
     /// Sets the host's wall clock. A viewer's may be wrong, so its tokens expire by an origin's.
     pub fn set_unix_time(&mut self, now: Instant, unix_time: Duration) {
+        if let Tokens::Viewer(tokens) = &mut self.tokens {
+            tokens.record_wall_clock(unix_time);
+        }
         match &mut self.role {
             RoleState::Publisher(publisher) => publisher.election.set_unix_time(unix_time),
             RoleState::Origin(origin) => origin.set_unix_time(now, unix_time),

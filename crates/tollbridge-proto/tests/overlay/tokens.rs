@@ -4,7 +4,7 @@ use tollbridge_proto::link::Stamp;
 use tollbridge_proto::session::TokenId;
 use tollbridge_proto::tokens::{Claim, DeviceId, SignedClaim, TokenLedger, TokenMessage};
 use tollbridge_proto::wire::{Demand, Message};
-use tollbridge_proto::{Duration, Instant};
+use tollbridge_proto::{Duration, Instant, Phase};
 
 use crate::TestSuite;
 use crate::common::swarm::{
@@ -176,4 +176,23 @@ fn viewer_signs_its_claim_for_a_neighbour_and_an_origin_records_no_forged_one() 
     send_message(&mut swarm, ORIGIN, &Message::Token(Box::new(TokenMessage::SignedClaim(forged))));
     request_blocks(&mut swarm, ORIGIN, 1);
     assert_eq!(swarm.nodes[ORIGIN].peer.get_status(swarm.now).tokens.unwrap().takeover_count, 0);
+}
+
+#[test]
+fn device_whose_monotonic_clock_omits_a_sleep_does_not_displace_a_later_one() {
+    let mut swarm = Swarm::with_tokens(true);
+    swarm.nodes[RELAY].peer.set_unix_time(swarm.now, UNIX_TIME);
+    (0..300).for_each(|_| drop(swarm.run_step()));
+    let [later_start, wake_time] = [30, 60].map(|seconds| UNIX_TIME + Duration::from_secs(seconds));
+    for node in [ORIGIN, RELAY] {
+        swarm.nodes[node].peer.set_unix_time(swarm.now, wake_time);
+    }
+    // The origin has restarted during the sleep, and knows only the later device.
+    let token = issue_token(RELAY as u8).get_id::<TestSuite>();
+    let claim = Claim { time_ms: later_start.as_millis(), device: DeviceId([9; 8]) };
+    let ledger = swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap();
+    *ledger = TokenLedger::default();
+    ledger.claim_token(later_start, token, claim).unwrap();
+    (0..300).for_each(|_| drop(swarm.run_step()));
+    assert_eq!(swarm.nodes[RELAY].peer.get_status(swarm.now).phase, Phase::Displaced);
 }

@@ -20,6 +20,9 @@ pub struct ViewerTokens {
     verifier: ClaimVerifier,
     /// The time of the first tick.
     started_at: Option<Instant>,
+    /// The host's first wall clock reading, and the longest time that this clock has shown since.
+    wall_start: Option<Duration>,
+    wall_uptime: Duration,
     /// The Unix time of the start, by the first origin that answers.
     claim_time: Option<Duration>,
     /// Signed at a neighbour's first request.
@@ -39,6 +42,8 @@ impl ViewerTokens {
             token,
             verifier,
             started_at: None,
+            wall_start: None,
+            wall_uptime: Duration::ZERO,
             claim_time: None,
             signed_claim: None,
             claim_receiver: None,
@@ -55,6 +60,11 @@ impl ViewerTokens {
 
     pub fn record_start(&mut self, now: Instant) {
         self.started_at.get_or_insert(now);
+    }
+
+    pub fn record_wall_clock(&mut self, unix_time: Duration) {
+        let uptime = unix_time - *self.wall_start.get_or_insert(unix_time);
+        self.wall_uptime = self.wall_uptime.max(uptime);
     }
 
     pub fn handle_message<S: Suite>(
@@ -121,7 +131,8 @@ impl ViewerTokens {
         let start_time = endpoint.get_sessions().get_unix_time(now).map(|time| time - uptime);
         self.claim_time = self.claim_time.or(start_time);
         if let Some(time) = self.claim_time {
-            let age_ms = uptime.as_millis().try_into().unwrap_or(u32::MAX);
+            // A page's monotonic clock omits a system sleep. Too great an age only leaves the order to `time`.
+            let age_ms = uptime.max(self.wall_uptime).as_millis().try_into().unwrap_or(u32::MAX);
             send_message(
                 endpoint,
                 now,
