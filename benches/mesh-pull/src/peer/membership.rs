@@ -27,7 +27,7 @@ impl MeshPeer {
             let id = event.get_id();
             match event {
                 SessionEvent::Established { .. } => self.handle_established(now, id),
-                SessionEvent::Moved { .. } => {}
+                SessionEvent::Moved { .. } | SessionEvent::AlternateProved { .. } => {}
                 SessionEvent::Replaced { .. } => {
                     self.forget_neighbour(id);
                     self.handle_established(now, id);

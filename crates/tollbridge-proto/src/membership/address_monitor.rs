@@ -10,7 +10,8 @@ use crate::link::Link;
 use crate::session::SessionId;
 use crate::{Duration, Instant, Locator};
 
-/// Compares each origin's reports within one session, since two origins may see different addresses.
+/// Compares each origin's reports within one session and address family, since two origins may see
+/// different addresses.
 #[derive(Debug, Default)]
 pub struct AddressMonitor {
     locators: SmallVec<[(SessionId, Locator); 2]>,
@@ -20,10 +21,15 @@ pub struct AddressMonitor {
 impl AddressMonitor {
     /// Records that the origin `id` sees the viewer at `locator`.
     pub fn record_observation(&mut self, now: Instant, id: SessionId, locator: Locator) {
-        if self.locators.iter().any(|&(other, known)| other == id && known != locator) {
+        let is_same_path = |other, known: Locator| other == id && known.is_same_family(locator);
+        if self
+            .locators
+            .iter()
+            .any(|&(other, known)| is_same_path(other, known) && known != locator)
+        {
             self.changed_at.get_or_insert(now);
         }
-        self.remove_origin(id);
+        self.locators.retain(|&mut (other, known)| !is_same_path(other, known));
         self.locators.push((id, locator));
     }
 

@@ -30,6 +30,11 @@ pub enum SessionEvent {
         /// The session.
         id: SessionId,
     },
+    /// The remote peer has proved an address of the other family.
+    AlternateProved {
+        /// The session.
+        id: SessionId,
+    },
     /// `connect` got no valid response in time, or the responder has no valid token.
     ConnectFailed {
         /// The session.
@@ -63,6 +68,7 @@ impl SessionEvent {
             Self::Established { id, .. }
             | Self::Replaced { id }
             | Self::Moved { id }
+            | Self::AlternateProved { id }
             | Self::ConnectFailed { id }
             | Self::Busy { id, .. }
             | Self::Unauthorized { id }

@@ -224,7 +224,7 @@ impl<S: Suite> Sessions<S> {
             };
             self.events.push_back(event);
             state.event_count += 1;
-            state.previous = None;
+            (state.previous, state.alternate_locator) = (None, None);
             state.remote_incarnation = remote.incarnation;
             state.remote_sequence = 0;
         }

@@ -5,6 +5,7 @@
 //! peers. `docs/sessions.md` specifies the wire format and the timers.
 
 mod access;
+mod alternate_address;
 mod budget;
 mod config;
 mod crypto;
@@ -29,6 +30,7 @@ mod transport;
 mod version;
 
 pub(crate) use access::CREDENTIAL_BYTES;
+pub(crate) use alternate_address::ALTERNATE_CLAIM_INTERVAL;
 pub use config::{InboundPolicy, MAX_WORKER_COUNT, SessionConfig, SessionLimits};
 pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, SessionCrypto};
 pub use event::{CloseReason, DropReason, HandshakeCounters, SessionEvent};

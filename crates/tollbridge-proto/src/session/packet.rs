@@ -323,6 +323,10 @@ pub(super) enum Control {
     EchoReply(u64),
     /// Replaces the sender's reset token, which depends on the receiver's address.
     ResetToken(u64),
+    /// Sent from the other address family. With 0 it requests an `AlternateChallenge`, and with the
+    /// value of that it proves that the sender receives at its source.
+    AlternateClaim(u64),
+    AlternateChallenge(u64),
 }
 
 impl Control {
@@ -331,6 +335,8 @@ impl Control {
             Self::EchoRequest(value) => (1, value),
             Self::EchoReply(value) => (2, value),
             Self::ResetToken(value) => (3, value),
+            Self::AlternateClaim(value) => (4, value),
+            Self::AlternateChallenge(value) => (5, value),
         };
         let mut bytes = [kind; CONTROL_BYTES];
         bytes[1..].copy_from_slice(&value.to_be_bytes());
@@ -344,6 +350,8 @@ impl Control {
             1 => Some(Self::EchoRequest(value)),
             2 => Some(Self::EchoReply(value)),
             3 => Some(Self::ResetToken(value)),
+            4 => Some(Self::AlternateClaim(value)),
+            5 => Some(Self::AlternateChallenge(value)),
             _ => None,
         }
     }

@@ -67,6 +67,10 @@ pub(super) struct SessionState<S: SessionCrypto> {
     pub pending_challenge: Option<u64>,
     /// The value of the last challenge that was answered, or else 0.
     pub answered_challenge: u64,
+    /// The destination of a claim to an alternate address that waits for its challenge.
+    pub alternate_destination: Option<Locator>,
+    /// The remote peer's address of the other family, and when it was last proved.
+    pub alternate_locator: Option<(Locator, Instant)>,
     pub local_incarnation: u64,
     pub local_sequence: u32,
     pub remote_incarnation: u64,
@@ -180,6 +184,8 @@ impl<S: SessionCrypto> Session<S> {
             client: get_client_network(contact.locator.get_address().ip()),
             pending_challenge: None,
             answered_challenge: 0,
+            alternate_destination: None,
+            alternate_locator: None,
             local_incarnation,
             local_sequence: 0,
             remote_incarnation: 0,

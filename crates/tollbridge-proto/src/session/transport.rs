@@ -84,6 +84,9 @@ impl<S: Suite> Sessions<S> {
         if packet.header.is_control {
             let control = Control::parse(packet.body).ok_or(DropReason::Malformed)?;
             self.handle_control(now, source, receiver_index, control);
+            if matches!(control, Control::AlternateClaim(_) | Control::AlternateChallenge(_)) {
+                return Ok(None);
+            }
         }
         // A reordered packet from the old address must not start a change back to it.
         if is_newest && source != self.table[id].locator {
@@ -169,6 +172,8 @@ impl<S: Suite> Sessions<S> {
             }
             Control::ResetToken(token) if is_current_epoch => self.table.set_reset_token(id, token),
             Control::ResetToken(_) => {}
+            Control::AlternateClaim(value) => self.handle_alternate_claim(now, id, source, value),
+            Control::AlternateChallenge(value) => self.answer_alternate_challenge(id, value),
         }
     }
 

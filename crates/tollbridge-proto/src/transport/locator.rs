@@ -43,6 +43,10 @@ impl Locator {
         self.transport != TransportId::UDP
     }
 
+    pub(crate) fn is_same_family(self, other: Self) -> bool {
+        self.address.is_ipv4() == other.address.is_ipv4()
+    }
+
     /// Returns the name of the same peer on `transport`. Only a UDP locator shows a UDP socket.
     pub(crate) fn convert_to(self, transport: TransportId) -> Option<Self> {
         let converted = Self { transport, ..self };
@@ -55,10 +59,9 @@ impl Locator {
         (dialler, dialler_transports): (Self, TransportSet),
         (target, target_transports): (Self, TransportSet),
     ) -> Option<Self> {
-        let is_same_family = dialler.address.is_ipv4() == target.address.is_ipv4();
         (dialler_transports.iter_shared(target_transports))
             .filter_map(|transport| dialler.convert_to(transport).and(target.convert_to(transport)))
-            .find(|route| route.needs_signalling() || is_same_family)
+            .find(|route| route.needs_signalling() || dialler.is_same_family(target))
     }
 
     /// Returns the size of the IP and UDP headers of a datagram.

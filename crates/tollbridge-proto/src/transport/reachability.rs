@@ -66,8 +66,8 @@ impl ReachabilityTester {
     /// Returns the result for IPv4, which is the more restrictive one, or for IPv6 if no neighbour
     /// has seen this peer over IPv4.
     pub fn get_reachability(&self, now: Instant) -> Reachability {
-        let observed = self.families.iter().find(|family| !family.observations.is_empty());
-        let FamilyResult { observations, open_until } = observed.unwrap_or(&self.families[0]);
+        let FamilyResult { observations, open_until } =
+            &self.families[self.get_advertised_family()];
         // A symmetric NAT shows each neighbour another port, so one false report, which
         // leaves two equal observations, is not mistaken for one.
         let ports = || observations.iter().map(|(_, address)| address.port());
@@ -94,6 +94,9 @@ impl ReachabilityTester {
             return;
         }
         let address = locator.get_address();
+        if get_family(address) < self.get_advertised_family() {
+            self.test_interval = Duration::ZERO;
+        }
         let FamilyResult { observations, open_until } = &mut self.families[get_family(address)];
         if observations.back().is_some_and(|(_, known)| known.ip() != address.ip()) {
             if !is_origin {
@@ -147,9 +150,15 @@ impl ReachabilityTester {
             |contacts: &Vec<u32>| contacts.len() == CONTACT_CAPACITY || contacts.contains(&hash);
         if now - self.tested_at < TEST_DURATION && !self.contacts.iter().any(is_contacted) {
             self.families[get_family(address)].open_until = now + MAX_TEST_INTERVAL * 5 / 2;
-            self.test_interval = MAX_TEST_INTERVAL;
+            if get_family(address) <= self.get_advertised_family() {
+                self.test_interval = MAX_TEST_INTERVAL;
+            }
         }
         self.record_contact(now, locator);
+    }
+
+    fn get_advertised_family(&self) -> usize {
+        self.families.iter().position(|family| !family.observations.is_empty()).unwrap_or(0)
     }
 }
 

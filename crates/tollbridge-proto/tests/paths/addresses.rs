@@ -1,8 +1,9 @@
 //! Origins with several addresses, or with a new one.
 
-use tollbridge_proto::{Duration, LAYER_COUNT, Phase, Role};
+use tollbridge_proto::session::Contact;
+use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT, Phase, Role};
 
-use crate::network::{Network, PUBLISHER_ROLE, build_contact, get_locator};
+use crate::network::{Network, PUBLISHER_ROLE, build_contact, get_ipv6_locator, get_locator};
 
 /// No node has an address from this index on.
 const UNUSED_INDEX: usize = 100;
@@ -152,4 +153,36 @@ fn viewers_leave_an_old_process_which_then_gets_only_the_base_layer_until_one_re
     let outcomes = &network.nodes[cached_record_viewer].outcomes;
     assert!(outcomes.iter().all(Result::is_ok) && outcomes.len() > 60, "{outcomes:?}");
     assert_eq!(outcomes.last(), Some(&Ok(LAYER_COUNT)));
+}
+
+#[test]
+fn dual_stack_viewer_and_viewer_of_the_other_family_meet_through_a_sole_origin() {
+    let families = [get_locator, get_ipv6_locator];
+    for (session_family, is_relay) in [(0, true), (1, true), (0, false), (1, false)] {
+        let mut network = Network::new(1, 3);
+        let key = network.descriptor.origins[0].key;
+        network.nodes[0].locators = families.map(|get| get(0)).into();
+        network.descriptor.origins = families.map(|get| Contact { key, locator: get(0) }).into();
+        network.add_node(PUBLISHER_ROLE);
+        let [dual_stack, single_stack] = [Role::Viewer; 2].map(|role| network.add_node(role));
+        let [relay, leaf] =
+            if is_relay { [dual_stack, single_stack] } else { [single_stack, dual_stack] };
+        let get_other_locator = families[1 - session_family];
+        network.nodes[dual_stack].locators = vec![families[session_family](dual_stack)];
+        network.nodes[single_stack].locators = vec![get_other_locator(single_stack)];
+        for index in [relay, leaf] {
+            network.nodes[index].nat_filter = Some([].into());
+        }
+        network.nodes[leaf].peer.set_fixed_budget(Some(Bitrate::ZERO));
+        network.run_for(5_000);
+        network.nodes[dual_stack].locators.push(get_other_locator(dual_stack));
+        // The origin has uplink for all layers of one viewer, and for the base layer of another.
+        network.nodes[0].peer.set_fixed_budget(Some(Bitrate::from_kbps(1_500)));
+        network.run_for(60_000);
+        let context = format!("session_family={session_family}, is_relay={is_relay}");
+        let relay_address = get_other_locator(relay).get_address();
+        let status = network.get_status(leaf);
+        assert!(status.stripes.iter().any(|stripe| stripe.parent == relay_address), "{context}");
+        assert_eq!(status.played_layer_count, LAYER_COUNT, "{context}");
+    }
 }

@@ -1,6 +1,6 @@
 //! A publisher, origins and viewers on a network in memory without rate limits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
 use tollbridge_proto::stream::{
@@ -19,8 +19,11 @@ pub const PUBLISHER_ROLE: Role = Role::Publisher { stream_time: Duration::ZERO }
 
 pub struct Node {
     pub peer: Peer<StandardSuite>,
-    /// The node receives at all of these. It sends from the one at which it last received.
+    /// The node receives at all of these. It sends from the one of the destination's family at
+    /// which it last received.
     pub locators: Vec<Locator>,
+    /// If present, the destinations of the node, which are the only sources that reach it.
+    pub nat_filter: Option<BTreeSet<Locator>>,
     /// The extra delay of the datagrams that the node sends.
     pub uplink_delay: Duration,
     /// Longer datagrams do not reach the node.
@@ -93,6 +96,7 @@ impl Network {
         self.nodes.push(Node {
             peer: Peer::new(config, [index as u8; 32], self.now),
             locators: vec![get_locator(index)],
+            nat_filter: None,
             uplink_delay: Duration::ZERO,
             max_datagram_bytes: usize::MAX,
             blocked_sender: None,
@@ -146,6 +150,7 @@ impl Network {
                 && datagram.bytes.len() <= node.max_datagram_bytes
                 && node.blocked_sender != Some(datagram.sender)
                 && node.blocked_source != Some(datagram.source)
+                && node.nat_filter.as_ref().is_none_or(|filter| filter.contains(&datagram.source))
             {
                 node.locators.swap(0, index);
                 node.peer.handle_datagram(self.now, datagram.source, &mut datagram.bytes);
@@ -158,12 +163,15 @@ impl Network {
         node.peer.handle_timeout(now);
         let mut buffer = Vec::new();
         while let Some(transmit) = node.peer.poll_transmit(now, &mut buffer) {
-            self.in_flight.entry(now + STEP + node.uplink_delay).or_default().push(Datagram {
-                sender,
-                source: node.locators[0],
-                destination: transmit.destination,
-                bytes: std::mem::take(&mut buffer),
-            });
+            let (destination, bytes) = (transmit.destination, std::mem::take(&mut buffer));
+            let is_same_family =
+                |own: &&Locator| own.get_address().is_ipv4() == destination.get_address().is_ipv4();
+            let Some(&source) = node.locators.iter().find(is_same_family) else { continue };
+            if let Some(filter) = &mut node.nat_filter {
+                filter.insert(destination);
+            }
+            let datagrams = self.in_flight.entry(now + STEP + node.uplink_delay).or_default();
+            datagrams.push(Datagram { sender, source, destination, bytes });
         }
         while let Some(event) = node.peer.poll_event() {
             match event {
@@ -183,6 +191,10 @@ pub fn build_contact(key_index: usize, address_index: usize) -> Contact {
 
 pub fn get_locator(index: usize) -> Locator {
     ([198, 51, 100, 1], 7_000 + index as u16).into()
+}
+
+pub fn get_ipv6_locator(index: usize) -> Locator {
+    ([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1], 7_000 + index as u16).into()
 }
 
 fn get_secret_key(index: usize) -> SecretKey {

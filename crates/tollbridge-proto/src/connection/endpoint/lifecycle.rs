@@ -130,6 +130,11 @@ impl<S: Suite> Endpoint<S> {
                     self.establish_connection(now, id, false);
                 }
                 SessionEvent::Moved { id } => self.send_observed_address(now, id),
+                SessionEvent::AlternateProved { id } => {
+                    if let Some(locator) = self.sessions.get_alternate_locator(now, id) {
+                        self.send_message(now, id, &Message::ObservedAddress(locator));
+                    }
+                }
                 SessionEvent::Unauthorized { id } => self.remove_refused(id, None),
                 SessionEvent::Busy { id, retry_after } => {
                     self.remove_refused(id, Some(retry_after))

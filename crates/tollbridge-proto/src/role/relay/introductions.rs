@@ -21,11 +21,10 @@ impl Relay {
         id: SessionId,
         query: &Query,
     ) {
-        let Some(asker) = endpoint.get_contact(id) else { return };
         let transports = self.neighbours.get_advertisement(id).map(|own| own.transports);
-        let dialler = (asker.locator, transports.unwrap_or_default());
         let find_contact = |supplier, advertisement: &Advertisement| {
-            let contact = endpoint.get_contact(supplier)?;
+            let (asker, contact) = select_contacts(endpoint, now, id, supplier)?;
+            let dialler = (asker.locator, transports.unwrap_or_default());
             let locator =
                 Locator::select_route(dialler, (contact.locator, advertisement.transports))?;
             Some(Contact { locator, ..contact })
@@ -53,7 +52,8 @@ pub(super) fn forward_introduction<S: Suite>(
     transport: TransportId,
     signal: &[u8],
 ) {
-    if let Some((target, sender)) = endpoint.find_connection(key).zip(endpoint.get_contact(id))
+    if let Some(target) = endpoint.find_connection(key)
+        && let Some((sender, _)) = select_contacts(endpoint, now, id, target)
         && let Some(locator) = sender.locator.convert_to(transport)
     {
         let contact = Contact { locator, ..sender };
@@ -69,7 +69,11 @@ pub fn request_dial_backs<S: Suite>(
     random: &mut fastrand::Rng,
 ) {
     let contact = endpoint.get_contact(id).filter(|own| !own.locator.needs_signalling());
-    let Some(contact) = contact else { return };
+    let Some(mut contact) = contact else { return };
+    // A viewer advertises the result for IPv4.
+    let alternate = endpoint.get_sessions().get_alternate_locator(now, id);
+    contact.locator =
+        alternate.filter(|own| own.get_address().is_ipv4()).unwrap_or(contact.locator);
     let strangers: Vec<_> = (endpoint.get_connections().sample(random, 4 * DIAL_BACK_COUNT))
         .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != id)
         .map(|other| other.get_id())
@@ -78,4 +82,27 @@ pub fn request_dial_backs<S: Suite>(
     for stranger in strangers {
         endpoint.send_message(now, stranger, &Message::DialBack(contact));
     }
+}
+
+/// Returns the contacts of two neighbours, in one address family if they share one. The order of
+/// the two does not change the choice.
+fn select_contacts<S: Suite>(
+    endpoint: &Endpoint<S>,
+    now: Instant,
+    first_id: SessionId,
+    second_id: SessionId,
+) -> Option<(Contact, Contact)> {
+    let (mut first, mut second) =
+        (endpoint.get_contact(first_id)?, endpoint.get_contact(second_id)?);
+    if !first.locator.is_same_family(second.locator) {
+        let find_alternate = |id| endpoint.get_sessions().get_alternate_locator(now, id);
+        match (find_alternate(first_id), find_alternate(second_id)) {
+            (Some(locator), other) if other.is_none() || locator.get_address().is_ipv4() => {
+                first.locator = locator
+            }
+            (_, Some(locator)) => second.locator = locator,
+            (_, None) => {}
+        }
+    }
+    Some((first, second))
 }

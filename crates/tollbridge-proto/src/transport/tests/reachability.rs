@@ -84,6 +84,23 @@ fn dial_back_over_ipv6_says_nothing_about_the_ipv4_nat() {
 }
 
 #[test]
+fn result_for_ipv6_does_not_postpone_the_test_of_ipv4() {
+    let stranger: SocketAddr = "[2001:db8::2]:5000".parse().unwrap();
+    for is_dial_back_first in [true, false] {
+        let mut tester = ReachabilityTester::default();
+        record_observation(&mut tester, 0, "[2001:db8::1]:5000".parse().unwrap(), true);
+        tester.poll_test(START);
+        for is_dial_back in [is_dial_back_first, !is_dial_back_first] {
+            match is_dial_back {
+                true => tester.record_inbound_session(START, stranger.into()),
+                false => record_observation(&mut tester, 0, create_address(0, 5_000), true),
+            }
+        }
+        assert!(tester.poll_test(START + Duration::from_secs(2)), "{is_dial_back_first}");
+    }
+}
+
+#[test]
 fn session_outside_a_test_proves_nothing() {
     let (mut tester, later) = (ReachabilityTester::default(), START + Duration::from_secs(10));
     tester.poll_test(START);

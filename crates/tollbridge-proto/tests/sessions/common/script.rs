@@ -209,7 +209,9 @@ impl World {
                     self.send_data(number, id);
                 }
             }
-            SessionEvent::Replaced { id } | SessionEvent::Moved { id } => {
+            SessionEvent::Replaced { id }
+            | SessionEvent::Moved { id }
+            | SessionEvent::AlternateProved { id } => {
                 assert!(node.established.contains(&id))
             }
             SessionEvent::ConnectFailed { id } | SessionEvent::Busy { id, .. } => {

@@ -3,7 +3,7 @@
 use super::Membership;
 use crate::connection::{Endpoint, PeerKind};
 use crate::role::relay::Relay;
-use crate::session::{Contact, SessionId};
+use crate::session::{ALTERNATE_CLAIM_INTERVAL, Contact, SessionId};
 use crate::transport::{AddressPolicy, Locator, Signal, SignalError};
 use crate::wire::{Advertisement, Message, Reachability};
 use crate::{Instant, Suite};
@@ -92,6 +92,31 @@ impl Membership {
                 }
             }
             endpoint.send_message(now, primary, &Message::DialBackRequest);
+        }
+    }
+
+    /// Shows the primary origin this viewer's address in the other family, if both have one.
+    pub(super) fn claim_alternate_address<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        random: &mut fastrand::Rng,
+    ) {
+        let is_claimed = |id| {
+            (self.alternate_claim)
+                .is_some_and(|(origin, at)| origin == id && now - at < ALTERNATE_CLAIM_INTERVAL)
+        };
+        let Some(id) = self.origins.get_primary().filter(|&id| !is_claimed(id)) else { return };
+        self.alternate_claim = Some((id, now));
+        let contact = endpoint.get_contact(id).filter(|own| !own.locator.needs_signalling());
+        let Some(own) = contact else { return };
+        let destinations: Vec<_> = (endpoint.get_directory().get_origins().iter())
+            .filter(|other| other.key == own.key && !other.locator.is_same_family(own.locator))
+            .map(|other| other.locator)
+            .collect();
+        if let Some(destination) = random.choice(destinations) {
+            self.tester.record_contact(now, destination);
+            endpoint.get_sessions_mut().claim_alternate_address(id, destination);
         }
     }
 

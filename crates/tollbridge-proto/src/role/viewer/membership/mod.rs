@@ -26,6 +26,8 @@ pub struct Membership {
     discovery: Discovery,
     tester: ReachabilityTester,
     address: AddressMonitor,
+    /// The origin that got the last claim to an alternate address, and when.
+    alternate_claim: Option<(SessionId, Instant)>,
     signalling: Signalling,
     standbys: SmallVec<[SessionId; STANDBY_COUNT]>,
     /// When the primary origin last lacked the feed.
@@ -40,6 +42,7 @@ impl Membership {
             discovery: Discovery::new(random.fork()),
             tester: ReachabilityTester::default(),
             address: AddressMonitor::default(),
+            alternate_claim: None,
             signalling: Signalling::default(),
             standbys: SmallVec::new(),
             stalled_at: None,
@@ -100,6 +103,7 @@ impl Membership {
             });
         }
         self.maintain_origins(endpoint, stream, relay, reception, now);
+        self.claim_alternate_address(endpoint, now, random);
         if self.origins.is_feed_stalled() {
             // No neighbour has anything to offer, and all of them will be needed again.
             self.stalled_at = Some(now);
@@ -191,6 +195,7 @@ impl Membership {
                 self.signalling.remove_introducer(id);
                 if kind == PeerKind::Origin {
                     self.address.remove_origin(id);
+                    self.alternate_claim.take_if(|(origin, _)| *origin == id);
                     self.origins.remove_origin(now, id, is_refused && retry_after.is_none());
                     if let Some(retry_after) = retry_after {
                         self.record_refusal(endpoint, key, now + retry_after);
