@@ -15,6 +15,7 @@ const SKIP_DETAILS = {
   late: "The video did not arrive in time. The feed or your connection was interrupted.",
   disconnected: "No origin or other viewer answers. Check your network connection.",
   no_capacity: "The network has no capacity left for another viewer. The viewer keeps trying.",
+  mtu_too_small: "Your network drops large packets. Turn off any VPN, or use another network.",
   no_feed: "The feed is interrupted. Playback resumes when it returns.",
   suspended: "This computer was paused or overloaded. The viewer is catching up.",
   epoch_change: "The broadcast has moved to another publisher. Playback resumes in a moment.",
@@ -123,7 +124,7 @@ function getLiveState({ status, failure, problem, picture }) {
   const isOutage = hasPlayed ? status.skip_reason === "no_feed" : phase === "stalled";
   if (isOutage && (!hasPlayed || picture === "none")) return buildState("interrupted");
 
-  const reason = phase === "no_capacity" ? phase : status.skip_reason;
+  const reason = phase === "no_capacity" || phase === "mtu_too_small" ? phase : status.skip_reason;
   const detail = reason && (SKIP_DETAILS[reason] ?? reason);
   if (picture === "none" || (phase === "joining" && !detail)) {
     const isSearching = status.stripes?.length === 0;

@@ -18,6 +18,8 @@ use crate::monitor::{ServerNames, start_monitor};
 use crate::{ControlCredential, NodeHandle, http};
 
 const PHASE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const SMALL_MTU_MESSAGE: &str =
+    "large packets do not arrive: the path MTU is probably below 1,128 bytes (1,148 over IPv6)";
 
 /// What a [`Service`] does.
 #[derive(Debug, Default)]
@@ -123,6 +125,7 @@ async fn log_phase_changes(node: NodeHandle) {
             Phase::Ended => tracing::info!("the broadcast has ended"),
             Phase::Stalled => tracing::warn!("no media is arriving"),
             Phase::NoCapacity => tracing::warn!("the origins and relays have no uplink to spare"),
+            Phase::MtuTooSmall => tracing::warn!("{SMALL_MTU_MESSAGE}"),
             Phase::Displaced => tracing::warn!("{}; restart to watch here", Refusal::Displaced),
             Phase::Revoked => tracing::warn!("{}", Refusal::Revoked),
             Phase::Unauthorized => tracing::warn!("an origin refused the viewer token"),

@@ -99,6 +99,8 @@ pub enum Phase {
     Revoked,
     /// The origins and relays have no uplink left for this viewer's base layer.
     NoCapacity,
+    /// The viewer's path delivers small packets, and drops those with a full block.
+    MtuTooSmall,
     /// Media flows.
     Live,
     /// Media has stopped arriving.

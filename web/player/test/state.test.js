@@ -92,6 +92,7 @@ test("a viewer or a page that starts during an outage says that the broadcast is
 test("a viewer that cannot join is told why", () => {
   const joining = /** @type {const} */ ({ picture: "none" });
   assert.match(getChangedState({ phase: "no_capacity" }, joining).detail, /no capacity/);
+  assert.match(getChangedState({ phase: "mtu_too_small" }, joining).detail, /large packets/);
   assert.match(getChangedState({ phase: "unauthorized" }, joining).detail, /token/);
   assert.match(getChangedState({}, { ...joining, problem: "no_video" }).title, /no video/);
 });

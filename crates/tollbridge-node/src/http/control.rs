@@ -79,6 +79,7 @@ pub(crate) fn check_health(
         (Phase::Revoked, _) => Err(Refusal::Revoked.to_string()),
         (Phase::Unauthorized, _) => Err("an origin refused the viewer token".into()),
         (Phase::NoCapacity, _) => Err("the origins and relays have no uplink to spare".into()),
+        (Phase::MtuTooSmall, _) => Err(crate::service::SMALL_MTU_MESSAGE.into()),
         (Phase::Stalled, None) => Err("the broadcast is interrupted: no chunk is arriving".into()),
         // A publisher's newest chunk is its own, so only the phase shows whether it has arrived.
         (Phase::Stalled, Some(0..=MAX_BASE_AGE_MS)) if matches!(role, Role::Publisher { .. }) => {

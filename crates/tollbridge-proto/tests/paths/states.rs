@@ -101,11 +101,25 @@ fn viewer_plays_behind_a_path_mtu_of_1_128() {
     assert_eq!(join_with_mtu(1_128), Phase::Live);
 }
 
-/// Known issue: blocks have a fixed size, and no phase names a path that drops them.
 #[test]
-#[should_panic(expected = "the phase names no cause")]
 fn viewer_behind_a_smaller_path_mtu_plays_or_names_the_cause() {
-    assert_ne!(join_with_mtu(1_000), Phase::Joining, "the phase names no cause");
+    for mtu_bytes in [576, 1_000, 1_100] {
+        assert_eq!(join_with_mtu(mtu_bytes), Phase::MtuTooSmall, "mtu_bytes={mtu_bytes}");
+    }
+}
+
+#[test]
+fn viewer_names_a_falling_path_mtu_until_full_blocks_arrive_again() {
+    let mut network = start_broadcast(3);
+    network.nodes[VIEWER].max_datagram_bytes = 972;
+    network.run_for(12_000);
+    for step in 0..300 {
+        assert_eq!(network.get_phase(VIEWER), Phase::MtuTooSmall, "step={step}");
+        network.run_for(200);
+    }
+    network.nodes[VIEWER].max_datagram_bytes = usize::MAX;
+    network.run_for(8_000);
+    assert_eq!(network.get_phase(VIEWER), Phase::Live);
 }
 
 #[test]

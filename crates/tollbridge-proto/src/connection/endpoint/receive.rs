@@ -141,6 +141,11 @@ impl<S: Suite> Endpoint<S> {
         let connection = &mut self.connections[id];
         let stamp = Stamp::from_bytes(*stamp);
         let delay = self.link.handle_packet(now, &mut connection.path, stamp, wire_bytes, is_media);
+        if let Some(Message::Block(block)) = &first_message
+            && block.index.saturating_add(1) < block.block_count
+        {
+            self.link.record_full_block();
+        }
         connection.record_packet(now, delay);
         connection.received_block_bytes += if is_media { wire_bytes as u64 } else { 0 };
         self.answer_clock.record_packet(now - delay);
