@@ -5,5 +5,11 @@
 - **Cause:** the merged run took the first directory's duration, and the killed peers had no exit in the timeline.
 - **Fix:** the run lasts as long as the publisher's host, and the peers of a host that ended earlier stop then. Cutting the
   run at the first interruption would hide later violations, and a refusal would make stored runs unreadable.
-- **Cost:** none.
-- **Test:** `interrupted_host_breaks_no_promise_and_hides_no_earlier_violation`.
+- **Second fault,** shown by a developer, which is a model: `check` still reported a break of promise 4. The runner ended at the
+  signal, without the lines that were last due, and lines that it read late after SIGSTOP counted as skips. Eight runs with
+  SIGTERM alone on idle cores did not show it; a stop of 1.5 s before SIGTERM did.
+- **Second fix:** an interrupted runner reads on for 300 ms, as at a normal end. A pause of the runner that ends with SIGCONT is
+  recorded like a freeze of its host. Other pauses are not, so overload excuses nothing.
+- **Cost:** an interruption takes 300 ms longer.
+- **Tests:** `interrupted_host_breaks_no_promise_and_hides_no_earlier_violation`,
+  `runner_that_is_interrupted_while_it_is_stopped_records_that_stop_and_every_due_chunk`.

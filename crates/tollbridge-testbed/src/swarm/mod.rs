@@ -58,11 +58,15 @@ pub fn run_swarm(
     mut report_progress: impl FnMut(&Progress),
 ) -> Result<SwarmOutcome, SwarmError> {
     let mut recording = Recording::new(&config)?;
-    let end_time = config.scenario.get_end_time() + DELIVERY_GRACE;
+    let mut end_time = config.scenario.get_end_time();
     let mut supervisor = Supervisor::start(config.clone())?;
     let watchdog = Watchdog::start(&config);
     let mut run_steps = || -> Result<(), SwarmError> {
-        while supervisor.get_time() < end_time && !supervisor.is_interrupted() {
+        let (mut grace, mut step_time) = (Duration::ZERO, supervisor.get_time());
+        while grace < DELIVERY_GRACE {
+            if supervisor.is_interrupted() {
+                end_time = end_time.min(step_time);
+            }
             let mut observations = Vec::new();
             let result = supervisor.run_step(&mut observations);
             for observation in observations {
@@ -72,6 +76,9 @@ pub fn run_swarm(
             if let Some(progress) = recording.sample_host(supervisor.get_time())? {
                 report_progress(&progress);
             }
+            // One long step may be a suspension, after which the output is yet to be read.
+            let previous_time = std::mem::replace(&mut step_time, supervisor.get_time());
+            grace += (step_time - previous_time.max(end_time)).min(DELIVERY_GRACE / 3);
         }
         Ok(())
     };
@@ -81,14 +88,17 @@ pub fn run_swarm(
         Err(error) if !recording.has_samples() => return Err(error),
         Err(error) => vec![format!("the run stopped early: {error}")],
     };
+    // An error leaves no time for the delivery of the chunks that were last due.
+    let end_time = end_time.min(supervisor.get_time() - DELIVERY_GRACE);
     failures.extend(supervisor.take_failures());
     let watchdog_error = watchdog.as_ref().err().cloned();
-    for stall in watchdog.map(Watchdog::collect_stalls).unwrap_or_default() {
+    let freezes = watchdog.map(Watchdog::collect_stalls).unwrap_or_default();
+    for stall in freezes.into_iter().chain(supervisor.list_suspensions()) {
         recording
             .record_stall(supervisor.convert_time(stall.start)..supervisor.convert_time(stall.end));
     }
     Ok(SwarmOutcome {
-        records: recording.finish(supervisor.get_time(), supervisor.list_traffic()),
+        records: recording.finish(end_time, supervisor.get_time(), supervisor.list_traffic()),
         is_interrupted: supervisor.is_interrupted(),
         max_action_lateness: supervisor.get_max_action_lateness(),
         failures,

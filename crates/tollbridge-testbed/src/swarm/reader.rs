@@ -3,9 +3,10 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use serde::Deserialize;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -78,10 +79,11 @@ pub struct Reader {
     sender: mpsc::Sender<TimedOutput>,
     receiver: mpsc::Receiver<TimedOutput>,
     is_interrupted: Arc<AtomicBool>,
+    continued_at: Arc<Mutex<Vec<Instant>>>,
 }
 
 impl Reader {
-    /// Starts the threads, and installs handlers for SIGINT, SIGTERM and SIGHUP.
+    /// Starts the threads, and installs handlers for SIGINT, SIGTERM, SIGHUP and SIGCONT.
     pub fn start() -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREAD_COUNT)
@@ -98,11 +100,25 @@ impl Reader {
                 is_interrupted.store(true, Ordering::Relaxed);
             });
         }
+        let continued_at = Arc::<Mutex<Vec<Instant>>>::default();
+        let kind = SignalKind::from_raw(rustix::process::Signal::CONT.as_raw());
+        let (mut signals, times) =
+            (runtime.block_on(async { signal(kind) })?, continued_at.clone());
+        runtime.spawn(async move {
+            while signals.recv().await.is_some() {
+                times.lock().expect("no holder panics").push(read_clock());
+            }
+        });
         let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
-        Ok(Self { runtime, sender, receiver, is_interrupted })
+        Ok(Self { runtime, sender, receiver, is_interrupted, continued_at })
     }
 
-    /// Returns whether this process has received one of those signals.
+    /// Returns whether this process has handled a SIGCONT within `period`.
+    pub fn has_continued(&self, period: Range<Instant>) -> bool {
+        self.continued_at.lock().expect("no holder panics").iter().any(|time| period.contains(time))
+    }
+
+    /// Returns whether this process has received SIGINT, SIGTERM or SIGHUP.
     pub fn is_interrupted(&self) -> bool {
         self.is_interrupted.load(Ordering::Relaxed)
     }

@@ -162,9 +162,14 @@ impl Recording {
         self.records.host_stalls.extend(rows);
     }
 
-    /// Returns the records of a run that ended at `now`.
-    pub fn finish(mut self, now: Instant, traffic: Vec<TrafficRow>) -> RunRecords {
-        let duration_s = self.records.run.duration_s.min(convert_to_seconds(now));
+    /// Returns the records of a run that ended at `end_time`, and was observed until `now`.
+    pub fn finish(
+        mut self,
+        end_time: Instant,
+        now: Instant,
+        traffic: Vec<TrafficRow>,
+    ) -> RunRecords {
+        let duration_s = self.records.run.duration_s.min(convert_to_seconds(end_time));
         self.records.run.duration_s = duration_s;
         self.records.traffic = traffic;
         if self.runs_publisher {

@@ -1,9 +1,10 @@
 //! Keeps one host's processes in step with the scenario.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use rustix::process::Signal;
-use tollbridge_netem::records::{PeerRole, PeerState, TrafficRow};
+use tollbridge_netem::records::{HostStallRow, PeerRole, PeerState, TrafficRow};
 use tollbridge_netem::{
     Action, ActionKind, Driver, LinkId, Ranking, TakeoverPlan, TakeoverStep, TrueState,
     UNLIMITED_RATE,
@@ -15,7 +16,7 @@ use tollbridge_proto::{Duration, Instant};
 use super::peer::LayoutChange;
 use super::process::{Launcher, PeerProcess};
 use super::reader::{Output, Reader, TimedOutput};
-use super::{SwarmConfig, SwarmError};
+use super::{DELIVERY_GRACE, SwarmConfig, SwarmError};
 use crate::emulator::SharedMemory;
 
 /// The longest time that one step waits.
@@ -63,6 +64,8 @@ pub struct Supervisor {
     /// The publication of chunk 0 on the host's clock.
     start: Instant,
     last_step: Instant,
+    /// The intervals between two steps that were as long as a host's stall.
+    step_gaps: Vec<Range<Instant>>,
     /// By slot index.
     members: Vec<Member>,
     /// The slot index of the latest process on each link.
@@ -103,6 +106,7 @@ impl Supervisor {
             host_count: host.count as usize,
             start,
             last_step: read_clock(),
+            step_gaps: Vec::new(),
             members: Vec::new(),
             slot_indices: BTreeMap::new(),
             busy_times: busy_times.into(),
@@ -126,6 +130,14 @@ impl Supervisor {
         self.reader.is_interrupted()
     }
 
+    /// Returns the periods in which a signal had stopped the runner, so that it read no output. A
+    /// gap without a SIGCONT may be overload, which excuses nothing.
+    pub fn list_suspensions(&self) -> Vec<Range<Instant>> {
+        let is_suspension =
+            |gap: &Range<Instant>| self.reader.has_continued(gap.start..gap.end + DELIVERY_GRACE);
+        self.step_gaps.iter().cloned().filter(is_suspension).collect()
+    }
+
     /// Waits for at most 20 ms, applies the actions that are due, and collects the peers' output.
     /// After an error, `observations` has what preceded it.
     pub fn run_step(&mut self, observations: &mut Vec<Observation>) -> Result<(), SwarmError> {
@@ -133,6 +145,9 @@ impl Supervisor {
         sleep_until(next_action.min(self.last_step + STEP_INTERVAL));
         let now = read_clock();
         self.shared.age_clock_offsets(self.host_count, now - self.last_step);
+        if (now - self.last_step).as_secs_f64() >= HostStallRow::MIN_DURATION_S {
+            self.step_gaps.push(self.last_step..now);
+        }
         self.last_step = now;
 
         self.run_takeover_steps(self.convert_time(now))?;

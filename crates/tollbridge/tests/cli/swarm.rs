@@ -265,6 +265,28 @@ mod real_time {
     }
 
     #[test]
+    fn runner_that_is_interrupted_while_it_is_stopped_records_that_stop_and_every_due_chunk() {
+        let directory = TempDir::new().unwrap();
+        let mut runner = start_small_swarm(directory.path(), "--default-signal=TERM");
+        let pid = Pid::from_child(&runner.0);
+        kill_process(pid, Signal::STOP).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(1_500));
+        [Signal::TERM, Signal::CONT].iter().for_each(|&signal| kill_process(pid, signal).unwrap());
+        assert_eq!(runner.0.wait().unwrap().code(), Some(1));
+
+        let records = RunRecords::read(directory.path()).unwrap();
+        let run = &records.run;
+        assert_eq!(records.deliveries.len(), 3);
+        for row in &records.deliveries {
+            let mut stalls = records.host_stalls.iter().filter(|stall| stall.peer == row.peer);
+            assert!(stalls.any(|stall| stall.end_s - stall.start_s > 1.0), "peer {}", row.peer);
+            // A busy host may miss one chunk.
+            let next_due_s = row.runs.last().map(|last| run.get_due_s(last.last_chunk + 2));
+            assert!(next_due_s.is_none_or(|due_s| due_s >= run.duration_s), "{row:?}");
+        }
+    }
+
+    #[test]
     fn unwritable_standard_error_does_not_stop_the_run() {
         let directory = TempDir::new().unwrap();
         let mut command = build_command(TAKEOVER_PATH, directory.path(), "--viewers 3");
