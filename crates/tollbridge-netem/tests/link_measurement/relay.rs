@@ -239,10 +239,7 @@ pub fn divide_rates(numerator: Bitrate, denominator: Bitrate) -> f64 {
     numerator.as_bps() as f64 / denominator.as_bps() as f64
 }
 
-impl RelayResult {
-    pub const HEADER: &str = "estimate p5/p50/p95 | in 15% | budget | used | queue p95 | start | drop | rise | shed/min | reports/s | pad kB | overflow";
-}
-
+/// The example `link_accuracy` names the columns.
 impl fmt::Display for RelayResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [low, median, high] = [0.05, 0.5, 0.95].map(|share| self.estimate.get_quantile(share));

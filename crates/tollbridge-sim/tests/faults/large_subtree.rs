@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
 use tollbridge_netem::{LinkId, Scenario};
-use tollbridge_proto::Mechanisms;
 use tollbridge_sim::Options;
 
 use crate::harness::{
@@ -241,25 +240,4 @@ fn crash_keeps_promise_3_on_400_kbps_downlinks() {
 fn crash_keeps_promise_3_without_a_skip_behind_a_small_origin() {
     let limits = Limits { max_skip_count: 0, ..Limits::PROMISE_3 };
     check_failure(Operation::Crash, build_options(), Links::SMALL_ORIGIN, limits);
-}
-
-/// Push stays on, because without it there is no tree.
-#[test]
-#[ignore = "prints what each mechanism gains"]
-fn compare_base_protection() {
-    let all = Mechanisms::default();
-    let no_limits =
-        Limits { max_gap_s: f64::INFINITY, max_skip_count: usize::MAX, ..Limits::PROMISE_3 };
-    for mechanisms in [
-        all,
-        Mechanisms { prices: false, ..all },
-        Mechanisms { pull: false, ..all },
-        Mechanisms { window: false, ..all },
-    ] {
-        for links in [Links::AMPLE, Links::THIN_LEAVES] {
-            println!("{mechanisms:?}, {links:?}");
-            let options = Options { mechanisms, ..build_options() };
-            check_failure(Operation::Crash, options, links, no_limits);
-        }
-    }
 }
