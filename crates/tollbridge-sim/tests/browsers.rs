@@ -2,19 +2,22 @@
 
 use tollbridge_netem::records::{PeerRole, RunRecords};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
+use tollbridge_proto::Status;
 use tollbridge_sim::{Options, Simulation};
 
 const BROWSER: &str = "client = 'browser'";
 const NATIVE: &str = "client = 'native'";
+/// The first join precedes the origin's stream clock, and the second follows it.
+const JOIN_TIMES_S: [f64; 2] = [0.0, 2.0];
 
 /// Returns a scenario of one origin and one viewer per element of `classes`, which join 5 s apart.
-fn build_scenario(origin_kbps: u32, classes: &[String]) -> Scenario {
+fn build_scenario(origin_kbps: u32, join_s: f64, classes: &[String]) -> Scenario {
     let count = classes.len();
     let mut text = format!(
         "name = 'browsers'\nseed = 1\nduration_s = 30\nviewers = {count}
         layer_kbps = [300, 700, 1400, 2600, 4500]\ncore_delay_ms = [10, 10]
         origins = {{ count = 1, uplink_kbps = {origin_kbps} }}
-        [[event]]\nat_s = 2\naction = 'join'\nfraction = 1\nover_s = {}\n",
+        [[event]]\nat_s = {join_s}\naction = 'join'\nfraction = 1\nover_s = {}\n",
         5 * count
     );
     for (index, keys) in classes.iter().enumerate() {
@@ -27,14 +30,20 @@ fn build_scenario(origin_kbps: u32, classes: &[String]) -> Scenario {
     Scenario::parse_text(&text).expect("the scenario is valid")
 }
 
-/// Returns when a lone viewer gets the clock, the layers that it plays later, and its bytes.
-fn run_lone_viewer(client: &str, loss: f64) -> (f64, usize, u64) {
-    let scenario = build_scenario(100_000, &[format!("{client}\nloss = {loss}")]);
+/// Returns when a lone viewer connects, the layers that it plays later, and its bytes.
+///
+/// At `join_s` 0, a native viewer's first clock request precedes the origin's clock, and the next
+/// follows 0.5 s later. There, the session counts as the connection, and otherwise the clock.
+fn run_lone_viewer(client: &str, loss: f64, join_s: f64) -> (f64, usize, u64) {
+    let scenario = build_scenario(100_000, join_s, &[format!("{client}\nloss = {loss}")]);
     let mut simulation = Simulation::new(&scenario, Options::default()).expect("the run starts");
+    let is_connected = |status: Status| {
+        if join_s == 0.0 { status.neighbour_count > 0 } else { status.stream_time_ms.is_some() }
+    };
     let mut steps = (1..2000).map(|index| f64::from(index) / 100.0);
     let connected_s = steps.find(|&time_s| {
         simulation.run_until(convert_seconds(time_s)).expect("the scenario has no selector");
-        simulation.get_status(LinkId(1)).is_some_and(|status| status.stream_time_ms.is_some())
+        simulation.get_status(LinkId(1)).is_some_and(is_connected)
     });
     simulation.run_until(convert_seconds(29.0)).expect("the scenario has no selector");
     let layer_count = simulation.get_status(LinkId(1)).expect("the viewer runs").played_layer_count;
@@ -46,19 +55,23 @@ fn run_lone_viewer(client: &str, loss: f64) -> (f64, usize, u64) {
 
 #[test]
 fn browser_connects_four_round_trips_later_and_sends_acknowledgements() {
-    let [(native_s, native_layer_count, native_bytes), (browser_s, layer_count, bytes)] =
-        [NATIVE, BROWSER].map(|client| run_lone_viewer(client, 0.0));
-    assert_eq!([native_layer_count, layer_count], [5, 5]);
-    let round_trip_count = (browser_s - native_s) / 0.062;
-    assert!((3.5..5.5).contains(&round_trip_count), "{round_trip_count} round trips");
-    let added_kbps = (bytes - native_bytes) * 8 / 30_000;
-    assert!((130..220).contains(&added_kbps), "{added_kbps} kbit/s");
+    for join_s in JOIN_TIMES_S {
+        let [(native_s, native_layer_count, native_bytes), (browser_s, layer_count, bytes)] =
+            [NATIVE, BROWSER].map(|client| run_lone_viewer(client, 0.0, join_s));
+        assert_eq!([native_layer_count, layer_count], [5, 5]);
+        let round_trip_count = (browser_s - native_s) / 0.062;
+        assert!((3.5..5.5).contains(&round_trip_count), "{round_trip_count} round trips");
+        let added_kbps = (bytes - native_bytes) * 8 / 30_000;
+        assert!((130..220).contains(&added_kbps), "{added_kbps} kbit/s");
+    }
 }
 
 #[test]
 fn loss_limits_only_a_browser_connection() {
-    assert_eq!(run_lone_viewer(NATIVE, 0.02).1, 5);
-    assert!(run_lone_viewer(BROWSER, 0.02).1 <= 3);
+    for join_s in JOIN_TIMES_S {
+        assert_eq!(run_lone_viewer(NATIVE, 0.02, join_s).1, 5);
+        assert!(run_lone_viewer(BROWSER, 0.02, join_s).1 <= 3);
+    }
 }
 
 /// The origin carries the stream once, so both viewers play all layers only if one relays.
@@ -73,13 +86,20 @@ fn two_viewers_connect_if_their_nats_allow_it() {
         ([(BROWSER, "symmetric"), (NATIVE, "cone")], false),
     ] {
         let classes = viewers.map(|(client, nat)| format!("{client}\nloss = 0\nnat.{nat} = 1"));
-        let scenario = build_scenario(6500, &classes);
-        let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();
-        simulation.run_until(convert_seconds(29.0)).unwrap();
-        let statuses = (simulation.list_states().filter(|state| state.role == PeerRole::Viewer))
-            .map(|state| simulation.get_status(state.link).unwrap());
-        let relayed_bytes: u64 = statuses.map(|status| status.counters.sent.media).sum();
-        assert_eq!(relayed_bytes > 1_000_000, is_reachable, "{viewers:?}: {relayed_bytes} bytes");
+        for join_s in JOIN_TIMES_S {
+            let scenario = build_scenario(6500, join_s, &classes);
+            let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();
+            simulation.run_until(convert_seconds(29.0)).unwrap();
+            let statuses =
+                (simulation.list_states().filter(|state| state.role == PeerRole::Viewer))
+                    .map(|state| simulation.get_status(state.link).unwrap());
+            let relayed_bytes: u64 = statuses.map(|status| status.counters.sent.media).sum();
+            assert_eq!(
+                relayed_bytes > 1_000_000,
+                is_reachable,
+                "{viewers:?}: {relayed_bytes} bytes"
+            );
+        }
     }
 }
 

@@ -137,7 +137,7 @@ test("the page shows a used-up quota of an earlier run, and resets its count", a
   await clickButton(page, "Details");
   await page.getByText("5.20 GB of 5.00 GB used, over all runs. Relaying has stopped.").waitFor();
   await page.getByRole("button", { name: "Reset count" }).click();
-  await page.getByText(/^\d+ kB of 5.00 GB used, over all runs.$/).waitFor();
+  await page.getByText(/^[1-4]?\d kB of 5.00 GB used, over all runs.$/).waitFor();
   await notice.waitFor({ state: "hidden" });
   await page.getByText("The count was reset", { exact: true }).waitFor();
   assert.deepEqual(errors, []);

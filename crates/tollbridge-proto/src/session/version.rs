@@ -282,6 +282,8 @@ mod tests {
             (initiator.version_detector.probe.unwrap().0, [1; PAYLOAD_BYTES]);
         StandardSuite::read_response(&mut state, message, &mut payload).unwrap();
         assert_eq!(payload, [0; PAYLOAD_BYTES]);
+        // An initiator reports `Unauthorized` for a response without parameters.
+        assert!(Parameters::parse(&payload).is_none());
     }
 
     #[test]

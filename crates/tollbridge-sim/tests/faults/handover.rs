@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
-use tollbridge_proto::{Bitrate, Phase, SkipReason, ViewerLimits};
+use tollbridge_proto::{Bitrate, Instant, Phase, SkipReason, ViewerLimits};
 
 use crate::harness::{
     AllLayersRun, BaseLayerRun, PLAYOUT_DELAY_S, build_audience, build_join, build_options,
@@ -79,6 +79,17 @@ fn start_handover(
     run.set_relaying(&early_viewers[LEAF_COUNT..], true);
     run.run_until(HANDOVER_S);
 
+    let children = apply_trigger(&mut run, checks, relay, trigger);
+    (run, relay, children)
+}
+
+/// Applies `trigger` to `relay`, and returns its children.
+fn apply_trigger(
+    run: &mut BaseLayerRun,
+    checks: &mut Checks,
+    relay: LinkId,
+    trigger: Trigger,
+) -> Vec<LinkId> {
     let mut children = run.list_links(PeerRole::Viewer);
     children.retain(|&link| run.find_parent(link, 0) == Some(relay));
     checks.check_value("precondition: children", children.len(), MIN_CHILD_COUNT..);
@@ -91,7 +102,7 @@ fn start_handover(
             run.simulation.set_limits(relay, limits);
         }
     }
-    (run, relay, children)
+    children
 }
 
 /// Requires that each child keeps the relay until it has another parent, that no child has a gap
@@ -99,37 +110,62 @@ fn start_handover(
 fn check_handover(seeds: &[u64], trigger: Trigger, core_delay_ms: Option<[f64; 2]>) {
     check_seeds(seeds, |seed, checks| {
         let (mut run, relay, children) = start_handover(seed, checks, trigger, core_delay_ms);
-        // For each child, the first state in which the relay is not its parent.
-        let mut next_parents =
-            BTreeMap::from_iter(children.iter().map(|&link| (link, Some(relay))));
-        for index in 1..=SAMPLE_COUNT {
-            run.run_until(HANDOVER_S + MAX_DRAIN_S * f64::from(index) / f64::from(SAMPLE_COUNT));
-            for (&link, parent) in next_parents.iter_mut().filter(|(_, p)| **p == Some(relay)) {
-                *parent = run.find_parent(link, 0);
-            }
-        }
-        check_links(checks, "keeps the relay until its next grant", &children, |link| {
-            next_parents[&link].is_some()
-        });
-        if let Trigger::Exit = trigger {
-            assert!(run.simulation.get_status(relay).is_none(), "the drain takes over 3 s");
-        }
-
-        let interval_s = HANDOVER_S..HANDOVER_S + OBSERVED_S;
-        run.play_until(interval_s.end);
-        run.check_gaps(checks, &children, interval_s.clone(), MAX_GAP_S);
-        run.check_no_skip(checks, &run.list_links(PeerRole::Viewer), interval_s);
-        match trigger {
-            Trigger::Exit => {}
-            Trigger::StopRelaying => {
-                checks.check_value("remaining children", run.get_status(relay).child_count, ..=0);
-            }
-            Trigger::LowerUploadLimit => {
-                let granted_kbps = run.get_status(relay).granted_kbps;
-                checks.check_value("granted_kbps", granted_kbps, 1..=LOWER_UPLOAD_KBPS);
-            }
-        }
+        check_drain(&mut run, checks, relay, &children, trigger);
     });
+}
+
+/// The same for the busiest relay of an unconstrained overlay, whose children relay too.
+fn check_busiest_relay(trigger: Trigger) {
+    check_seeds(&SEEDS, |seed, checks| {
+        let mut scenario = build_audience(seed, 300, 30.0);
+        scenario.classes.iter_mut().for_each(|class| class.loss = 0.0);
+        let mut run = BaseLayerRun::new(&scenario, build_options());
+        run.run_until(15.0);
+        let viewers = run.list_links(PeerRole::Viewer).into_iter();
+        let relay = viewers.max_by_key(|&link| run.get_status(link).child_count).unwrap();
+        let children = apply_trigger(&mut run, checks, relay, trigger);
+        check_drain(&mut run, checks, relay, &children, trigger);
+    });
+}
+
+/// Checks the [`OBSERVED_S`] after `trigger`, which has just been applied to `relay`.
+fn check_drain(
+    run: &mut BaseLayerRun,
+    checks: &mut Checks,
+    relay: LinkId,
+    children: &[LinkId],
+    trigger: Trigger,
+) {
+    let handover_s = (run.simulation.get_time() - Instant::ZERO).as_secs_f64();
+    // For each child, the first state in which the relay is not its parent.
+    let mut next_parents = BTreeMap::from_iter(children.iter().map(|&link| (link, Some(relay))));
+    for index in 1..=SAMPLE_COUNT {
+        run.run_until(handover_s + MAX_DRAIN_S * f64::from(index) / f64::from(SAMPLE_COUNT));
+        for (&link, parent) in next_parents.iter_mut().filter(|(_, p)| **p == Some(relay)) {
+            *parent = run.find_parent(link, 0);
+        }
+    }
+    check_links(checks, "keeps the relay until its next grant", children, |link| {
+        next_parents[&link].is_some()
+    });
+    if let Trigger::Exit = trigger {
+        assert!(run.simulation.get_status(relay).is_none(), "the drain takes over 3 s");
+    }
+
+    let interval_s = handover_s..handover_s + OBSERVED_S;
+    run.play_until(interval_s.end);
+    run.check_gaps(checks, children, interval_s.clone(), MAX_GAP_S);
+    run.check_no_skip(checks, &run.list_links(PeerRole::Viewer), interval_s);
+    match trigger {
+        Trigger::Exit => {}
+        Trigger::StopRelaying => {
+            checks.check_value("remaining children", run.get_status(relay).child_count, ..=0);
+        }
+        Trigger::LowerUploadLimit => {
+            let granted_kbps = run.get_status(relay).granted_kbps;
+            checks.check_value("granted_kbps", granted_kbps, 1..=LOWER_UPLOAD_KBPS);
+        }
+    }
 }
 
 /// Lets the children receive only from the relay, and requires that their base layer continues.
@@ -169,6 +205,21 @@ fn relay_that_stops_relaying_serves_its_children_while_no_other_supplier_answers
 #[test]
 fn lower_upload_limit_hands_only_the_excess_children_over() {
     check_handover(&SEEDS, Trigger::LowerUploadLimit, None);
+}
+
+#[test]
+fn busiest_relay_exits_without_a_gap() {
+    check_busiest_relay(Trigger::Exit);
+}
+
+#[test]
+fn busiest_relay_stops_relaying_without_a_gap() {
+    check_busiest_relay(Trigger::StopRelaying);
+}
+
+#[test]
+fn busiest_relay_lowers_its_upload_limit_without_a_gap() {
+    check_busiest_relay(Trigger::LowerUploadLimit);
 }
 
 /// Known issue: the new parent's hop adds lag.
