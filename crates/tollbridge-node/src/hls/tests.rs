@@ -177,6 +177,16 @@ fn origin_that_starts_after_a_takeover_has_the_same_discontinuity_sequence() {
 }
 
 #[test]
+fn origin_that_starts_at_a_takeover_has_the_same_discontinuity_sequence() {
+    let mut windows = [(); 2].map(|()| SegmentWindow::default());
+    push_chunks(&mut windows[0], 0..30, Some(1));
+    push_shared_chunks(&mut windows, 30..100, 2);
+    let [expected, actual] =
+        windows.map(|window| window.list_segments().last().unwrap().discontinuity_sequence);
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn origin_that_missed_an_epoch_catches_up_without_renumbering_its_segments() {
     let mut windows = [(); 2].map(|()| SegmentWindow::default());
     push_shared_chunks(&mut windows, 0..50, 1);

@@ -9,7 +9,9 @@ use std::thread;
 
 use rayon::prelude::*;
 use serde_json::Value;
+use tempfile::NamedTempFile;
 use tollbridge_netem::Scenario;
+use tollbridge_netem::scenario::{Event, EventKind};
 use tollbridge_node::files::Descriptor;
 
 use crate::failures::{Failure, assert_no_failure};
@@ -22,6 +24,9 @@ const UNMET_REGRESSIONS: [&str; 3] =
     ["correlated-uplink-drop.toml", "partition-stale-offers.toml", "slow-steady-downlinks.toml"];
 /// A regression scenario with more viewers runs as a small audience, which bounds its cost.
 const MAX_REGRESSION_VIEWER_COUNT: u32 = 500;
+/// The audience and the duration of a steady period that is appended to a scenario.
+const STEADY_VIEWER_COUNT: u32 = 100;
+const STEADY_DURATION_S: f64 = 40.0;
 const MIN_QUALITY_EFFICIENCY: f64 = 0.85;
 const MIN_STEADY_EFFICIENCY: f64 = 0.90;
 const LONG_CORE_DELAY_MS: f64 = 150.0;
@@ -38,6 +43,25 @@ fn evaluate_small_audience(arguments: &str) -> (Value, Vec<Failure>) {
 #[track_caller]
 fn assert_gates(arguments: &str) {
     assert_no_failure(&evaluate_small_audience(arguments).1);
+}
+
+fn write_scenario(scenario: &Scenario) -> NamedTempFile {
+    let file = NamedTempFile::new().expect("a temporary file can be created");
+    std::fs::write(&file, scenario.format_text().expect("the scenario is valid"))
+        .expect("the file is writable");
+    file
+}
+
+/// Returns the failures of the scenario `name`, which has no steady period, with one appended.
+fn evaluate_with_steady_period(name: &str) -> Vec<Failure> {
+    let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let mut scenario = Scenario::load_file(path.as_ref()).expect("the scenario is valid");
+    let kind = EventKind::Steady { duration_s: STEADY_DURATION_S };
+    scenario.events.push(Event { at_s: scenario.duration_s, kind });
+    scenario.duration_s += STEADY_DURATION_S;
+    let file = write_scenario(&scenario);
+    let path = file.path().display();
+    evaluate_gates(&format!("{path} --viewers {STEADY_VIEWER_COUNT} --no-origin-floor")).1
 }
 
 #[test]
@@ -90,6 +114,30 @@ fn evaluate_regressions(is_unmet: bool) -> Vec<Failure> {
 }
 
 #[test]
+fn gates_hold_in_a_steady_period_after_the_faults() {
+    let names = [
+        "deep-mobile-joins",
+        "regressions/correlated-uplink-drop",
+        "regressions/nat-misclassification-join",
+        "regressions/nat-misclassification-resume",
+        "regressions/slow-changing-links",
+    ];
+    assert_no_failure(&Vec::from_iter(names.into_iter().flat_map(evaluate_with_steady_period)));
+}
+
+/// Known issue: on most seeds, viewers of the side that lacked uplink regain their layers too slowly.
+#[test]
+#[should_panic(expected = " x promise 4")]
+fn promise_4_holds_after_a_partition() {
+    assert_no_failure(&evaluate_with_steady_period("regressions/partition-stale-offers"));
+}
+
+#[test]
+fn gates_hold_on_slow_steady_downlinks_at_full_size() {
+    assert_no_failure(&evaluate_gates("scenarios/regressions/slow-steady-downlinks.toml").1);
+}
+
+#[test]
 fn gates_hold_with_misbehaving_peers() {
     assert_gates("--misbehaving");
 }
@@ -139,10 +187,7 @@ fn gates_hold_with_long_core_delay() {
         core_delay_ms: [LONG_CORE_DELAY_MS; 2].into(),
         ..matchday.expect("matchday.toml is valid")
     };
-    let file = tempfile::NamedTempFile::new().expect("a temporary file can be created");
-    std::fs::write(&file, scenario.format_text().expect("the scenario is valid"))
-        .expect("the file is writable");
-    assert_gates(&file.path().display().to_string());
+    assert_gates(&write_scenario(&scenario).path().display().to_string());
 }
 
 /// Known issue: a few viewers break promise 4, in several of the 80 runs. None may break promise 3.
