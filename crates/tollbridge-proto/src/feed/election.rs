@@ -377,6 +377,8 @@ impl SigningElection {
         match self.check_origins(now) {
             _ if self.has_ended() => Phase::Ended,
             Err(RequestError::Joining) => Phase::Joining,
+            // An answer that is too late for a decision still shows that chunks arrive.
+            Err(_) if self.is_followed(self.origins.iter_received_answers(now), now) => Phase::Live,
             Err(_) => Phase::Unreachable,
             Ok(()) if is_reported(EpochState::Live) => Phase::Live,
             Ok(()) if !self.list_rivals(now).is_empty() => match self.candidacy.has_feed(now) {
