@@ -9,6 +9,7 @@ use crate::allocation::Supplier;
 use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
 use crate::delivery::{BaseLayer, StreamState};
 use crate::membership::{AddressMonitor, Discovery, OriginSelector, Signalling, Urgency};
+use crate::parameters::count_fitting_layers;
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::role::viewer::reception::Reception;
 use crate::session::{InboundPolicy, PublicKey, SessionId};
@@ -18,6 +19,9 @@ use crate::{Duration, Instant, Suite};
 
 /// The strongest neighbours, whose sessions stay open as holders even while they are not parents.
 const STANDBY_COUNT: usize = 4;
+/// A viewer that lacks several layers changes its primary origin this often. An origin introduces only
+/// its own viewers, which after a partition may all be as short of uplink as this one.
+const SHORTAGE_PRIMARY_DURATION: Duration = Duration::from_secs(20);
 
 pub struct Membership {
     origins: OriginSelector,
@@ -126,6 +130,9 @@ impl Membership {
         let max_duration = recovery.get_max_origin_duration(now, base, stream.get_horizon());
         if let Some(duration) = max_duration.or(lacks_suppliers.then(|| stream.get_horizon())) {
             self.origins.limit_primary_duration(now, duration);
+        }
+        if lacks_several_layers(endpoint, stream, reception) {
+            self.origins.limit_primary_duration(now, SHORTAGE_PRIMARY_DURATION);
         }
         if !dialing::has_pending_setups(endpoint, now)
             && !window.is_closed()
@@ -271,4 +278,16 @@ impl Membership {
         };
         endpoint.send_message(now, id, &Message::Query(query));
     }
+}
+
+/// Returns whether the viewer finds no supplier for a layer, and its downlink holds two more than it has.
+fn lacks_several_layers<S: Suite>(
+    endpoint: &Endpoint<S>,
+    stream: &StreamState<S>,
+    Reception { subscriptions, .. }: &Reception,
+) -> bool {
+    let capacity = endpoint.get_link().get_downlink_capacity();
+    subscriptions.get_unmet_need().is_some()
+        && subscriptions.layers.get_layer_count() + 2
+            <= count_fitting_layers(&stream.get_layout(), capacity)
 }
