@@ -34,7 +34,27 @@ Requests on a sequence gap later took P4 from 7 to 1 in 48 runs, which is near t
 ## Open
 
 - About one run in ten has a violator. In most traced cases, a segment was lost at a lag near 2 s, and a request took up to 1 s.
-- A collapse to 400 kbit/s during episodes still breaks promise 3, and **more often**, probably since viewers now have all layers in flight:
-  3.5 to 4 violators per run on an intermediate version, against 2.4. Detection took about 0.6 s from the last base segment. The release
-  then needs a round trip of up to 1.6 s, and the base segment 1.5 + 0.16 s in the full queue. Clearing the history at an overload
-  gave 2.2 against 3.2 violators, and three times the P4 without a collapse.
+- A collapse to 400 kbit/s during episodes still breaks promise 3 (below).
+
+## A collapse during episodes
+
+The fix above made this more frequent, as its developer, which is a model, measured.
+
+- **Causes:** Episodes at the parent and its ancestors leave gaps of 0.9 s in the base layer, and a collapse that starts in one has no margin. With all layers in flight, the
+  pause takes up to 0.8 s to stop the inflow. Afterwards the viewer kept one or two requests in flight, so its link idled in each episode, and 14 % of spare rate never made up for that.
+- **Fix:** A second base subscription on idle uplink, and a longer pipeline of requests after the collapse.
+- **Result:** On 18 new seeds of `collapse-during-delay-episodes`, violators fell from 58 to 32 and skips from 9.9 to 5.1 %. ef10c69 has 47 and 8.0 %, at half the efficiency.
+- **Cost:** 0.014 of efficiency on `long-delay-episodes`, with equal P4, and 8 % more origin traffic in the collapse scenario.
+- **Test:** `collapse_with_varying_delay_costs_under_7_percent_of_the_chunks`. `promise_3_holds_after_a_collapse_with_varying_delay` is still expected to fail:
+  0.55 s of detection, 0.7 s for the pause and 1.7 s in the queue leave nothing.
+
+| 16 development seeds | P3 in the collapse | P4 on `long-delay-episodes` |
+|---|---|---|
+| None | 45 | 6 |
+| The pipeline | 41 | 6 |
+| That, and a request after 350 ms without a base segment | 37 | 2, and a fifth more parent changes |
+| That pipeline, and a second subscription at a viewer | 34 | 5 |
+| **That pipeline, and one at a supplier with 40 % to spare** | 23 | 4 |
+
+A second subscription on any spare uplink took the origins' reserve for requests: P4 rose from 7 to 55 in 24 runs. The pipeline for every collapse doubled the skips of `dsl-collapses`.
+Requests at 50 % of the rate during the gap gave more gaps. Clearing the history of plateaus at an overload gave three times the P4.

@@ -1,4 +1,5 @@
-//! A second subscription to the base layer, for a viewer whose requests would arrive too late.
+//! A second subscription to the base layer, for a viewer whose requests would arrive too late,
+//! or whose varying delay leaves long gaps in one parent's pushes.
 
 use std::cmp::Reverse;
 
@@ -7,7 +8,11 @@ use super::{Need, SchedulingContext, Supplier, value};
 use crate::parameters::{BASE_SILENCE_TIMEOUT, MAX_HORIZON};
 use crate::session::SessionId;
 use crate::wire::Bid;
-use crate::{Duration, Instant};
+use crate::{Bitrate, Duration, Instant};
+
+/// The share of a supplier's budget that must be spare for a backup which only shortens gaps. The
+/// last spare uplink answers the requests that keep promise 4.
+const MIN_IDLE_SHARE: f64 = 0.4;
 
 /// The supplier that pushes the base layer beside its parent.
 #[derive(Debug, Clone, Copy)]
@@ -15,6 +20,7 @@ pub struct BackupParent {
     pub id: SessionId,
     /// The chunk that the supplier pushes when the bid arrives.
     first_chunk: u32,
+    value: u16,
     /// When the supplier is replaced, unless it sends a base block.
     expires_at: Instant,
 }
@@ -32,18 +38,32 @@ impl BackupParent {
         suppliers: impl Iterator<Item = &'a Supplier<'a>>,
         is_origin: impl Fn(SessionId) -> bool,
     ) -> Option<Self> {
-        let need = Need { value: value::BACKUP_BASE_VALUE, expected_subtree_size: 1.0, ..*need };
+        let value = compute_value(context);
+        let need = Need { value, expected_subtree_size: 1.0, ..*need };
         let sufficient_kbps = need.rate.as_kbps() * MIN_BASE_SLOT_COUNT;
-        let asks = suppliers.filter_map(|supplier| Some((supplier, supplier.get_ask(&need)?)));
+        let is_eligible = |supplier: &&Supplier<'_>| {
+            let budget = Bitrate::from_kbps(supplier.advertisement.budget_kbps.into());
+            value == value::BACKUP_BASE_VALUE
+                || supplier.spare >= budget.scale_by(MIN_IDLE_SHARE).max(need.rate * 2)
+        };
+        let asks = suppliers
+            .filter(is_eligible)
+            .filter_map(|supplier| Some((supplier, supplier.get_ask(&need)?)));
         let (supplier, _) = asks.max_by_key(|&(supplier, ask)| {
             let budget_kbps = sufficient_kbps.min(supplier.advertisement.budget_kbps.into());
             (is_origin(supplier.id), budget_kbps, Reverse(ask))
         })?;
         Some(Self {
             id: supplier.id,
+            value,
             first_chunk: context.predict_bid_arrival_chunk(),
             expires_at: context.now + context.uplink_delay.max(MAX_HORIZON) + Self::TIMEOUT,
         })
+    }
+
+    /// Returns the same subscription with the value that it has in `context`.
+    pub fn update_value(self, context: &SchedulingContext<'_>) -> Self {
+        Self { value: compute_value(context), ..self }
     }
 
     /// Records a base block from the supplier.
@@ -58,11 +78,20 @@ impl BackupParent {
     /// Returns the bid for `need`. It always has a price, so a renewal replaces a lost bid.
     pub fn build_bid(&self, need: &Need) -> Bid {
         Bid {
-            demand: Need { value: value::BACKUP_BASE_VALUE, ..*need }.get_demand(),
+            demand: Need { value: self.value, ..*need }.get_demand(),
             subtree_size: 1,
             is_relay: false,
-            max_price: Some(value::BACKUP_BASE_VALUE),
+            max_price: Some(self.value),
             first_chunk: Some(self.first_chunk),
         }
+    }
+}
+
+/// Without a queue in the uplink, requests still recover the base layer, so the backup takes only
+/// uplink that no played layer needs.
+fn compute_value(context: &SchedulingContext<'_>) -> u16 {
+    match context.uplink_delay > Duration::ZERO {
+        true => value::BACKUP_BASE_VALUE,
+        false => value::SPARE_BACKUP_BASE_VALUE,
     }
 }

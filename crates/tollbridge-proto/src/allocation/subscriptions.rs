@@ -148,7 +148,8 @@ impl Subscriptions {
         let backup = need.and_then(|need| {
             let is_eligible = |id| !self.parents.is_supplier(0, id);
             let current = (self.backup)
-                .filter(|backup| is_eligible(backup.id) && !backup.is_expired(context.now));
+                .filter(|backup| is_eligible(backup.id) && !backup.is_expired(context.now))
+                .map(|backup| backup.update_value(context));
             let is_better =
                 |id| current.is_none_or(|backup| is_origin(id) && !is_origin(backup.id));
             let others = (context.suppliers.iter())

@@ -7,6 +7,10 @@ use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
 /// The share of its rate at which the base layer is requested while no answer arrives. More would
 /// refill a collapsed downlink with segments out of order.
 const RETRY_RATE_SHARE: f64 = 0.3;
+/// The share of a collapsed downlink's longest queue that base requests fill under varying delay.
+const PIPELINE_QUEUE_SHARE: f64 = 0.4;
+/// The time for which plateaus of delay are expected after a collapse has hidden them.
+const PLATEAU_HISTORY_DURATION: Duration = Duration::from_secs(60);
 
 /// How long the base layer has been missing. Each state implies the measures of those before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +101,9 @@ pub struct Recovery {
     /// Whether the viewer has lacked capacity and has had no picture since it joined.
     is_awaiting_capacity: bool,
     is_base_only: bool,
+    plateaus_expire_at: Instant,
+    /// The longest queue of the current collapse, if plateaus of delay have preceded it.
+    max_queue_delay: Duration,
 }
 
 impl Recovery {
@@ -162,6 +169,22 @@ impl Recovery {
         let was_base_only = self.is_base_only;
         self.is_base_only = is_slow && (was_base_only || has_queue);
         self.is_base_only && !was_base_only
+    }
+
+    /// Records the downlink's `queue_delay`, and whether plateaus of delay recur.
+    pub fn record_delay(&mut self, now: Instant, queue_delay: Duration, has_plateaus: bool) {
+        if has_plateaus {
+            self.plateaus_expire_at = now + PLATEAU_HISTORY_DURATION;
+        }
+        let is_needed = self.is_base_only && now < self.plateaus_expire_at;
+        self.max_queue_delay =
+            if is_needed { self.max_queue_delay.max(queue_delay) } else { Duration::ZERO };
+    }
+
+    /// Returns the duration of the base layer that a collapsed downlink may have on request. The link
+    /// cannot make up for a plateau in which it idles, and its queue has proved to hold that much.
+    pub fn get_pipeline_duration(&self) -> Duration {
+        self.max_queue_delay.scale_by(PIPELINE_QUEUE_SHARE)
     }
 
     /// Forgets the base parent, when the viewer drops all of its subscriptions.

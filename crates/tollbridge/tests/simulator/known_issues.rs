@@ -65,6 +65,12 @@ fn promise_4_holds_with_varying_delay() {
     assert_scenario_gates("long-delay-episodes");
 }
 
+#[test]
+fn collapse_with_varying_delay_costs_under_7_percent_of_the_chunks() {
+    let skip_ratio = evaluate_mean_metric("collapse-during-delay-episodes", "base_skip_ratio");
+    assert!(skip_ratio < 0.07, "base_skip_ratio {skip_ratio}");
+}
+
 /// Known issue: the downlink's queue, the added delay and the timeouts sum to over 3 s.
 #[test]
 #[should_panic(expected = " x promise 3")]

@@ -68,3 +68,17 @@ fn backup_outbids_only_the_seeds_of_the_top_layer() {
     };
     assert_eq!((0..LAYER_COUNT).filter(is_outbid).collect::<Vec<_>>(), [LAYER_COUNT - 1]);
 }
+
+#[test]
+fn backup_takes_the_last_spare_uplink_only_behind_an_uplink_delay() {
+    let mut advertisements = PRICES.map(Advertisement::for_idle_uplink);
+    for advertisement in &mut advertisements[1..] {
+        advertisement.spare_kbps = advertisement.budget_kbps / 4;
+    }
+    for (uplink_delay_s, expected) in [(0, &[0][..]), (2, &[0, 2])] {
+        let mut context = create_context(1, &Subtree(1), &advertisements);
+        let mut subscriptions = run_upgrades(&mut context);
+        context.uplink_delay = Duration::from_secs(uplink_delay_s);
+        assert_eq!(update_backup(&mut subscriptions, &context, true), expected);
+    }
+}

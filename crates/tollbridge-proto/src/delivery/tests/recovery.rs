@@ -105,3 +105,22 @@ proptest! {
         prop_assert!(!recovery.lacks_capacity(now, create_base_layer(0), HORIZON));
     }
 }
+
+#[test]
+fn pipeline_follows_the_longest_queue_only_in_a_collapse_after_plateaus() {
+    for (has_plateaus, is_slow, expected_ms) in
+        [(true, true, 600), (false, true, 0), (true, false, 0)]
+    {
+        let mut recovery = Recovery::default();
+        recovery.record_delay(Instant::from_test_millis(0), Duration::ZERO, has_plateaus);
+        recovery.record_downlink(is_slow, true);
+        for queue_ms in [1_500, 0] {
+            recovery.record_delay(
+                Instant::from_test_millis(2_000),
+                Duration::from_millis(queue_ms),
+                false,
+            );
+        }
+        assert_eq!(recovery.get_pipeline_duration().as_millis(), expected_ms);
+    }
+}

@@ -13,10 +13,12 @@ use crate::parameters::{count_fitting_layers, get_layers_wire_rate, get_stripe_w
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
 use crate::session::SessionId;
 use crate::wire::Reachability;
-use crate::{CHUNK_DURATION, Duration, Instant, LAYER_COUNT, Suite};
+use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, LAYER_COUNT, Suite};
 
 /// The downlink that two base subscriptions need, as a multiple of the rate of one.
 const BACKUP_CAPACITY_FACTOR: f64 = 2.5;
+/// Under varying delay, a backup needs this multiple of the rate of all layers and itself.
+const SPARE_BACKUP_CAPACITY_FACTOR: f64 = 1.2;
 /// The longest time without a question. A flow in slow start adds 1 s of queue per second, and the
 /// bid for a backup must leave before a request would miss the horizon.
 const UPLINK_PROBE_INTERVAL: Duration = Duration::from_millis(800);
@@ -75,7 +77,8 @@ impl Reception {
         self.recovery.record_base_parent(now, has_parent || !context.mechanisms.push);
     }
 
-    /// Measures the uplink's queue, and holds a second base subscription while it is long.
+    /// Measures the uplink's queue, and holds a second base subscription while it is long. Plateaus
+    /// of delay need one too: their gaps in the base layer leave no time for a collapse.
     fn update_backup<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
@@ -92,7 +95,10 @@ impl Reception {
             endpoint.send_probe(now, parent.id);
         }
         let has_queue = context.uplink_delay > Duration::ZERO;
-        self.subscriptions.update_backup(context, has_room && has_queue, |id| {
+        let max_rate = get_layers_wire_rate(&context.layout, LAYER_COUNT) + base_rate;
+        let has_plateaus = endpoint.get_link().has_delay_plateaus(now)
+            && context.downlink_capacity >= max_rate.scale_by(SPARE_BACKUP_CAPACITY_FACTOR);
+        self.subscriptions.update_backup(context, has_room && (has_queue || has_plateaus), |id| {
             endpoint.get_connections()[id].get_kind() == PeerKind::Origin
         });
     }
@@ -242,7 +248,7 @@ impl Reception {
         // A window of one byte admits one request at a time.
         let compute_min_window_bytes = || match is_catching_up {
             true => 1,
-            false => base.compute_window_bytes(base_rate, answer_lag, self.window.is_closed()),
+            false => self.compute_base_window_bytes(base, base_rate, answer_lag),
         };
         self.downloads.set_link_state(LinkState {
             is_catching_up,
@@ -286,6 +292,22 @@ impl Reception {
             .set_credit(context, credit, |stripe| self.downloads.get_newest_chunk(stripe));
         while let Some(id) = self.subscriptions.parents.poll_changed_supplier() {
             self.send_bids(endpoint, now, id);
+        }
+    }
+
+    /// Returns the window of a base layer of `rate` that nobody pushes.
+    fn compute_base_window_bytes(
+        &self,
+        base: BaseLayer,
+        rate: Bitrate,
+        answer_lag: Duration,
+    ) -> u64 {
+        let is_closed = self.window.is_closed();
+        let bytes = base.compute_window_bytes(rate, answer_lag, is_closed);
+        // A gap behind a closed window may be an overflow, which a backlog would prolong.
+        match is_closed && base.is_interrupted() {
+            true => bytes,
+            false => bytes.max(rate.get_transfer_bytes(self.recovery.get_pipeline_duration())),
         }
     }
 
