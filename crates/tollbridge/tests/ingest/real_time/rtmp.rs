@@ -254,3 +254,16 @@ fn client_without_a_publication_has_a_byte_limit() {
     client.write_message(4, &Message { type_id: VIDEO, time_ms: 0, payload: vec![0; 100_000] });
     assert!(client.read_remaining_text().contains("no stream key within 16384 bytes"));
 }
+
+#[test]
+fn refused_encoder_may_keep_sending_before_it_reads_the_cause() {
+    let encoder = start_encoder("rtmp://:0", None).unwrap();
+    let mut client = Client::publish(&encoder);
+    let message = Message { type_id: VIDEO, time_ms: 0, payload: b"\x91vvc1x".into() };
+    let deadline = Instant::now() + Duration::from_secs(2);
+    while Instant::now() < deadline {
+        client.write_message(6, &message);
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert!(client.read_remaining_text().contains("`vvc1` is not supported"));
+}

@@ -12,6 +12,8 @@ const MAX_SETUP_BYTES: usize = 16 << 10;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time that a refused client has to read the reason and disconnect.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for one that was publishing. ffmpeg reads one message for every ten that it sends.
+const PUBLISHER_CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The limits on a client that is not publishing.
 struct Budget {
@@ -49,7 +51,8 @@ impl<'a> ClientSocket<'a> {
     /// Discards input until the client disconnects. Closing a socket with unread input sends a
     /// reset, which can discard the server's last message before the client reads it.
     pub(super) fn close_gracefully(&mut self) {
-        let deadline = Instant::now() + CLOSE_TIMEOUT;
+        let timeout = if self.budget.is_none() { PUBLISHER_CLOSE_TIMEOUT } else { CLOSE_TIMEOUT };
+        let deadline = Instant::now() + timeout;
         self.budget = Some(Budget { deadline, byte_count: usize::MAX });
         // After any error the connection is closed, as it would be without one.
         let _ = self.stream.shutdown(Shutdown::Write);
