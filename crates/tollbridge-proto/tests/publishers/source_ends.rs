@@ -195,6 +195,15 @@ fn in_a_split_only_the_source_of_the_earlier_publisher_ends_the_broadcast() {
     }
 }
 
+/// Known issue: the standby cannot tell this from the next test's split of the same nodes.
+#[test]
+#[should_panic(expected = "the broadcast has not ended")]
+fn source_of_a_former_standby_ends_the_broadcast_with_two_of_three_origins() {
+    let mut network = start_broadcast_with_three_origins();
+    network.nodes.retain(|index, _| ![PRIMARY, THREE_ORIGINS.start].contains(index));
+    assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
+}
+
 #[test]
 fn source_of_a_standby_with_most_origins_does_not_end_the_broadcast_in_a_split_of_the_origins() {
     let mut network = start_broadcast_with_three_origins();

@@ -135,7 +135,7 @@ impl Supervisor {
     pub fn list_suspensions(&self) -> Vec<Range<Instant>> {
         let is_suspension =
             |gap: &Range<Instant>| self.reader.has_continued(gap.start..gap.end + DELIVERY_GRACE);
-        self.step_gaps.iter().cloned().filter(is_suspension).collect()
+        self.step_gaps.iter().filter(|gap| is_suspension(gap)).cloned().collect()
     }
 
     /// Waits for at most 20 ms, applies the actions that are due, and collects the peers' output.
