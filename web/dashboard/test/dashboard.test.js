@@ -116,7 +116,7 @@ test(
 
     await expectAlarm(context, page, /No feed/, () => killNode(standby));
     await page.getByText("only this origin's own share (1 of 3 origins)").waitFor();
-    await page.locator("#origins tr:last-child", { hasText: "Unknown" }).waitFor();
+    await page.locator("#origins tr:last-child", { hasText: "No feed" }).waitFor();
     await page.locator("#origin_kbps-value", { hasText: /^\d\d?(\.\d+)? kbit/ }).waitFor();
 
     await page.reload();
