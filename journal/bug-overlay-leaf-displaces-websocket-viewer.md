@@ -9,3 +9,6 @@ A developer (a model) had listed it as a limit. It was not run on real processes
 - **Test:** `websocket_viewer_keeps_its_base_layer_against_a_leaf_of_the_overlay`, `fallback_viewers_keep_all_base_slots_of_an_origin_except_the_budget_of_the_seeds`.
 - **Cost:** An origin that WebSocket viewers have filled has only 15 base slots for overlay viewers with small subtrees.
 - **Remains:** A full origin refuses a WebSocket viewer that fails over to it. HLS viewers have no such protection.
+- **Still open:** A tester (a model) saw a WebSocket page skip about 40 % at an origin of 1.5 Mbit/s, while two viewers played two layers. Such an
+  origin protects no slot, so the seed of an enhancement displaces the page. A higher rank for all such viewers would let a crowd of them
+  take every enhancement from the overlay, and was not built. `websocket_viewer_keeps_its_base_layer_against_the_seed_of_an_enhancement` is expected to fail.

@@ -67,7 +67,9 @@ test("without a VP9 decoder, /watch plays HLS", TEST_OPTIONS, async (context) =>
 
   const options = { todo: "known issue: Chromium resumes a live playlist at its end" };
   await context.test("it resumes where it paused", options, async () => {
-    const getPosition = () => page.$eval("video", (video) => video.currentTime);
+    // The page's other video element is the fallback for old browsers.
+    const getPosition = () =>
+      page.$eval("video#video", (video) => Reflect.get(video, "currentTime"));
     await page.keyboard.press("k");
     await waitForState(page, "paused");
     const pausedPosition = await getPosition();

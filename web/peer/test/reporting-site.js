@@ -104,15 +104,18 @@ export function launchUndrivenBrowser(context, name, url) {
 /**
  * Returns the proportional set size of a process and its descendants, in MiB.
  * @param {number | string | undefined} pid
+ * @param {string} name Counts only the processes whose name starts with it.
  * @returns {number}
  */
-export function readMemoryMib(pid) {
+export function readMemoryMib(pid, name = "") {
   try {
     const [, kib] = /^Pss: +(\d+)/m.exec(readFileSync(`/proc/${pid}/smaps_rollup`, "utf8")) ?? [];
     const children = readdirSync(`/proc/${pid}/task`).flatMap(
       (task) => readFileSync(`/proc/${pid}/task/${task}/children`, "utf8").match(/\d+/g) ?? [],
     );
-    return children.reduce((sum, child) => sum + readMemoryMib(child), Number(kib ?? 0) / 1024);
+    const isCounted = readFileSync(`/proc/${pid}/comm`, "utf8").startsWith(name);
+    const ownMib = isCounted ? Number(kib ?? 0) / 1024 : 0;
+    return children.reduce((sum, child) => sum + readMemoryMib(child, name), ownMib);
   } catch {
     // The process has just exited.
     return 0;
