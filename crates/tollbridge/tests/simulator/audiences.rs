@@ -125,9 +125,7 @@ fn gates_hold_in_a_steady_period_after_the_faults() {
     assert_no_failure(&Vec::from_iter(names.into_iter().flat_map(evaluate_with_steady_period)));
 }
 
-/// Known issue: on most seeds, viewers of the side that lacked uplink regain their layers too slowly.
 #[test]
-#[should_panic(expected = " x promise 4")]
 fn promise_4_holds_after_a_partition() {
     assert_no_failure(&evaluate_with_steady_period("regressions/partition-stale-offers"));
 }
