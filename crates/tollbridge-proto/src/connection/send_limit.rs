@@ -31,7 +31,7 @@ impl SendLimit {
         self.paid_at = self.paid_at.min(now + BURST);
     }
 
-    /// Deducts `rate`, which the node sends outside the overlay, from the limit, up to half of it.
+    /// Deducts `rate`, which the node sends outside the overlay, from the limit, up to three quarters of it.
     pub fn set_external_rate(&mut self, rate: Bitrate) {
         self.external_rate = rate;
     }
@@ -55,7 +55,7 @@ impl SendLimit {
         let (previous, expires_at) = self.previous_rate;
         let previous = if now < expires_at { previous } else { self.rate };
         if let Some(rate) = self.rate.zip(previous).map(|(rate, previous)| rate.max(previous)) {
-            let rate = rate - self.external_rate.min(rate / 2);
+            let rate = rate - self.external_rate.min(rate * 3 / 4);
             self.paid_at = self.paid_at.max(now) + rate.get_transfer_time(wire_bytes as u64);
         }
     }

@@ -118,11 +118,11 @@ impl<S: Suite> Peer<S> {
     pub fn get_file_allowance(&self, hls_rate: Bitrate) -> Option<FileAllowance> {
         let RoleState::Origin(origin) = &self.role else { return None };
         let limit = self.endpoint.get_max_upload()?;
-        let spare_rate =
-            compute_allowance(limit, &self.stream.get_layout(), origin.count_base_children())
-                .max((limit - origin.get_granted()) / 2);
+        let (remaining, layout) = (limit - hls_rate, self.stream.get_layout());
+        let spare_rate = compute_allowance(remaining, &layout, origin.count_base_children())
+            .max((remaining - origin.get_granted()) / 2);
         let reserved_rate = limit / FILE_RESERVE_DIVISOR;
-        Some(FileAllowance { rate: (spare_rate - hls_rate).max(reserved_rate), reserved_rate })
+        Some(FileAllowance { rate: spare_rate.max(reserved_rate), reserved_rate })
     }
 }
 

@@ -17,3 +17,16 @@ fn first_children_leave_the_allowance_of_a_large_upload_limit() {
         assert!(kbps >= 1_000, "the first children reduce the allowance to {kbps} kbit/s");
     }
 }
+
+#[test]
+fn files_get_half_of_what_busy_hls_leaves_of_the_upload_limit() {
+    let (mut swarm, limit) = (Swarm::new(), Bitrate::from_kbps(50_000));
+    let limits = ViewerLimits { max_upload: Some(limit), ..Default::default() };
+    swarm.nodes[ORIGIN].peer.set_limits(swarm.now, limits);
+    (0..500).for_each(|_| drop(swarm.run_step()));
+    let origin = &mut swarm.nodes[ORIGIN].peer;
+    let hls_rate = origin.update_egress(Egress::default());
+    let file_rate = origin.get_file_allowance(hls_rate).unwrap().rate;
+    assert!(hls_rate > limit * 2 / 5 && file_rate > limit / 5, "{hls_rate:?} and {file_rate:?}");
+    assert!(hls_rate + file_rate <= limit * 3 / 4, "{hls_rate:?} and {file_rate:?}");
+}
