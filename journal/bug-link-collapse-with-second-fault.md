@@ -26,7 +26,10 @@ A neighbour repeats its challenge for every 100 ms of the viewer's queued packet
 cost half as many skips again.
 
 With the collapse lasting only through the gap, the uplink still filled right after the first segment, and 2 of 8 runs had over 3 s of skips. The simulator had added to that: it counted each
-handshake packet as a full block, which raised the estimate. With both corrected, skips fell from 8,500 to 2,600 per million. The tester's script passes on real processes.
+handshake packet as a full block, which raised the estimate. With both corrected, skips fell from 8,500 to 2,600 per million.
+
+On real processes, the tester's script also kills two parents, so its relays have three faults. It passed one run, with gaps of at most 2.7 s. In another, on busier cores, 3 of its 18 collapses
+took 3.09 to 3.15 s. `search --minimum-links --first-seed 731001 --count 300` fails 9 schedules against 16, which includes other changes of the core.
 
 ## Open
 
@@ -43,3 +46,6 @@ handshake packet as a full block, which raised the estimate. With both corrected
 | A received rate above twice the estimate ends an overload | 26 | 29,200 |
 | No punch while the answer clock is stopped | 14 | 59,600 |
 | Both | 33 | 29,500 |
+
+A parent that resumes the base layer of a child which has withdrawn its credit and then fallen silent changed nothing in 12 runs, since 50 kbit/s still deliver packets. With uplinks of 1 kbit/s, it raised
+the violators from 13 to 33. Those runs are on a later core, in which relays stay at their origin, and the scenario has 104 violators in 12 runs.

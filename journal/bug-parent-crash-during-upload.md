@@ -50,6 +50,9 @@ Feedback that takes the whole playout delay can repair and pause nothing in time
 
   Leaving out the best layer during an upload, as promise 4 allows, took that scenario from 27 violators to none on eight seeds. It is not kept. A fall to 1 Mbit/s still had
   10 violators in two runs, the efficiency of `steady-upload` fell from 0.95 to 0.77, and without a margin one late segment broke promise 4 in one of its 24 runs, with no fault at all.
+- **Both base suppliers fail at once** (`promise_3_holds_after_an_origin_crash_during_an_upload`): 23 violators in eight runs, against 37 at 5b53e60. No bid leaves the queue in time,
+  and a third subscription would only raise the number of failures that it takes. The tester's script kills up to three parents, which may be origins. It failed one of two later runs
+  with gaps of 3.9 to 4.3 s, each at a viewer that had lost its origin.
 
 ## An undetected queue
 

@@ -39,6 +39,13 @@ fn promise_4_holds_on_a_lossy_link_during_an_upload() {
     assert_scenario_gates("lossy-link-during-upload");
 }
 
+/// Known issue: both base subscriptions end at once, and a new bid spends 3 s in the upload's queue.
+#[test]
+#[should_panic(expected = " x promise 3")]
+fn promise_3_holds_after_an_origin_crash_during_an_upload() {
+    assert_scenario_gates("origin-crash-during-upload");
+}
+
 /// Known issue: the pause of the enhancements spends 3 s in the upload's queue.
 #[test]
 #[should_panic(expected = " x promise 3")]
