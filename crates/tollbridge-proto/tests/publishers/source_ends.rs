@@ -96,6 +96,7 @@ fn source_of_a_later_publisher_ends_the_broadcast_if_an_origin_stopped_after_the
     network.nodes.remove(&PRIMARY);
     network.run_for(10.0);
     network.nodes.remove(&ORIGINS.start);
+    network.run_for(5.0);
     network.start_publisher(STANDBY, 0);
     assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
 }
