@@ -155,12 +155,13 @@ fn base_layer_moves_only_to_a_similar_lag_soon_after_a_forced_move() {
         (0, 1, 420, (true, 5), false),
         (0, 1, 420, (true, 10), true),
         (0, 1, 420, (false, 5), true),
-        (0, 2, 220, (true, 10), false),
-        (0, 2, 220, (false, 5), false),
+        (0, 2, 220, (true, 10), true),
+        (0, 2, 420, (true, 10), false),
+        (0, 2, 420, (false, 5), false),
         (1, 2, 420, (true, 5), true),
     ] {
         let Viewer { mut selector, mut advertisements, now, .. } = Viewer::new();
-        let need = Need { subtree_size, ..Need::for_leaf(stripe) };
+        let need = Need { subtree_size, lag: Duration::from_millis(300), ..Need::for_leaf(stripe) };
         let place_bid = |selector: &mut ParentSelector, now, advertisements: &[Advertisement]| {
             let mut suppliers = Supplier::from_advertisements(advertisements);
             selector.place_bid(now, &deadlines, (&need, 0), &mut suppliers)
