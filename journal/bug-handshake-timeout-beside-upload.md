@@ -8,4 +8,8 @@
   answer counts for 5 s. A session may be silent for its round-trip timeout.
 - **Cost:** for 30 s after a slow answer, a dial of a dead peer can take 5 s to fail. With an uplink delay of 3 s, the whole
   default playout delay, the session opens but no chunk plays.
-- **Tests:** `viewer_joins_within_eight_round_trips_of_up_to_2500_ms`.
+- **Regression,** found by a developer, which is a model, with the same script: viewers that already knew of the queue never
+  returned after their origin's restart. A later fix had left that queue out of a new session's round trip, so a probe's answer
+  again replaced the session before its first pong. The permitted silence now includes the queue.
+- **Tests:** `viewer_joins_within_eight_round_trips_of_up_to_2500_ms`,
+  `viewer_behind_a_long_uplink_queue_keeps_its_session_with_a_restarted_origin`.

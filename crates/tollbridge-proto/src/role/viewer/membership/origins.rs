@@ -153,7 +153,12 @@ impl Membership {
     ) -> bool {
         let connection = &endpoint.get_connections()[id];
         // A new session is silent until the answer to its first ping.
-        let max_silence = BASE_SILENCE_TIMEOUT.max(connection.get_round_trip().get_timeout());
+        let mut max_silence = BASE_SILENCE_TIMEOUT.max(connection.get_round_trip().get_timeout());
+        // Behind a known queue in the uplink, a session's round trip omits that queue.
+        if endpoint.get_uplink_delay() > Duration::ZERO {
+            let handshake_time = endpoint.get_sessions().get_handshake_round_trip(id);
+            max_silence += endpoint.get_uplink_delay().max(handshake_time.unwrap_or_default());
+        }
         let is_suspect =
             self.origins.get_primary().is_none() && connection.get_silence(now) > max_silence;
         connection.is_established() && !is_suspect
