@@ -81,9 +81,7 @@ fn viewer_behind_a_long_uplink_queue_keeps_its_session_with_a_restarted_origin()
     }
 }
 
-/// Known issue: an origin advertises its last base slot rounded down, so that no bid fits it.
 #[test]
-#[should_panic(expected = "of 100 chunks")]
 fn restarted_origin_grants_its_only_slot_to_a_viewer_behind_a_long_uplink_queue() {
     for delay_ms in [1_200, 1_800, 2_400] {
         let played_count = restart_origin_of_delayed_viewer(delay_ms);

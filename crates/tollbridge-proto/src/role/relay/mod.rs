@@ -270,7 +270,12 @@ impl Relay {
     ) -> Advertisement {
         let mut advertisement = self.advertiser.describe_stripes();
         advertisement.budget_kbps = self.budget.get_budget().as_kbps() as u32;
-        advertisement.spare_kbps = self.get_spare().as_kbps() as u32;
+        // An origin's last base slot has exactly that rate, and would fit no bid if it were rounded down.
+        let spare = self.get_spare();
+        advertisement.spare_kbps = match spare == get_stripe_wire_rate(&stream.get_layout(), 0) {
+            true => spare.as_bps().div_ceil(1_000),
+            false => spare.as_kbps(),
+        } as u32;
         advertisement.price = self.price.get_value();
         advertisement.lowest_value = self.allocator.get_lowest_value();
         advertisement.debt_ms = self.uploads.get_debt().as_millis().try_into().unwrap_or(u16::MAX);
