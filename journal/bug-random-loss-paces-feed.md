@@ -19,6 +19,8 @@ Reduced chunks in runs of 60 s on whole peers in virtual time:
 | No such pacing while the loss is random | 24 | 0 | 35 | 4 |
 | And no lasting backoff, on new seeds | 32 | 0 | 0 | 0 |
 
+On real processes behind a lossy proxy, a viewer played all layers of 160 of 350 chunks before, and of all 350 in both runs since.
+
 **Failed attempts.** 5ed16d3 started pacing only once the origins requested a third of the feed again. That delayed pacing after a collapse to
 1,300 kbit/s (70 skips in 32 runs, against 1). Requiring 3 s of shortage on a path without loss too made pacing end and restart at once, and
 the top layer returned late after a route change.
