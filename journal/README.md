@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records a design decision: the problem, the options with their numbers, and the choice. Its
-figures are those of the time of the decision. [docs/](../docs) describes the present system.
+figures are those of the time of the decision. [docs/](../docs) describes the present system. Each `bug-*.md` records one bug:
+who found it, its cause, the fix and the test.
 
 | Entry | Question |
 |---|---|
@@ -83,3 +84,5 @@ figures are those of the time of the decision. [docs/](../docs) describes the pr
 | [Side by side with mesh-pull](side-by-side-mesh-pull.md) | How does a tuned pull scheduler compare on the same links? |
 | [Side by side with p2p-media-loader](side-by-side-p2p-media-loader.md) | How does peer-assisted HLS compare? |
 | [Browser transports](browser-transports.md) | How does a page reach origins that share no state? |
+| [Broadcast identity](broadcast-identity.md) | Which processes does an end stop? |
+| [Restored tests](restored-tests.md) | What do weakened tests show at their earlier strictness? |

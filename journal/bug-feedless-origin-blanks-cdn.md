@@ -10,6 +10,6 @@
 - **Wrong at first:** any silence of the others counted as a partition. `web/hls/test/hls.test.js`, which kills the publisher and one of
   two origins, then got no playlist. Silence now counts only from two or more origins.
 - **Cost:** a player that knows only this origin gets 503 in place of gaps. One of only two origins that loses all UDP cannot tell
-  that from the failure of the rest, and still lists gaps.
+  that from the failure of the rest, and listed gaps until [a later fix](bug-partitioned-origin-of-two-lists-gaps.md).
 - **Test:** `origin_without_the_feed_refuses_playlists_unless_all_origins_lack_it`,
   `origin_with_more_gaps_is_isolated_until_they_have_passed`. [A later fix](bug-resumed-origin-lists-gaps.md) replaced the probes.
