@@ -11,5 +11,6 @@
 - **Second fix:** an interrupted runner reads on for 300 ms, as at a normal end. A pause of the runner that ends with SIGCONT is
   recorded like a freeze of its host. Other pauses are not, so overload excuses nothing.
 - **Cost:** an interruption takes 300 ms longer.
+- **Open,** found by a tester, which is a model: after a stop of 4 s, the late lines still count against promise 3. No fix was attempted.
 - **Tests:** `interrupted_host_breaks_no_promise_and_hides_no_earlier_violation`,
   `runner_that_is_interrupted_while_it_is_stopped_records_that_stop_and_every_due_chunk`.
