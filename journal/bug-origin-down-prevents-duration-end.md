@@ -16,6 +16,9 @@ signed deferred to any other. A restart erased that history, and a completed tak
 reached, and recognize its restart by its name. A first version compared numbers of origins, and kept them indefinitely, which caused the last
 two rows. For each origin, the latest evidence now counts. `docs/stream-format.md` has the rule.
 
+A tester then showed two ways in which a dead origin stayed hidden for good. After a restart of the others, nobody reported that the owner lacked it, so origins now
+report on every origin of the descriptor. Under a slate, no owner existed, so a slate's list of origins now counts like an owner's.
+
 **What no rule can fix.** Let a set of servers, with the live publisher, fall silent at one instant. In one run they have crashed, and the
 standby's source must end the broadcast. In another they are partitioned from the rest and still carry the match, and it must not. The standby, its
 origins and the viewers on its side receive the same datagrams in both until the heal, which can come after any timeout. Every rule is therefore wrong

@@ -180,7 +180,7 @@ impl SigningElection {
             clock: clock.get_report(now),
             epoch: self.get_own_epoch(now),
             is_followed: self.is_followed(self.origins.iter_answers(now), now),
-            is_owner: self.ownership.is_owner(),
+            is_owner: self.ownership.has_replaced_owner(),
             rank: self.get_rank(now),
             max_selection: self.candidacy.selection.get_max_number(),
             is_ready: self.candidacy.is_ready(now) && now - self.answered_at < MAX_ANSWER_GAP,

@@ -79,14 +79,16 @@ impl OwnerRecord {
         }
     }
 
-    /// Combines `mesh_evidence`, from the pongs of other origins, with the owner's last status.
+    /// Combines `mesh_evidence`, from the pongs of other origins, with the owner's last status. That
+    /// also covers those of `origin_ids` that have sent no pong since this origin started.
     pub fn complete_evidence(
         &self,
         now: Instant,
+        origin_ids: &[OriginId],
         mut mesh_evidence: Vec<OriginEvidence>,
     ) -> Vec<OriginEvidence> {
         let Some((status, status_at)) = &self.latest else { return mesh_evidence };
-        for &id in &status.origins {
+        for &id in status.origins.iter().chain(origin_ids) {
             if mesh_evidence.iter().all(|evidence| evidence.id != id) {
                 let (age, has_publisher, is_answering) = (Duration::MAX, false, false);
                 mesh_evidence.push(OriginEvidence { id, age, has_publisher, is_answering });
@@ -108,7 +110,9 @@ impl OwnerRecord {
 /// A publisher's knowledge of the owner, and of signers at the origins that it does not reach.
 #[derive(Debug, Default)]
 pub(super) struct Ownership {
-    is_owner: bool,
+    has_replaced_owner: bool,
+    /// A slate is never the owner, although origins take its word on which origins have a publisher.
+    is_slate: bool,
     /// Whether each origin had another publisher, and when. It outlasts a restart of the origins.
     evidence: BTreeMap<OriginId, (Instant, bool)>,
     /// Whether such an origin answers neither this publisher nor one of its origins.
@@ -155,21 +159,25 @@ impl Ownership {
         // An origin's own answer is more recent than another's report about it.
         let remote_signer = reports().filter_map(|report| report.remote_signer).max();
         self.remote_signer = remote_signer.filter(|_| answers.len() < total_origin_count);
-        // A slate is never the owner.
-        if let Some(own) = own.filter(|own| own.priority > 0 && self.remote_signer.is_none()) {
+        if let Some(own) = own.filter(|_| self.remote_signer.is_none()) {
+            self.is_slate = own.priority == 0;
             let own_state = Some((own.epoch, EpochState::Live));
-            self.is_owner |= !self.is_owner_hidden(now)
+            self.has_replaced_owner |= !self.is_owner_hidden(now)
                 && answers.iter().all(|answer| answer.epoch == own_state);
         }
     }
 
     /// Records that another publisher has signed after this one.
     pub fn record_loss(&mut self) {
-        self.is_owner = false;
+        self.has_replaced_owner = false;
     }
 
     pub fn is_owner(&self) -> bool {
-        self.is_owner
+        self.has_replaced_owner && !self.is_slate
+    }
+
+    pub fn has_replaced_owner(&self) -> bool {
+        self.has_replaced_owner
     }
 
     /// Returns whether a publisher above `own` is live at an origin that this one does not reach.
@@ -185,6 +193,6 @@ impl Ownership {
     /// Returns whether the owner may still feed an origin of which nothing is known.
     pub fn is_owner_hidden(&self, now: Instant) -> bool {
         let is_recent = self.hidden_at.is_some_and(|at| now - at < RECONNECTION_DURATION);
-        !self.is_owner && (self.has_hidden_origin || is_recent)
+        !self.is_owner() && (self.has_hidden_origin || is_recent)
     }
 }

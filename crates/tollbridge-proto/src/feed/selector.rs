@@ -29,6 +29,8 @@ pub struct PublisherSelector {
     takeover_count: u64,
     candidates: CandidateTable,
     owner: OwnerRecord,
+    /// The origins of the descriptor.
+    pub(crate) origin_ids: Vec<OriginId>,
     mesh: MeshTable,
     /// The wall clock in the latest status.
     publisher_unix_time: Duration,
@@ -135,7 +137,7 @@ impl PublisherSelector {
             }
         }
         let mesh_evidence = self.mesh.list_evidence(now, status.get_epoch());
-        let mut origins = self.owner.complete_evidence(now, mesh_evidence);
+        let mut origins = self.owner.complete_evidence(now, &self.origin_ids, mesh_evidence);
         origins.retain(|evidence| !status.origins.contains(&evidence.id));
         let followed = self.followed.as_ref();
         let signer = followed.filter(|own| !own.is_ending);
@@ -216,7 +218,7 @@ impl PublisherSelector {
         let own =
             self.followed.as_ref().filter(|own| state == EpochState::Live && !own.is_ending)?;
         Some(SignerRank {
-            is_owner: own.status.is_owner,
+            is_owner: own.status.is_owner && own.status.rank.priority > 0,
             priority: own.status.rank.priority,
             epoch,
         })

@@ -224,6 +224,8 @@ impl OriginFeed {
     ) {
         // The publisher is the only supplier, and a status shows that the requests were merely lost.
         self.downloads.reset_backoff(id);
+        let origins = endpoint.get_directory().get_origins();
+        self.selector.origin_ids = origins.iter().map(|origin| origin.key.into()).collect();
         let previous_count = self.selector.get_takeover_count();
         let mut answer = self.selector.handle_status(now, id, status, stream.get_clock_mut());
         if let Some(contact) = endpoint.get_contact(id)

@@ -222,3 +222,28 @@ fn source_of_a_standby_whose_whole_side_has_restarted_does_not_end_the_broadcast
     network.start_publisher(STANDBY, 0);
     assert!(!end_source(&mut network, STANDBY), "the broadcast has ended");
 }
+
+#[test]
+fn source_of_a_standby_ends_the_broadcast_long_after_an_origin_was_lost_in_a_restart_of_all() {
+    let mut network = start_broadcast_with_three_origins();
+    network.nodes.remove(&THREE_ORIGINS.start);
+    THREE_ORIGINS.skip(1).for_each(|origin| network.start_origin(origin));
+    network.run_for(10.0);
+    assert_eq!(network.get_phase(PRIMARY), Phase::Live);
+    network.nodes.remove(&PRIMARY);
+    assert!(end_source(&mut network, STANDBY), "the broadcast has not ended");
+}
+
+#[test]
+fn source_ends_the_broadcast_after_an_origin_was_lost_under_a_slate() {
+    let mut network = Network::default();
+    network.start_origins();
+    network.start_publisher(STANDBY, 0);
+    network.get_node(STANDBY).source.priority = 0;
+    network.start_viewers();
+    network.run_for(5.0);
+    network.nodes.remove(&ORIGINS.start);
+    network.run_for(10.0);
+    network.start_publisher(PRIMARY, 0);
+    assert!(end_source(&mut network, PRIMARY), "the broadcast has not ended");
+}
