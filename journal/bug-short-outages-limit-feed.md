@@ -5,5 +5,10 @@ Found by a tester, which is a model, on real processes. 5b53e60 does not have it
 - **Symptom:** After two to four outages of 0.3 s, 0.15 s apart, viewers played two or three layers for 3 to 7 s.
 - **Cause:** Two consecutive windows lose half of their blocks, so [the limit on a lossy path](bug-slow-path-to-one-origin.md) applies for 3 s.
   Without that limit, the test's eight seeds lose no layer.
-- **Fix:** Open, and not attempted. The limit stays, because the fault that it fixed cost the base layer.
-- **Test:** `series_of_short_outages_costs_no_layer`, which is expected to fail.
+- **Fix:** An origin behind a slow path keeps sending reports and requests. After a silence of 180 ms, its loss sets no limit for 0.8 s. That does not apply in a
+  lasting shortage, whose few blocks cause few reports: a sole origin behind a 20 ms queue then skipped 9 chunks in 24 runs. It now skips 1 in 80, with and without the fix.
+- **Result:** With four outages and two origins, 16 runs have no reduced chunk, against 260. One origin, or six outages, leave about 100, as without any limit,
+  since pacing starts.
+- **Failed attempt:** A first limit of 0.4 s in place of 3 s left 115 reduced chunks, and cost that sole origin 32 skips in 40 runs.
+- **Open:** Outages in one direction cause no silence.
+- **Test:** `series_of_short_outages_costs_no_layer`, and `series_of_short_outages_in_one_direction_costs_no_layer`, which is expected to fail.
