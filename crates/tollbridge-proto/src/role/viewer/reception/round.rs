@@ -346,9 +346,10 @@ impl Reception {
             limit,
         );
         self.overflow.record_queue_delay(*now, endpoint.get_link().get_downlink_queue_delay(*now));
+        let gap_count = endpoint.take_gap_count();
         // A long queue overflows by the mean rate, which pacing does not lower.
         if !self.window.is_queued() && !self.window.is_closed() {
-            self.overflow.record_loss(*now, schedule.lost_block_count);
+            self.overflow.record_loss(*now, schedule.lost_block_count, gap_count);
         }
         for (id, request) in &schedule.requests {
             self.send_max_rate(endpoint, *now, *id);
