@@ -125,9 +125,7 @@ fn count_with_costs(seed: u64, cpu_factor: f64, costs: CpuCosts) -> usize {
     count_saturated_seconds(&run_scenario(&scenario, options), 0.0..11.0)
 }
 
-/// Known issue: the median is 2 s.
 #[test]
-#[should_panic(expected = "saturated seconds by seed")]
 fn costs_that_grow_with_the_children_begin_to_saturate_a_faster_origin() {
     // At 0.02, scan costs begin to saturate it, so the limit applies to the median.
     let mut counts =

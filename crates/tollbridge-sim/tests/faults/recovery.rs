@@ -49,9 +49,7 @@ fn run_faults(run: &mut AllLayersRun, random: &mut fastrand::Rng) {
     }
 }
 
-/// Known issue: single viewers fail on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(expected = "failures: [seed 8: 1 x layers below those after the restart]")]
 fn every_viewer_recovers_to_within_one_layer_of_a_restarted_overlay() {
     check_seeds(&SEEDS, |seed, checks| {
         let mut run = AllLayersRun::new(&build_schedule(seed), build_options());

@@ -15,11 +15,7 @@ const BASE_LINK_KBPS: u64 = 350;
 /// A viewer that loses its slot searches for 3 s before it concludes that none is left.
 const MAX_REPORT_DELAY_MS: u64 = 4_000;
 
-/// Known issue: single viewers fail on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(
-    expected = "failures: [seed 7: 1 x has a recent base segment, or reports NoCapacity]"
-)]
 fn most_viewers_that_fit_play_steadily_and_the_others_report_no_capacity() {
     check_seeds(&SEEDS, |seed, checks| check_shortage(seed, 0.8, checks));
 }

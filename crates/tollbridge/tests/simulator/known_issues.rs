@@ -159,9 +159,7 @@ fn promise_4_holds_on_distant_narrow_downlinks() {
     assert_scenario_gates("distant-narrow-downlinks");
 }
 
-/// Known issue: keyframes queue at each hop.
 #[test]
-#[should_panic(expected = " x promise 4")]
 fn promise_4_holds_on_narrow_downlinks_with_the_shortest_playout_delay() {
     assert_scenario_gates("short-playout-delay");
 }

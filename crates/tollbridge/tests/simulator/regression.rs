@@ -78,9 +78,7 @@ define_scenario_tests! {
     misbehave_keeps_its_metrics: "misbehave", 0.98, 0.99;
 }
 
-/// Known issue: viewers change parents 20.01 times a minute.
 #[test]
-#[should_panic(expected = "herd:\nparent_changes_per_minute is Some(20.0")]
 fn herd_keeps_its_metrics() {
     assert_scenario("herd", 0.88, 0.98, &[]);
 }
