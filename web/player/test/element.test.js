@@ -66,6 +66,19 @@ async function waitForTimes(page, predicate = () => true) {
 }
 
 /**
+ * Waits until the slider, which is rendered later than the media is buffered, spans `seconds`.
+ * @param {Page} page
+ * @param {number} seconds
+ */
+async function waitForRewindWindow(page, seconds) {
+  const deadlineMs = performance.now() + WAIT_TIMEOUT_MS;
+  while (Number(await page.getByLabel("Position").getAttribute("min")) > -seconds) {
+    assert.ok(performance.now() < deadlineMs, `the slider spans less than ${seconds} s`);
+    await page.waitForTimeout(50);
+  }
+}
+
+/**
  * Waits until the player has played a further second, and asserts its state.
  * @param {Page} page
  * @param {"live" | "rewound"} expectedState
@@ -265,6 +278,7 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     const { page } = await openPlayer(context);
     await (await waitForPeer(page)).evaluate((peer) => peer.advanceStream(30));
     await waitForTimes(page, ({ position }) => position > 29);
+    await waitForRewindWindow(page, 20);
     await page.getByLabel("Position").fill("-20");
     await assertPlayback(page, "rewound");
     await page.dispatchEvent("body", "freeze");
