@@ -1,6 +1,8 @@
 //! Turns the lines of one viewer's player interface into records.
 
 use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
 
 use tollbridge_proto::LAYER_COUNT;
 
@@ -22,6 +24,8 @@ pub struct PlayerRecorder {
     playout_delay_s: f64,
     chunk_count: usize,
     delivery: DeliveryRow,
+    /// When each line with [`Outcome::Late`] was read, in order.
+    late_read_times_s: Vec<f64>,
     /// Sorted base-layer completion times that a later line may still precede, after the last
     /// time that none can. Repairs complete chunks out of order.
     completions_s: VecDeque<f64>,
@@ -47,6 +51,7 @@ impl PlayerRecorder {
             playout_delay_s: run.get_due_s(0),
             chunk_count: run.get_chunk_count(),
             delivery: DeliveryRow { peer, ..DeliveryRow::default() },
+            late_read_times_s: Vec::new(),
             completions_s: VecDeque::new(),
             base_gaps: Vec::new(),
         }
@@ -64,7 +69,8 @@ impl PlayerRecorder {
     ) {
         let published_s = f64::from(chunk) * self.chunk_s;
         let layer_count = u8::try_from(digests.len()).unwrap_or(u8::MAX);
-        let is_late = now_s > published_s + self.playout_delay_s + MAX_LATENESS_S;
+        let is_late = self.is_late(now_s, chunk);
+        self.late_read_times_s.extend(is_late.then_some(now_s));
         let outcome = if is_late { Outcome::Late } else { Outcome::Played };
         self.append_line(chunk, outcome(layer_count));
 
@@ -86,6 +92,28 @@ impl PlayerRecorder {
         self.append_line(chunk, Outcome::Skipped);
     }
 
+    /// Judges the late lines again, given the ascending `suspensions_s` of the process that read them.
+    ///
+    /// A line that was read at the end of a suspension may have arrived at its start. It stays late
+    /// if it was already late then. Skips and base gaps do not depend on the time of reading.
+    pub fn exclude_reader_suspensions(&mut self, suspensions_s: &[Range<f64>]) {
+        let mut read_times_s = mem::take(&mut self.late_read_times_s).into_iter();
+        for run in mem::take(&mut self.delivery.runs) {
+            for chunk in run.first_chunk..=run.last_chunk {
+                let mut outcome = run.outcome;
+                if let Outcome::Late(layer_count) = outcome
+                    && let Some(read_s) = read_times_s.next()
+                {
+                    match self.is_late(get_earliest_arrival_s(read_s, suspensions_s), chunk) {
+                        true => self.late_read_times_s.push(read_s),
+                        false => outcome = Outcome::Played(layer_count),
+                    }
+                }
+                self.append_line(chunk, outcome);
+            }
+        }
+    }
+
     /// Returns the rows. `end_s` is the viewer's exit or the end of the run.
     pub fn finish(mut self, end_s: f64) -> PlayerRecords {
         if self.completions_s.back().is_some_and(|&last_s| last_s < end_s) {
@@ -94,6 +122,10 @@ impl PlayerRecorder {
         self.record_gaps_until(f64::INFINITY);
         let playback = self.delivery.to_playback(self.chunk_count);
         PlayerRecords { playback, base_gaps: self.base_gaps, delivery: self.delivery }
+    }
+
+    fn is_late(&self, arrival_s: f64, chunk: u32) -> bool {
+        arrival_s > f64::from(chunk) * self.chunk_s + self.playout_delay_s + MAX_LATENESS_S
     }
 
     fn append_line(&mut self, chunk: u32, outcome: Outcome) {
@@ -115,6 +147,14 @@ impl PlayerRecorder {
             }
         }
     }
+}
+
+/// A reader has `MAX_LATENESS_S` after a suspension to read the lines that have waited.
+fn get_earliest_arrival_s(read_s: f64, suspensions_s: &[Range<f64>]) -> f64 {
+    suspensions_s.iter().rfold(read_s, |time_s, suspension| {
+        let has_waited = (suspension.start..suspension.end + MAX_LATENESS_S).contains(&time_s);
+        if has_waited { suspension.start } else { time_s }
+    })
 }
 
 #[cfg(test)]
@@ -140,6 +180,26 @@ mod tests {
         assert_eq!((playback.first_chunk, playback.layers.as_str()), (10, "20001"));
         let runs: Vec<_> = records.delivery.runs.iter().map(ToString::to_string).collect();
         assert_eq!(runs, ["10-10:2", "11-11:late2", "12-12:skip", "14-14:1", "14-14:2"]);
+    }
+
+    #[test]
+    fn suspension_of_the_reader_excuses_only_the_lines_that_it_can_have_delayed() {
+        // Chunk 10 is due at 5 s. The reader runs for only 10 ms between the first two suspensions.
+        let suspensions_s = [5.6..7.0, 7.01..10.0, 20.0..24.0];
+        let mut recorder = create_recorder();
+        for chunk in 10..30 {
+            recorder.record_played(10.1, chunk, &DIGESTS, 2.0);
+        }
+        recorder.record_skip(30);
+        recorder.record_played(10.1, 31, &DIGESTS[..1], 6.3);
+        // The viewer withholds this line beyond the end of the suspension.
+        recorder.record_played(24.4, 90, &DIGESTS, 18.1);
+        recorder.exclude_reader_suspensions(&suspensions_s);
+        let records = recorder.finish(18.1);
+        let runs: Vec<_> = records.delivery.runs.iter().map(ToString::to_string).collect();
+        assert_eq!(runs, ["10-11:late2", "12-29:2", "30-30:skip", "31-31:1", "90-90:late2"]);
+        let gaps: Vec<_> = records.base_gaps.iter().map(|gap| (gap.start_s, gap.end_s)).collect();
+        assert_eq!(gaps, [(2.0, 6.3), (6.3, 18.1)]);
     }
 
     #[test]

@@ -15,8 +15,10 @@ mod recording;
 mod supervisor;
 mod watchdog;
 
+use std::ops::Range;
+
 use tollbridge_netem::records::RunRecords;
-use tollbridge_proto::Duration;
+use tollbridge_proto::{Duration, Instant};
 
 #[cfg(feature = "encoder")]
 pub(crate) use config::StreamSettings;
@@ -93,10 +95,13 @@ pub fn run_swarm(
     failures.extend(supervisor.take_failures());
     let watchdog_error = watchdog.as_ref().err().cloned();
     let freezes = watchdog.map(Watchdog::collect_stalls).unwrap_or_default();
-    for stall in freezes.into_iter().chain(supervisor.list_suspensions()) {
-        recording
-            .record_stall(supervisor.convert_time(stall.start)..supervisor.convert_time(stall.end));
-    }
+    let convert_period = |period: Range<Instant>| {
+        supervisor.convert_time(period.start)..supervisor.convert_time(period.end)
+    };
+    freezes.into_iter().for_each(|freeze| recording.record_stall(convert_period(freeze)));
+    let suspensions: Vec<_> =
+        supervisor.list_suspensions().into_iter().map(convert_period).collect();
+    recording.record_suspensions(&suspensions);
     Ok(SwarmOutcome {
         records: recording.finish(end_time, supervisor.get_time(), supervisor.list_traffic()),
         is_interrupted: supervisor.is_interrupted(),

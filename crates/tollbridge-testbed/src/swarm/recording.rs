@@ -162,6 +162,28 @@ impl Recording {
         self.records.host_stalls.extend(rows);
     }
 
+    /// Records the ascending `suspensions` of the runner, in which it read no line and applied no action.
+    pub fn record_suspensions(&mut self, suspensions: &[Range<Instant>]) {
+        suspensions.iter().for_each(|suspension| self.record_stall(suspension.clone()));
+        let suspensions_s: Vec<_> = (suspensions.iter())
+            .map(|period| convert_to_seconds(period.start)..convert_to_seconds(period.end))
+            .collect();
+        let duration_s = self.records.run.duration_s;
+        let delay_action = |time_s: &mut f64| {
+            let is_pending = |period: &&Range<f64>| period.start < *time_s && *time_s < period.end;
+            if let Some(period) = suspensions_s.iter().find(is_pending) {
+                *time_s = period.end.min(duration_s).max(*time_s);
+            }
+        };
+        self.records.timeline.iter_mut().for_each(|row| delay_action(&mut row.time_s));
+        for peer in self.peers.values_mut() {
+            peer.stop_s.iter_mut().for_each(delay_action);
+            if let Some(player) = &mut peer.player {
+                player.exclude_reader_suspensions(&suspensions_s);
+            }
+        }
+    }
+
     /// Returns the records of a run that ended at `end_time`, and was observed until `now`.
     pub fn finish(
         mut self,

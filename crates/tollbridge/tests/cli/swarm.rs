@@ -287,6 +287,33 @@ mod real_time {
     }
 
     #[test]
+    fn stop_of_the_runner_delays_the_recorded_actions_and_no_chunk() {
+        let directory = TempDir::new().unwrap();
+        let mut runner = start_small_swarm(directory.path(), "--default-signal=TERM");
+        let pid = Pid::from_child(&runner.0);
+        kill_process(pid, Signal::STOP).unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        [Signal::TERM, Signal::CONT].iter().for_each(|&signal| kill_process(pid, signal).unwrap());
+        assert_eq!(runner.0.wait().unwrap().code(), Some(1));
+
+        let records = RunRecords::read(directory.path()).unwrap();
+        // About 20 chunks are due in the stop, and the runner reads only the last two on time.
+        let stop = records.host_stalls.iter().find(|stall| stall.end_s - stall.start_s > 3.0);
+        let stop_s = stop.map(|stop| stop.start_s..stop.end_s).unwrap();
+        let mut played_counts = records.playback.iter().map(|row| {
+            let is_played = |&(chunk, digit): &(u32, char)| {
+                digit != '0' && stop_s.contains(&records.run.get_due_s(chunk))
+            };
+            (row.first_chunk..).zip(row.layers.chars()).filter(is_played).count()
+        });
+        assert!(played_counts.any(|count| count >= 10), "{:?}", records.playback);
+        // The scenario changes a link between 5 and 9 s.
+        let mut times_s = records.timeline.iter().map(|row| row.time_s);
+        let inner_stop_s = stop_s.start + 0.01..stop_s.end - 0.01;
+        assert_eq!(times_s.find(|time_s| inner_stop_s.contains(time_s)), None, "{stop_s:?}");
+    }
+
+    #[test]
     fn unwritable_standard_error_does_not_stop_the_run() {
         let directory = TempDir::new().unwrap();
         let mut command = build_command(TAKEOVER_PATH, directory.path(), "--viewers 3");
