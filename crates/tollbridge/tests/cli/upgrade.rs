@@ -3,10 +3,38 @@
 use std::fs;
 use std::io::BufRead;
 use std::net::UdpSocket;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use crate::harness::{NodeProcess, Stream, send_request, wait_until};
 use crate::swarm::Runner;
+
+const PREINST_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/debian/preinst");
+
+#[test]
+fn package_refuses_only_an_upgrade_from_a_running_0_1_0() {
+    let root = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = root.path().join("usr/bin/tollbridge");
+    fs::create_dir_all(program.parent().unwrap()).unwrap();
+    // The script matches processes by inode, so a hard link would match those of other tests.
+    assert!(Command::new("cp").arg("/bin/sleep").arg(&program).status().unwrap().success());
+    let run_script = |arguments: &str| {
+        let mut command = Command::new(PREINST_PATH);
+        command.args(arguments.split(' ')).env("DPKG_ROOT", root.path());
+        let output = command.env("PATH", "/usr/sbin:/usr/bin:/sbin:/bin").output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let accepted = (Some(0), String::new());
+
+    let server = Runner(Command::new(&program).arg0("sleep").arg("600").spawn().unwrap());
+    wait_until("the upgrade is refused", || run_script("upgrade 0.1.0 0.2.0").0 == Some(1));
+    assert!(run_script("upgrade 0.1.0 0.2.0").1.contains("tollbridge 0.1.0 is running"));
+    for arguments in ["install", "upgrade 0.2.0 0.2.1", "abort-upgrade 0.1.0"] {
+        assert_eq!(run_script(arguments), accepted, "{arguments}");
+    }
+    drop(server);
+    assert_eq!(run_script("upgrade 0.1.0 0.2.0"), accepted);
+}
 
 #[test]
 fn feed_and_hls_start_after_the_executables_have_been_replaced() {
