@@ -181,6 +181,21 @@ fn stun_answer_has_the_masked_source_address() {
 }
 
 #[test]
+#[should_panic(expected = "the STUN answer is larger than its request")]
+fn stun_answer_is_no_larger_than_its_request() {
+    // A binding request needs no attribute.
+    let request = [&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
+    let answer_bytes = ["192.0.2.1:32853", "[2001:db8::1]:32853"].map(|source| {
+        stun::encode_answer(&request, source.parse().unwrap()).map_or(0, |answer| answer.len())
+    });
+    assert!(
+        answer_bytes.iter().all(|&bytes| bytes <= request.len()),
+        "the STUN answer is larger than its request of {} bytes: {answer_bytes:?}",
+        request.len()
+    );
+}
+
+#[test]
 fn connectivity_check_is_accepted_by_the_remote_agent_only() {
     let (local, remote) = (IceCreds::new(), IceCreds::new());
     let certificate = Certificate::derive(STREAM_KEY);

@@ -200,6 +200,30 @@ fn device_with_the_time_of_a_slow_origin_holds_the_token_at_another() {
     assert_eq!(servers.origins[0].claim_token(unix_time, token, claim), Ok(()));
 }
 
+/// Two devices start 2 s apart at two origins that have no path to each other, and the second
+/// origin's clock is slow by `clock_error`. Returns each origin's decision on the later device after the heal.
+fn claim_token_across_partition(clock_error: Duration) -> [Admission; 3] {
+    let mut servers = Servers::default();
+    servers.restart_publisher();
+    let start_times = [UNIX_TIME, UNIX_TIME + Duration::from_secs(2) - clock_error];
+    for ((ledger, started_at), device) in servers.origins.iter_mut().zip(start_times).zip(0..) {
+        let (token, device) = create_use(1, device);
+        let claim = Claim { time_ms: started_at.as_millis(), device };
+        let claim = ledger.order_claim(token, claim, started_at);
+        assert_eq!(ledger.claim_token(started_at, token, claim), Ok(()));
+    }
+    servers.run_until_idle();
+    servers.origins.each_ref().map(|origin| origin.get_admission(create_use(1, 1)))
+}
+
+#[test]
+#[should_panic(expected = "the device that started last is displaced")]
+fn later_device_at_a_slow_origin_holds_the_token_after_a_partition() {
+    assert_eq!(claim_token_across_partition(Duration::ZERO), [Admission::Admitted; 3]);
+    let admissions = claim_token_across_partition(Duration::from_secs(5));
+    assert!(!admissions.contains(&DISPLACED), "the device that started last is displaced");
+}
+
 #[test]
 fn origin_with_a_slow_clock_does_not_displace_the_holder() {
     let mut servers = Servers::default();
