@@ -11,6 +11,13 @@
 - **Second fix:** an interrupted runner reads on for 300 ms, as at a normal end. A pause of the runner that ends with SIGCONT is
   recorded like a freeze of its host. Other pauses are not, so overload excuses nothing.
 - **Cost:** an interruption takes 300 ms longer.
-- **Open,** found by a tester, which is a model: after a stop of 4 s, the late lines still count against promise 3. No fix was attempted.
-- **Tests:** `interrupted_host_breaks_no_promise_and_hides_no_earlier_violation`,
+- **Third fault,** found by a tester, which is a model: after a stop of 4 s, the late lines still counted against promise 3, as 3.8 s of skips.
+  A developer, which is a model, then showed that a stop of 12 s also broke it for viewers whose start or resume it had delayed.
+- **Third fix:** the runner judges a line that waited for it by the stop's start, and records the delayed actions at the stop's end.
+  Extending the checker's allowance for freezes to promise 3 would have hidden real outages. With the origins or all peers stopped
+  together with the runner, `check` still reports their gaps of 7 and 8 s.
+- **Cost:** 8 bytes of the runner's memory per late line. A played line that the viewer itself wrote late goes unnoticed if its
+  deadline and its writing both fall within the stop. A viewer reports a skip instead beyond 0.25 s in its playout, or 2.2 s in its response.
+- **Tests:** `interrupted_host_breaks_no_promise_and_hides_no_earlier_violation`, `stop_of_the_runner_delays_the_recorded_actions_and_no_chunk`,
+  `suspension_of_the_reader_excuses_only_the_lines_that_it_can_have_delayed`,
   `runner_that_is_interrupted_while_it_is_stopped_records_that_stop_and_every_due_chunk`.

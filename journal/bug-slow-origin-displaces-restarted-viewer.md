@@ -12,3 +12,5 @@ Found by a tester, which is a model, on real processes.
 - **Cost:** Up to 5 bytes per claim. Wall clocks still decide at an origin that lacks the holder's claim, and for a claim that a relay forwards.
 - **Tests:** `device_with_the_time_of_a_slow_origin_holds_the_token_at_another`, which now passes the start, and
   `device_with_the_time_of_a_slow_origin_holds_the_token_only_if_it_started_last`.
+- **Still open:** `later_device_at_a_slow_origin_holds_the_token_after_a_partition` is expected to fail. Each origin would have to compare
+  replicated claims by their ages. Those differ by the transit time at each receiver, so origins could disagree on the holder. No such fix was built.
