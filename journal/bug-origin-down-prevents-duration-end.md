@@ -17,7 +17,8 @@ reached, and recognize its restart by its name. A first version compared numbers
 two rows. For each origin, the latest evidence now counts. `docs/stream-format.md` has the rule.
 
 A tester then showed two ways in which a dead origin stayed hidden for good. After a restart of the others, nobody reported that the owner lacked it, so origins now
-report on every origin of the descriptor. Under a slate, no owner existed, so a slate's list of origins now counts like an owner's.
+report on every origin of the descriptor. Under a slate, no owner existed, so a slate's list of origins counted like an owner's, which
+[went too far](bug-slate-misleads-ownership.md).
 
 **What no rule can fix.** Let a set of servers, with the live publisher, fall silent at one instant. In one run they have crashed, and the
 standby's source must end the broadcast. In another they are partitioned from the rest and still carry the match, and it must not. The standby, its
@@ -34,4 +35,4 @@ still exit, a confirmed end would no longer be final, and the stale owner could 
 `all_layers_return_after_an_outage_on_a_longer_or_reordering_route` over its limit. On 64 new seeds, that recovery takes a median of 21 chunks
 with and without the change, and at most 51 and 55.
 
-**Test.** `tests/publishers/source_ends.rs`. Its two expected failures are the end that waits, and the side that has restarted.
+**Test.** `tests/publishers/source_ends.rs`. Its expected failures are the ends that wait, and the side that has restarted.

@@ -127,7 +127,7 @@ impl<'a> Signer<'a> {
         self.has_source_ended = true;
         if !std::mem::replace(&mut self.is_end_deferred, true) {
             tracing::warn!(
-                "the source has ended, but an origin of the previous publisher does not answer; \
+                "the source has ended, but an origin that may have another publisher does not answer; \
                  the broadcast ends once it does, or with POST /end"
             );
         }

@@ -91,6 +91,11 @@ impl Rank {
         Self { selection: if self.selection < max_selection { 0 } else { self.selection }, ..self }
     }
 
+    /// Returns whether the publisher is a feed, or a slate that the operator has selected.
+    pub(super) fn is_content(&self) -> bool {
+        self.priority > 0 || self.selection > 0
+    }
+
     /// Returns whether this publisher is the better one to start an epoch while neither signs.
     pub(super) fn is_above(&self, other: &Self) -> bool {
         self.find_superiority(other).is_some()

@@ -9,8 +9,8 @@ use super::publisher_end::PublisherEnd;
 use super::selection::HybridClock;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
-    EPOCH_TIMEOUT, EndNumbers, EndState, EpochState, FeedAnswer, FeedStatus, Rank, RequestError,
-    SignerRank, SourceState,
+    EPOCH_TIMEOUT, EndNumbers, EndState, EpochState, FeedAnswer, FeedStatus, OtherPublishers, Rank,
+    RequestError, SignerRank, SourceState,
 };
 use crate::clock::MAX_AGREEING_STEP;
 use crate::session::{Contact, SessionId};
@@ -55,7 +55,7 @@ pub struct SigningState {
     /// Whether the broadcast is another publisher's, so that the end of this one's source does not
     /// end it.
     pub is_standby: bool,
-    /// Whether the previous publisher may still feed an origin that does not answer. The end of this
+    /// Whether a publisher above this one may feed an origin that does not answer. The end of this
     /// one's source must then wait, since a split cannot be told from a crash.
     pub is_owner_hidden: bool,
     /// The layout of the newest epoch of the broadcast, at the origins.
@@ -82,6 +82,7 @@ pub struct SigningElection {
     /// Whether another publisher that signed this broadcast has run beside this one.
     has_stood_by: bool,
     ownership: Ownership,
+    deferred_end: Option<DeferredEnd>,
     name_hash: u32,
     /// Since when only a standby of a higher rank has kept this publisher from starting.
     deferred_since: Option<Instant>,
@@ -107,6 +108,15 @@ struct SignedEpoch {
     is_lost: bool,
 }
 
+/// The end of this publisher's source, which a hidden origin has kept from ending the broadcast.
+#[derive(Debug, Clone, Copy)]
+struct DeferredEnd {
+    /// The greatest epoch number at that time.
+    max_number: u64,
+    /// Whether the broadcast has turned out to be another publisher's.
+    is_cancelled: bool,
+}
+
 impl SigningElection {
     /// Creates the state of a publisher that starts at `now`. `seed` must differ between processes.
     pub fn new(now: Instant, origins: &[Contact], seed: u64) -> Self {
@@ -123,6 +133,7 @@ impl SigningElection {
             has_seen_epoch: false,
             has_stood_by: false,
             ownership: Ownership::default(),
+            deferred_end: None,
             name_hash: seed as u32,
             deferred_since: None,
             hybrid_clock: HybridClock::new(!seed),
@@ -180,7 +191,7 @@ impl SigningElection {
             clock: clock.get_report(now),
             epoch: self.get_own_epoch(now),
             is_followed: self.is_followed(self.origins.iter_answers(now), now),
-            is_owner: self.ownership.has_replaced_owner(),
+            owner: self.ownership.build_report(),
             rank: self.get_rank(now),
             max_selection: self.candidacy.selection.get_max_number(),
             is_ready: self.candidacy.is_ready(now) && now - self.answered_at < MAX_ANSWER_GAP,
@@ -240,8 +251,9 @@ impl SigningElection {
         }
         self.ownership.record_evidence(now, answer, self.get_signed_epoch());
         let answers: Vec<_> = self.origins.iter_connected_answers(now).collect();
-        let own = self.get_signer_rank(now);
-        self.ownership.record_answers(now, &answers, self.candidacy.total_origin_count, own);
+        let (rank, own) = (self.get_rank(now), self.get_live_epoch(now));
+        self.ownership.record_answers(now, &answers, self.candidacy.total_origin_count, rank, own);
+        self.update_deferred_end(answer);
         let rivals = self.list_rivals(now);
         self.candidacy.compare_rivals(
             now,
@@ -304,7 +316,11 @@ impl SigningElection {
             _ if is_repeated => return false,
             // A standby whose source has ended only stops.
             _ if header.is_last && (state.is_rival_live || state.is_standby) => return false,
-            _ if header.is_last && state.is_owner_hidden => return false,
+            _ if header.is_last && state.is_owner_hidden => {
+                let max_number = self.max_number;
+                self.deferred_end.get_or_insert(DeferredEnd { max_number, is_cancelled: false });
+                return false;
+            }
             (SigningPermission::Continue(epoch), Some(signed)) if epoch == header.epoch => {
                 signed.started_at
             }
@@ -354,6 +370,7 @@ impl SigningElection {
         self.check_origins(now)?;
         let origin_count = self.origins.count_answering(now, Instant::ZERO);
         self.candidacy.select(now, origin_count, &self.list_rivals(now), &mut self.hybrid_clock)?;
+        self.ownership.record_takeover_request();
         self.origins.request_statuses(now);
         Ok(())
     }
@@ -455,6 +472,20 @@ impl SigningElection {
             answer.epoch.is_some() && !answer.is_epoch_ending && self.end.is_known_to(answer);
     }
 
+    /// Cancels a deferred end if `answer` shows the owner, or that the broadcast has continued with
+    /// more than an unselected slate.
+    fn update_deferred_end(&mut self, answer: &FeedAnswer) {
+        let other = answer.epoch.filter(|(epoch, _)| Some(*epoch) != self.get_signed_epoch());
+        let is_content = self.expire_selection(answer.rank).is_content();
+        if let Some(end) = &mut self.deferred_end {
+            let has_continued = other.is_some_and(|(epoch, state)| {
+                state == EpochState::Live || epoch.number > end.max_number
+            });
+            end.is_cancelled |= (has_continued && is_content)
+                || answer.other_publishers == OtherPublishers::WithOwner;
+        }
+    }
+
     /// Records that an origin follows the live `epoch` of another publisher, which has `rank`.
     fn record_rival(&mut self, now: Instant, epoch: Epoch, rank: Rank) {
         let (own, rank) = (self.get_rank(now), self.expire_selection(rank));
@@ -551,13 +582,16 @@ impl SigningElection {
             |predicate: fn(&FeedAnswer) -> bool| self.origins.iter_answers(now).any(predicate);
         match self.signed {
             _ if !self.end.is_active() => self.end.is_ended_by_other(),
+            _ if let Some(end) = self.deferred_end => {
+                end.is_cancelled || self.ownership.has_remote_feed()
+            }
             _ if self.ownership.has_greater_signer(self.get_signer_rank(now)) => true,
             Some(_) => self.has_lost_epoch(now),
             None if self.has_stood_by => true,
             None if has_answer(|answer| answer.is_restarted_signer) => {
                 has_answer(|answer| answer.standby_rank.is_some())
             }
-            None => has_answer(|answer| answer.has_other_publisher),
+            None => has_answer(|answer| answer.other_publishers != OtherPublishers::None),
         }
     }
 
@@ -628,6 +662,8 @@ impl SigningElection {
         answers
             .filter(|answer| answer.epoch.is_some_and(is_rival))
             .map(|answer| self.expire_selection(answer.rank))
+            // A slate only fills the time until a deferred end.
+            .filter(|rank| self.deferred_end.is_none() || rank.is_content())
             .collect()
     }
 

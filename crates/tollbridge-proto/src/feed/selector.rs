@@ -1,5 +1,7 @@
 //! An origin's choice of publisher, and its part in the end of a broadcast.
 
+use std::collections::BTreeSet;
+
 use super::candidate_table::CandidateTable;
 use super::end::EndTable;
 use super::mesh_table::MeshTable;
@@ -7,7 +9,8 @@ use super::ownership::OwnerRecord;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
     EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus, MeshReport,
-    OriginFeedState, OriginId, Participation, Pong, Rank, SignerRank, SplitReport,
+    OriginFeedState, OriginId, OtherPublishers, OwnerReport, Participation, Pong, Rank, SignerRank,
+    SplitReport,
 };
 use crate::clock::{ClockReport, MAX_AGREEING_STEP};
 use crate::session::{PublicKey, SessionId};
@@ -30,7 +33,7 @@ pub struct PublisherSelector {
     candidates: CandidateTable,
     owner: OwnerRecord,
     /// The origins of the descriptor.
-    pub(crate) origin_ids: Vec<OriginId>,
+    pub(crate) origin_ids: BTreeSet<OriginId>,
     mesh: MeshTable,
     /// The wall clock in the latest status.
     publisher_unix_time: Duration,
@@ -141,6 +144,12 @@ impl PublisherSelector {
         origins.retain(|evidence| !status.origins.contains(&evidence.id));
         let followed = self.followed.as_ref();
         let signer = followed.filter(|own| !own.is_ending);
+        let others = self.candidates.iter_others(now, id);
+        let other_publishers = match others.map(|other| self.owner.is_signed_owner(other)).max() {
+            None => OtherPublishers::None,
+            Some(false) => OtherPublishers::WithoutOwner,
+            Some(true) => OtherPublishers::WithOwner,
+        };
         FeedAnswer {
             sent_at: now - Instant::ZERO,
             echo: status.sent_at,
@@ -155,7 +164,7 @@ impl PublisherSelector {
                 .any(|other| signer.is_some_and(|own| own.id == Some(other))),
             is_restarted_signer: signer
                 .is_some_and(|own| status.is_restart_of(&own.status, now - own.status_at)),
-            has_other_publisher: self.candidates.iter_others(now, id).next().is_some(),
+            other_publishers,
             split: SplitReport {
                 origin_id: OriginId::default(),
                 origins,
@@ -186,7 +195,10 @@ impl PublisherSelector {
         let ends: Vec<_> = pong.ends.iter().map(|(end, _)| *end).collect();
         self.merge_ends(now, get_earliest_send_time(now, pong.ping_sent_at), &ends, clock);
         // An origin that lacks an end may still follow a publisher of the previous broadcast.
-        if pong.signer.is_some() && self.list_unknown_ends(now, &ends, now).is_empty() {
+        if let Some(signer) = pong.signer
+            && self.list_unknown_ends(now, &ends, now).is_empty()
+        {
+            self.owner.record_remote_signer(signer);
             self.reported_broadcast = ReportedBroadcast::Running;
         }
         self.mesh.record_pong(key, pong);
@@ -218,7 +230,7 @@ impl PublisherSelector {
         let own =
             self.followed.as_ref().filter(|own| state == EpochState::Live && !own.is_ending)?;
         Some(SignerRank {
-            is_owner: own.status.is_owner && own.status.rank.priority > 0,
+            is_owner: own.status.owner == OwnerReport::Owner,
             priority: own.status.rank.priority,
             epoch,
         })
@@ -324,6 +336,7 @@ impl PublisherSelector {
     /// Forgets the session `id`, which has ended.
     pub fn remove_session(&mut self, id: SessionId) {
         self.candidates.remove_session(id);
+        self.owner.remove_session(id);
         if let Some(followed) = &mut self.followed {
             followed.id.take_if(|publisher| *publisher == id);
         }
@@ -353,9 +366,10 @@ impl PublisherSelector {
         {
             self.reported_broadcast = ReportedBroadcast::Running;
         }
-        self.owner.record_status(now, status, self.get_publisher() == Some(id));
+        let is_followed = self.get_publisher() == Some(id);
+        self.owner.record_status(now, id, status, is_followed, &self.origin_ids);
         // Nobody waits for a publisher that signs, and whose chunks do not arrive.
-        let is_signing = self.get_publisher() == Some(id) && self.is_signing(now);
+        let is_signing = is_followed && self.is_signing(now);
         self.candidates.record_status(now, id, status, status.is_ready && !is_signing);
     }
 

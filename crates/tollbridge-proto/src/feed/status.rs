@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::end::CLOCK_TOLERANCE;
-use super::{EndReport, OriginId, ProcessStart, Rank, SplitReport};
+use super::{EndReport, OriginId, OtherPublishers, OwnerReport, ProcessStart, Rank, SplitReport};
 use crate::clock::ClockReport;
 use crate::stream::Epoch;
 use crate::{Duration, Instant, LAYER_COUNT};
@@ -34,8 +34,8 @@ pub struct FeedStatus {
     pub epoch: Option<(Epoch, EpochState)>,
     /// Whether an origin reports that epoch as live.
     pub is_followed: bool,
-    /// Whether it has replaced the previous owner of the broadcast at all of that one's origins.
-    pub is_owner: bool,
+    /// What it knows about the owner of the broadcast.
+    pub owner: OwnerReport,
     /// What a standby must exceed to take over from it.
     pub rank: Rank,
     /// The greatest number of an operator's selection that it knows.
@@ -89,8 +89,8 @@ pub struct FeedAnswer {
     pub has_other_signer: bool,
     /// Whether that epoch belongs to an earlier process of this publisher.
     pub is_restarted_signer: bool,
-    /// Whether any other publisher reports to the origin.
-    pub has_other_publisher: bool,
+    /// The other publishers that report to the origin.
+    pub other_publishers: OtherPublishers,
     /// The publishers that may feed other origins.
     pub split: SplitReport,
     /// The greatest number of an operator's selection that the origin knows.

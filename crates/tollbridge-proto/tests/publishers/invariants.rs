@@ -23,7 +23,7 @@ const END_MARGIN: Duration = Duration::from_millis(500);
 /// The same if only the wall clocks give the age of the end.
 const REBOOT_MARGIN: Duration = Duration::from_millis(10_500);
 
-type Verdict = Result<(), String>;
+pub type Verdict = Result<(), String>;
 
 #[test]
 fn random_schedules_keep_every_invariant() {
@@ -60,20 +60,27 @@ fn random_schedules_of_consecutive_broadcasts_keep_every_invariant() {
 }
 
 fn check_schedules(generate_schedule: fn(u64) -> Schedule) {
+    check_seeds(|seed| {
+        let schedule = generate_schedule(seed);
+        check_schedule(&schedule).map_err(|error| format!("{error}\n  {schedule:?}"))
+    });
+}
+
+/// Asserts that `check_seed` passes for every seed of [`SEEDS`], or of `TOLLBRIDGE_SCHEDULES`.
+pub fn check_seeds(check_seed: impl Fn(u64) -> Verdict + Sync) {
     let seeds = std::env::var("TOLLBRIDGE_SCHEDULES").map_or(SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("TOLLBRIDGE_SCHEDULES is FIRST..END");
         first.parse().expect("a seed is a number")..end.parse().expect("a seed is a number")
     });
     let next_seed = AtomicU64::new(seeds.start);
-    let check_seeds = || {
+    let list_failures = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| seeds.contains(seed));
-        let schedules = seeds.map(generate_schedule);
-        schedules.filter_map(|s| Some(format!("{}\n  {s:?}", check_schedule(&s).err()?))).collect()
+        seeds.filter_map(|seed| check_seed(seed).err()).collect()
     };
     let failures: Vec<String> = std::thread::scope(|scope| {
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(check_seeds)).collect();
+        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(list_failures)).collect();
         threads
             .into_iter()
             .flat_map(|thread| -> Vec<_> { thread.join().expect("no schedule panics") })

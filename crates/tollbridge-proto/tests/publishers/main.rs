@@ -7,6 +7,7 @@ mod node;
 mod run;
 mod schedule;
 mod source_ends;
+mod split_schedules;
 mod takeovers;
 mod uplink;
 

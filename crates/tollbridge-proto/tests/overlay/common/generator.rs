@@ -12,8 +12,8 @@ use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, SignedCla
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
-    Message, OriginFeedState, Participation, PeerTag, Pong, Query, Rank, Reachability, StripeSet,
-    TreePath,
+    Message, OriginFeedState, OtherPublishers, OwnerReport, Participation, PeerTag, Pong, Query,
+    Rank, Reachability, StripeSet, TreePath,
 };
 
 /// Number of variants of [`Message`].
@@ -192,7 +192,7 @@ impl<'a> Generator<'a, '_> {
             has_other_signer: flag,
             is_restarted_signer: flag,
             split: Default::default(),
-            has_other_publisher: flag,
+            other_publishers: if flag { OtherPublishers::WithOwner } else { OtherPublishers::None },
             max_selection: self.generate_number()?,
             ends: self.generate_ends()?,
             end_state: EndState::Received,
@@ -214,7 +214,7 @@ impl<'a> Generator<'a, '_> {
             max_selection: self.generate_number()?,
             origins: vec![Default::default()],
             name_hash: chunk,
-            is_owner: true,
+            owner: OwnerReport::Owner,
             is_followed: true,
             is_ready: true,
             unix_time: Duration::MAX,
