@@ -54,6 +54,8 @@ struct FollowedEpoch {
     /// The chunk that was being published when the session was first followed.
     first_chunk: u32,
     newest_chunk: u32,
+    /// The chunks of the same timeline that the origin has carried in the preceding epochs.
+    earlier_chunk_count: u32,
     /// When `newest_chunk` arrived, or the epoch was first followed.
     fed_at: Instant,
     /// The same for any block of a later chunk.
@@ -277,9 +279,7 @@ impl PublisherSelector {
         if let Some(followed) = self.followed.as_mut().filter(|own| own.newest_chunk < chunk) {
             (followed.newest_chunk, followed.fed_at, followed.block_at) = (chunk, now, now);
             clock.record_chunk(now);
-            if followed.is_on(clock)
-                && chunk.saturating_sub(followed.first_chunk) >= SETTLING_CHUNK_COUNT
-            {
+            if followed.is_on(clock) && followed.count_timeline_chunks() >= SETTLING_CHUNK_COUNT {
                 clock.settle_timeline();
             }
             self.record_buffered_chunk(now, false);
@@ -418,7 +418,9 @@ impl PublisherSelector {
         } else if is_eligible && is_preferred {
             let is_takeover = previous.is_some_and(|(_, own_state)| own_state != EpochState::Ended);
             self.takeover_count += u64::from(is_takeover);
+            let earlier = self.followed.as_ref().filter(|own| own.epoch.timeline == epoch.timeline);
             self.followed = Some(FollowedEpoch {
+                earlier_chunk_count: earlier.map_or(0, FollowedEpoch::count_timeline_chunks),
                 epoch,
                 id: Some(id),
                 status: status.clone(),
@@ -498,6 +500,10 @@ impl PublisherSelector {
 }
 
 impl FollowedEpoch {
+    fn count_timeline_chunks(&self) -> u32 {
+        self.earlier_chunk_count.saturating_add(self.newest_chunk.saturating_sub(self.first_chunk))
+    }
+
     fn is_fed(&self, now: Instant) -> bool {
         now - self.block_at < EPOCH_TIMEOUT && now - self.fed_at < CONGESTION_TIMEOUT
     }

@@ -9,6 +9,7 @@ use tollbridge_proto::stream::Epoch;
 use tollbridge_proto::{Duration, Instant, Phase};
 
 use crate::network::PLAYOUT_DELAY_S;
+use crate::node::read_clock;
 use crate::run::{End, Run};
 use crate::schedule::{Action, Schedule, WARM_UPS_S};
 
@@ -43,6 +44,21 @@ fn unsettled_timeline_survives_a_split() {
     run.repair_faults();
     run.run_for(SETTLING_S);
     check_running_timeline_survives(&run, false).unwrap();
+}
+
+#[test]
+fn takeover_does_not_restart_the_settling_of_a_timeline() {
+    for seed in 0..8 {
+        let actions = vec![(Action::RequestTakeover(1), 1.5)];
+        let schedule = Schedule { counts: [2; 3], actions, ..generate_unsettled_schedule(seed) };
+        let run = Run::execute(&schedule);
+        assert_eq!(run.network.get_phase(1), Phase::Live, "seed {seed}");
+        for origin in run.network.topology.origins.clone() {
+            let node = &run.network.nodes[&origin];
+            let is_settled = node.peer.is_timeline_settled(read_clock(node.clock, run.network.now));
+            assert!(is_settled, "seed {seed}: origin {origin} has not settled the timeline");
+        }
+    }
 }
 
 fn generate_unsettled_schedule(seed: u64) -> Schedule {
