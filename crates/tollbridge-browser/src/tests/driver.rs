@@ -163,3 +163,20 @@ fn page_uses_the_websocket_only_while_large_datagrams_are_lost() {
         assert!(expected_counts.contains(&probe_count), "{name}: {probe_count} probes");
     }
 }
+
+#[test]
+#[should_panic(expected = "the page still uses WebRTC 3 s after the MTU has dropped")]
+fn page_uses_the_websocket_within_3_s_after_the_mtu_drops() {
+    let host = RecordingHost::default();
+    let mut driver = create_driver(&host, create_listener(&[(1, "192.0.2.1:7400")]), true);
+    receive_datagrams(&mut driver, &host, 0, (1_090, false));
+    assert_eq!(driver.selector.get_sharing(), Sharing::On);
+    for now in (0..30).map(|step| get_time(20_000 + 100 * step)) {
+        driver.handle_datagram(now, 1, &mut [0x80; 900]);
+    }
+    assert_eq!(
+        driver.selector.get_sharing(),
+        Sharing::Unavailable,
+        "the page still uses WebRTC 3 s after the MTU has dropped"
+    );
+}
