@@ -32,6 +32,8 @@ export class DelayController {
   /** @type {{ time: number, mediaEnd: number, firstTime: number } | null} */
   #lastAppend = null;
   #rate = 0;
+  /** Whether the browser has neither resumed nor been told to seek since its last stall. */
+  #isStalled = false;
 
   getTarget() {
     const required = CHUNK_S + this.#readAhead + this.#peakLateness;
@@ -41,6 +43,7 @@ export class DelayController {
   startConnection() {
     this.#lastAppend = null;
     this.#burstGain = 0;
+    this.#isStalled = false;
   }
 
   /**
@@ -72,6 +75,11 @@ export class DelayController {
   recordStall(time) {
     const isChunkDue = !this.#lastAppend || time - this.#lastAppend.time > CHUNK_S;
     if (!isChunkDue && this.#rate === 1) this.#readAhead += READ_AHEAD_STEP_S;
+    this.#isStalled = true;
+  }
+
+  recordResumption() {
+    this.#isStalled = false;
   }
 
   /**
@@ -81,7 +89,11 @@ export class DelayController {
   chooseCorrection(buffer) {
     const target = this.getTarget();
     const isStopped = this.#rate === 0;
-    const mustSeek = buffer - target > (isStopped ? CHUNK_S : MAX_EXCESS_S);
+    // After each stall, Chromium waits for more media than before, until a seek resets that amount.
+    // During a burst, `target` does not yet include the lateness that has caused the stall.
+    const isWaiting = isStopped || (this.#isStalled && this.#burstGain === 0);
+    const mustSeek = buffer - target > (isWaiting ? CHUNK_S : MAX_EXCESS_S);
+    if (mustSeek) this.#isStalled = false;
     const minBuffer = isStopped ? target - TOLERANCE_S : MIN_TARGET_S - MAX_DEFICIT_S;
     if (buffer < minBuffer) {
       this.#rate = 0;

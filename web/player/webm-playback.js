@@ -62,6 +62,7 @@ export class WebmPlayback {
     const buffer = await this.#prepareBuffer(signal);
     this.#controller.startConnection();
     this.#video.addEventListener("waiting", () => this.#handleWaiting(), { signal });
+    this.#video.addEventListener("playing", () => this.#controller.recordResumption(), { signal });
     const streamStart = buffer.getRange()?.end ?? 0;
     this.#arrivals.startStream(streamStart);
     let chunkCount = 0;
