@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 mod block_markers;
+mod gray_samples;
 
 use std::ffi::{CStr, CString, c_int};
 use std::os::unix::ffi::OsStrExt;
@@ -14,6 +15,7 @@ use ffmpeg_next::format::context::{Input, StreamIo};
 use ffmpeg_next::{Dictionary, Error, Packet, Rational, ffi, filter, frame, log};
 
 pub(crate) use block_markers::{enable_block_markers, has_undecoded_block};
+pub(crate) use gray_samples::measure_gray_share;
 
 /// The largest picture that is decoded. It holds 8K.
 pub(crate) const MAX_PICTURE_SIZE: (i64, i64) = (8192, 4352);

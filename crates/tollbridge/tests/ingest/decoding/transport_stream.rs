@@ -228,3 +228,50 @@ fn clocks_of_other_programs_do_not_disturb_the_selected_one() {
     decode_packets(&packets, 3).assert_complete(3, "live");
     decode_file(&packets.concat()).assert_complete(3, "file");
 }
+
+/// Joins `duration_s` seconds of HEVC at 5 frames/s after its first keyframe, and returns the number of
+/// pictures. Every frame has parameter sets.
+fn count_pictures_after_hevc_join(duration_s: usize, filter: &str, parameters: &str) -> usize {
+    let options = format!(
+        "-an -vf fps=5,{filter} -c:v libx265 -bsf:v dump_extra=all -flags +global_header \
+         -x265-params log-level=none:pools=none:frame-threads=1:bframes=0:scenecut=0:{parameters}"
+    );
+    let packets = encode_packets(duration_s, &options);
+    let decoded = decode_packets(&packets[packets.len() / duration_s / 2..], duration_s);
+    assert_eq!(decoded.list_problems(), Vec::<&Report>::new(), "{filter}");
+    decoded.list_pictures().len()
+}
+
+/// A still area keeps the gray of a missing reference, whereas noise covers it.
+const STILL_AREA_FILTER: &str = "drawbox=h=40:c=green:t=fill";
+const NOISE_FILTER: &str = "noise=alls=30:allf=t";
+
+#[test]
+fn hevc_with_parameter_sets_between_keyframes_starts_at_a_keyframe() {
+    for (keyframe_s, filter) in [
+        (10, NOISE_FILTER.into()),
+        (20, format!("{STILL_AREA_FILTER} -pix_fmt yuv420p")),
+        (20, format!("{STILL_AREA_FILTER} -pix_fmt yuv422p10")),
+        (20, format!("{STILL_AREA_FILTER} -pix_fmt gray")),
+    ] {
+        let parameters = format!("keyint={}", keyframe_s * 5);
+        let picture_count = count_pictures_after_hevc_join(keyframe_s + 1, &filter, &parameters);
+        assert_eq!(picture_count, 5, "{filter}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "pictures play before the keyframe")]
+fn noisy_hevc_with_parameter_sets_between_keyframes_20_s_apart_starts_at_a_keyframe() {
+    let picture_count = count_pictures_after_hevc_join(21, NOISE_FILTER, "keyint=100");
+    assert!(picture_count <= 5, "{} pictures play before the keyframe", picture_count - 5);
+}
+
+#[test]
+fn hevc_with_intra_refresh_starts_without_a_keyframe() {
+    for (duration_s, filter) in [(14, "null"), (63, "drawbox=w=100:c=gray:t=fill")] {
+        let parameters = "keyint=10:intra-refresh=1";
+        let picture_count = count_pictures_after_hevc_join(duration_s, filter, parameters);
+        assert!((10..=15).contains(&picture_count), "{filter}: {picture_count} pictures");
+    }
+}
