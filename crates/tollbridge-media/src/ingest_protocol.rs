@@ -3,6 +3,7 @@
 //! Times named `arrival_ms` are on the publisher's clock. All other times in a [`Report`] are on the
 //! process's own timeline, which starts at 0.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fmt;
 use std::io::{self, Read};
@@ -102,6 +103,23 @@ pub struct Selection {
     pub known_programs: Vec<u16>,
     /// The streams that `program` had together. Those of each kind are in the order of preference.
     pub known_streams: Vec<(u32, TrackKind)>,
+    /// The programs that have been among `known_programs` beside the playing one, and have left.
+    pub former_programs: BTreeSet<u16>,
+    /// The last table of `program`, in its order. A stream in an unrecognized codec counts as audio.
+    pub table_streams: Vec<(u32, TrackKind)>,
+    /// The streams whose codec was not recognized yet when the ranks of the audio tracks were set.
+    pub unranked_ids: Vec<u32>,
+    /// The `known_streams` of the last connection, until the new one has a table of `program`.
+    pub previous_streams: Vec<(u32, TrackKind)>,
+}
+
+impl Selection {
+    /// Makes the next process check whether its feed has the tables of the previous connection.
+    pub fn start_connection(&mut self) {
+        if !self.known_streams.is_empty() {
+            self.previous_streams = std::mem::take(&mut self.known_streams);
+        }
+    }
 }
 
 /// The first message to an ingest process. [`Request`]s follow it.

@@ -62,7 +62,7 @@ pub(super) fn read_container(
         // Some containers declare a stream with its first packet.
         if formats.len() != input.nb_streams() as usize {
             formats = input.streams().map(|stream| build_format(&stream).map(Rc::new)).collect();
-            selector.set_candidates(vec![0], list_candidates(&formats)?);
+            selector.set_candidates(vec![0], list_candidates(&formats)?, Vec::new());
         }
         let Some(stream) = input.stream(packet.stream()) else { continue };
         let convert_time = |time| convert_to_ms(time, stream.time_base()) - timing.start_ms;

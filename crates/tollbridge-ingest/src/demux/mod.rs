@@ -4,6 +4,7 @@ mod codec_probe;
 mod container;
 mod mpegts;
 mod packet_filter;
+mod ranks;
 mod selector;
 mod tables;
 mod video_end;

@@ -192,8 +192,9 @@ impl TransportReader<'_> {
 
     fn declare_streams(&mut self, programs: &[Program], demuxer: &Input) {
         let declared_programs: Vec<_> = programs.iter().map(|program| program.number).collect();
-        let candidates = list_candidates(programs, demuxer, self.counts_unknown_audio);
-        self.selector.set_candidates(declared_programs.clone(), candidates);
+        let (candidates, unrecognized_ids) =
+            list_candidates(programs, demuxer, self.counts_unknown_audio);
+        self.selector.set_candidates(declared_programs.clone(), candidates, unrecognized_ids);
         let absence = self.selector.get_absent_program();
         if let Some(program) = absence.filter(|_| absence != self.reported_absence) {
             self.output.send_report(&Report::ProgramAbsence { program, declared_programs });
@@ -252,15 +253,23 @@ fn read_packet(demuxer: &mut Input) -> Result<Option<Packet>, ffmpeg_next::Error
     }
 }
 
+/// Returns the candidates, and the ids of those that count as audio only because a [`CodecProbe`] may
+/// still recognize them.
 fn list_candidates(
     programs: &[Program],
     demuxer: &Input,
     counts_unknown_audio: bool,
-) -> Vec<Candidate> {
+) -> (Vec<Candidate>, Vec<u32>) {
     let kinds: BTreeMap<_, _> = (demuxer.streams())
         .filter_map(|stream| build_format(programs, &stream))
         .map(|format| (format.id, format.kind))
         .collect();
+    let mut unrecognized_ids = Vec::new();
+    let is_probed = |id: i32| {
+        (demuxer.streams()).any(|stream| {
+            stream.id() == id && matches!(stream.parameters().id(), Id::None | Id::BIN_DATA)
+        })
+    };
     let list_streams = |Program { number, streams }: &Program| match streams {
         None => vec![Candidate { program: *number, id: None, kind: TrackKind::Video }],
         Some(streams) => (streams.iter())
@@ -268,12 +277,17 @@ fn list_candidates(
                 let id = u32::from(stream.pid);
                 let declared_kind =
                     (counts_unknown_audio && stream.is_audio).then_some(TrackKind::Audio);
-                let kind = declared_kind.or(kinds.get(&id).copied())?;
+                let kind = declared_kind.or(kinds.get(&id).copied()).or_else(|| {
+                    is_probed(stream.pid.into()).then(|| {
+                        unrecognized_ids.push(id);
+                        TrackKind::Audio
+                    })
+                })?;
                 Some(Candidate { program: *number, id: Some(id), kind })
             })
             .collect(),
     };
-    programs.iter().flat_map(list_streams).collect()
+    (programs.iter().flat_map(list_streams).collect(), unrecognized_ids)
 }
 
 /// Returns `None` unless `stream` is video or audio.

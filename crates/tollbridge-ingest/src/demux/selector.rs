@@ -12,9 +12,9 @@ use std::num::NonZero;
 
 use tollbridge_media::ingest_protocol::{Selection, TrackKind};
 
+use super::ranks::{TRACK_KINDS, update_ranks};
 use crate::router::InputPacket;
 
-const TRACK_KINDS: [TrackKind; 2] = [TrackKind::Video, TrackKind::Audio];
 const WAIT_MS: i64 = 2000;
 /// A sender that changes its ids may declare the old and the new ones together for this long.
 const MAX_TRANSITION_MS: i64 = 5000;
@@ -53,6 +53,10 @@ pub(super) struct Selector {
     /// The only audio track of a program that may play, counted from 1.
     audio_track: Option<NonZero<u8>>,
     declared_programs: Vec<u16>,
+    /// The streams of all tables. Those in `unrecognized_ids` may prove to be audio.
+    table_streams: Vec<Candidate>,
+    unrecognized_ids: Vec<u32>,
+    /// `table_streams` without `unrecognized_ids`.
     declared_streams: Vec<Candidate>,
     /// The streams in the order of preference, with those that have left the selected program.
     ranked_streams: Vec<Candidate>,
@@ -74,7 +78,16 @@ impl Selector {
     }
 
     /// Sets the declared `programs`, which include those without a stream, and their `streams`.
-    pub(super) fn set_candidates(&mut self, programs: Vec<u16>, streams: Vec<Candidate>) {
+    /// The codecs of `unrecognized_ids` are not known yet.
+    pub(super) fn set_candidates(
+        &mut self,
+        programs: Vec<u16>,
+        mut streams: Vec<Candidate>,
+        unrecognized_ids: Vec<u32>,
+    ) {
+        self.table_streams.clone_from(&streams);
+        streams.retain(|stream| stream.id.is_none_or(|id| !unrecognized_ids.contains(&id)));
+        self.unrecognized_ids = unrecognized_ids;
         if (&programs, &streams) != (&self.declared_programs, &self.declared_streams) {
             self.stable_ms = 0;
         }
@@ -188,22 +201,17 @@ impl Selector {
     }
 
     fn rank_streams(&mut self) -> Vec<Candidate> {
-        let Selection { known_programs, known_streams, stream_ids, .. } = &mut self.selection;
         let Some(program) = self.program else {
-            let declared = self.declared_streams.iter().copied();
-            return declared.filter(|stream| !known_programs.contains(&stream.program)).collect();
+            let Selection { known_programs, former_programs, .. } = &self.selection;
+            let is_new = |stream: &Candidate| {
+                !known_programs.contains(&stream.program)
+                    && !former_programs.contains(&stream.program)
+            };
+            return self.declared_streams.iter().copied().filter(is_new).collect();
         };
-        let declared = list_program_streams(&self.declared_streams, program);
-        // A new connection has only the program and the ids of the previous one.
-        if known_streams.is_empty() || is_renumbered(known_streams, &declared) {
-            known_streams.clone_from(&declared);
-        }
-        let rank_kind = |kind| {
-            let [known, declared] = [&*known_streams, &declared].map(|all| list_ids(all, kind));
-            let ids = merge_ids(&known, &declared, stream_ids[kind as usize]);
-            ids.into_iter().map(move |id| Candidate { program, id: Some(id), kind })
-        };
-        TRACK_KINDS.into_iter().flat_map(rank_kind).collect()
+        let table = list_program_streams(&self.table_streams, program);
+        let ranked = update_ranks(&mut self.selection, table, &self.unrecognized_ids);
+        ranked.into_iter().map(|(id, kind)| Candidate { program, id: Some(id), kind }).collect()
     }
 
     /// Records that the packet of `stream` at `time_ms` plays.
@@ -213,8 +221,12 @@ impl Selector {
         let is_new = self.get_selected_id(kind) != id;
         let is_same_program = self.selection.program == Some(program);
         if kind == TrackKind::Video {
-            if self.selection.program.replace(program).is_some_and(|previous| previous != program) {
+            if let Some(previous) = self.selection.program.replace(program)
+                && previous != program
+            {
                 self.selection.stream_ids = [None; 2];
+                // The sender may return to its previous number.
+                self.selection.known_programs.retain(|&known| known != previous);
             }
             self.program = Some(program);
             let step_ms = time_ms.and_then(|now| Some(now - self.last_video_ms.replace(now)?));
@@ -225,8 +237,16 @@ impl Selector {
         self.selection.stream_ids[kind as usize] = id;
         if is_new || (!was_stable && self.stable_ms >= MAX_TRANSITION_MS) {
             if self.program.is_some() {
-                self.selection.known_programs.clone_from(&self.declared_programs);
+                let Selection { known_programs, former_programs, .. } = &mut self.selection;
+                former_programs.extend(
+                    known_programs.iter().filter(|known| !self.declared_programs.contains(known)),
+                );
+                known_programs.clone_from(&self.declared_programs);
             }
+            if is_new && kind == TrackKind::Audio {
+                self.selection.unranked_ids.clone_from(&self.unrecognized_ids);
+            }
+            self.selection.table_streams = list_program_streams(&self.table_streams, program);
             // When a stream succeeds another, the new id of the other kind may be about to do so too.
             let is_updated = |stream: &(_, _)| stream.1 == kind || !is_new || !is_same_program;
             let ranked = list_program_streams(&self.ranked_streams, program);
@@ -244,45 +264,6 @@ impl Selector {
         let program = self.candidates.first()?.program;
         self.candidates.iter().all(|other| other.program == program).then_some(program)
     }
-}
-
-/// Returns whether each kind has both lost and gained an id. An id that remains then need not be the
-/// same track, as when a sender shifts all its ids by one.
-fn is_renumbered(known: &[(u32, TrackKind)], declared: &[(u32, TrackKind)]) -> bool {
-    TRACK_KINDS.into_iter().all(|kind| {
-        let [known, declared] = [known, declared].map(|streams| list_ids(streams, kind));
-        known.iter().any(|id| !declared.contains(id))
-            && declared.iter().any(|id| !known.contains(id))
-    })
-}
-
-/// Returns the `known` ids of one kind in their order, with the new ids of `declared`.
-///
-/// A new id replaces a removed one that had the same predecessor among the common ids. Any other is
-/// inserted after its predecessor, but not before `selected_id`, whose rank thus never changes.
-fn merge_ids(known: &[u32], declared: &[u32], selected_id: Option<u32>) -> Vec<u32> {
-    let min_index =
-        known.iter().position(|&id| Some(id) == selected_id).map_or(0, |index| index + 1);
-    let (mut merged, mut next_index) = (known.to_vec(), 0);
-    for &id in declared {
-        let index = match merged.iter().position(|&other| other == id) {
-            Some(index) => index,
-            None if merged.get(next_index).is_some_and(|old| !declared.contains(old)) => {
-                merged[next_index] = id;
-                next_index
-            }
-            None => {
-                merged.insert(next_index.max(min_index), id);
-                next_index.max(min_index)
-            }
-        };
-        next_index = index + 1;
-    }
-    merged
-}
-
-fn list_ids(streams: &[(u32, TrackKind)], kind: TrackKind) -> Vec<u32> {
-    streams.iter().filter(|stream| stream.1 == kind).map(|stream| stream.0).collect()
 }
 
 fn list_program_streams(streams: &[Candidate], program: u16) -> Vec<(u32, TrackKind)> {
@@ -308,7 +289,11 @@ mod tests {
         let mut selector = Selector::default();
         let declare_stream = |(id, &(program, kind, _))| Candidate { program, id: Some(id), kind };
         let programs = streams.iter().map(|stream| stream.0).collect();
-        selector.set_candidates(programs, (0..).zip(streams).map(declare_stream).collect());
+        selector.set_candidates(
+            programs,
+            (0..).zip(streams).map(declare_stream).collect(),
+            Vec::new(),
+        );
         let mut selected = Vec::new();
         for time_ms in (0..8000).step_by(100) {
             // The least preferred stream comes first.

@@ -39,8 +39,7 @@ impl FeedSink {
     pub(super) fn new(feed: &Arc<Feed>, sender: SocketAddr, input: Input) -> Self {
         tracing::info!(%sender, "an encoder has connected");
         lock_mutex(&feed.monitor).start_session();
-        // The ingest process then checks whether the new connection has the same programs.
-        lock_mutex(&feed.selection).known_streams.clear();
+        lock_mutex(&feed.selection).start_connection();
         Self {
             feed: Arc::clone(feed),
             sender,

@@ -8,6 +8,7 @@ const PACKET_BYTES: usize = 188;
 const DURATION_S: usize = 12;
 const H264: u8 = 0x1b;
 const MP2: u8 = 0x03;
+const PRIVATE_DATA: u8 = 0x06;
 const MPEG_H: u8 = 0x2d;
 /// The low bytes of the PIDs of two video streams, of 360 and 540 rows, and of three audio streams,
 /// whose levels are one, two and three quarters of the full scale.
@@ -261,4 +262,95 @@ fn both_tracks_move_to_new_pids_while_the_old_pids_are_still_declared() {
         let decoded = decode_multiplex(&job, &streams, &versions, &pauses);
         assert_played(&decoded, &[360, 540], &[1, 2]);
     }
+}
+
+#[test]
+fn private_track_keeps_its_number_although_it_is_recognized_late() {
+    let streams = encode_streams();
+    let tables: Tables = &[(1, &[SMALL, (AUDIO[2].0, PRIVATE_DATA), AUDIO[0], AUDIO[1]])];
+    for (number, expected_quarters) in [(0, 3), (1, 3), (2, 1)] {
+        let job = Job { audio_track: NonZero::new(number), ..build_job(Input::TransportStream) };
+        let mut decoded = decode_multiplex(&job, &streams, &[(0, tables)], &[(AUDIO[2], 0..1)]);
+        // Another track plays until the codec is recognized.
+        decoded.0.retain(|report| !matches!(report, Report::Sound { time_ms: ..2000, .. }));
+        assert_played(&decoded, &[360], &[expected_quarters]);
+    }
+}
+
+#[test]
+fn private_stream_that_is_added_or_has_no_sound_changes_no_track() {
+    let (streams, [first, second, third]) = (encode_streams(), AUDIO);
+    let [added, data] = [(third.0, PRIVATE_DATA), (9, PRIVATE_DATA)];
+    let cases: [(u8, &[_], &[_], _); 3] = [
+        (0, &[first], &[added, first], 1),
+        (2, &[data, first, second], &[first, second], 2),
+        (0, &[data, first], &[second, first], 1),
+    ];
+    for (number, before, after, expected_quarters) in cases {
+        let decoded = decode_audio_tables(number, &streams, &[(0, before), (3, after)]);
+        assert_played(&decoded, &[360], &[expected_quarters]);
+    }
+}
+
+/// Decodes track `number` of one program, whose audio tracks have the given `versions`.
+fn decode_audio_tables(number: u8, streams: &[u8], versions: &[(i64, &[(u8, u8)])]) -> Decoded {
+    let job = Job { audio_track: NonZero::new(number), ..build_job(Input::TransportStream) };
+    let maps: Vec<_> = versions.iter().map(|version| [&[SMALL], version.1].concat()).collect();
+    let tables: Vec<_> = maps.iter().map(|map| [(1, &map[..])]).collect();
+    let versions: Vec<_> =
+        versions.iter().zip(&tables).map(|(version, own)| (version.0, &own[..])).collect();
+    decode_multiplex(&job, streams, &versions, &[])
+}
+
+#[test]
+fn new_pid_in_the_position_of_the_playing_track_succeeds_it_after_an_earlier_change() {
+    let (streams, [first, second, third]) = (encode_streams(), AUDIO);
+    let empty = (9, MP2);
+    for change_s in [3, 8] {
+        let versions = [(0, &[first][..]), (1, &[second, first]), (change_s, &[second, third])];
+        assert_played(&decode_audio_tables(0, &streams, &versions), &[360], &[1, 3]);
+        let versions =
+            [(0, &[empty, first, second][..]), (1, &[first, second]), (change_s, &[third, second])];
+        assert_played(&decode_audio_tables(2, &streams, &versions), &[360], &[1, 3]);
+    }
+}
+
+#[test]
+fn new_connection_keeps_the_ranks_only_with_the_same_table_and_the_playing_track() {
+    let (streams, [first, second, third]) = (encode_streams(), AUDIO);
+    let cases: [(u8, [&[_]; 3], _); 4] = [
+        (0, [&[first], &[second, first], &[second, first]], 1),
+        (2, [&[first, second, third], &[second, third], &[second, third]], 2),
+        (2, [&[first, second], &[first, second], &[second, first]], 1),
+        (0, [&[first, second], &[second, third], &[second, third]], 2),
+    ];
+    for (number, [before, after, reconnected], expected_quarters) in cases {
+        let mut job =
+            Job { audio_track: NonZero::new(number), ..build_job(Input::TransportStream) };
+        for report in decode_audio_tables(number, &streams, &[(0, before), (3, after)]).0 {
+            if let Report::Selection(selection) = report {
+                job.selection = selection;
+            }
+        }
+        job.selection.start_connection();
+        let map = [&[SMALL], reconnected].concat();
+        let decoded = decode_multiplex(&job, &streams, &[(0, &[(1, &map)])], &[]);
+        assert_played(&decoded, &[360], &[expected_quarters]);
+    }
+}
+
+#[test]
+fn concurrent_program_that_has_left_the_tables_does_not_return_as_a_successor() {
+    let both: Tables = &[(1, &[SMALL, AUDIO[0]]), (2, &[LARGE, AUDIO[1]])];
+    let versions = [(0, both), (1, &both[..1]), (8, &both[1..]), (9, both)];
+    let job = build_job(Input::TransportStream);
+    assert_played(&decode_multiplex(&job, &encode_streams(), &versions, &[]), &[360], &[1]);
+}
+
+#[test]
+fn program_may_return_to_its_previous_number() {
+    let [old, new]: [Tables; 2] = [&[(1, &[SMALL, AUDIO[0]])], &[(7, &[LARGE, AUDIO[1]])]];
+    let job = build_job(Input::TransportStream);
+    let decoded = decode_multiplex(&job, &encode_streams(), &[(0, old), (2, new), (9, old)], &[]);
+    assert_played(&decoded, &[360, 540, 360], &[1, 2, 1]);
 }

@@ -1,0 +1,13 @@
+# The selection forgot earlier tables
+
+- **Found by:** a tester, which is a model, on real processes. The first case came from [an earlier fix](bug-table-change-replaces-audio-track.md).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Track 2 played for good if track 1 was a private stream, as in ffmpeg's `.m2ts` with AAC | The probe recognized track 1 after track 2 had started, so it counted as added, and ranked behind | A stream that was unrecognized when the ranks were set takes its position in the table | `private_track_keeps_its_number_although_it_is_recognized_late` |
+| After a track was inserted or removed, an outage of 4 s changed the playing one | Every connection took its ranks from the table | The ranks hold if the table is the same and declares the playing streams | `new_connection_keeps_the_ranks_only_with_the_same_table_and_the_playing_track` |
+| A concurrent program that had left the tables for 5 s later replaced the playing one | The known programs were overwritten | Former programs are kept, except the playing one's previous number | `concurrent_program_that_has_left_the_tables_does_not_return_as_a_successor` |
+| After one earlier change, a new PID in the playing track's position gave silence or another track | Positions were looked up in the order of the ranks | They are looked up in the previous table | `new_pid_in_the_position_of_the_playing_track_succeeds_it_after_an_earlier_change` |
+
+- **Cost:** Until a private first track is recognized, the next one plays, as in 0.1.0. A reconnect while the playing track is absent from
+  the table still selects anew, because that is the remedy for a shift of the audio PIDs.
