@@ -5,8 +5,6 @@ use std::collections::VecDeque;
 use super::FeedAnswer;
 use crate::{Bitrate, Duration, Instant};
 
-/// The least time that a measurement covers.
-const MIN_WINDOW: Duration = Duration::from_millis(350);
 /// A status is forgotten after this long.
 const STATUS_LIFETIME: Duration = Duration::from_secs(4);
 
@@ -45,17 +43,17 @@ impl PathMeter {
         }
     }
 
-    /// Returns the measurements of consecutive windows, the newest first.
-    pub fn iter_samples(&self) -> impl Iterator<Item = PathSample> {
+    /// Returns the measurements of consecutive windows of at least `min_window`, the newest first.
+    pub fn iter_samples(&self, min_window: Duration) -> impl Iterator<Item = PathSample> {
         let mut answered = self.statuses.iter().rev().filter_map(|s| Some((s, s.arrival?)));
         let mut end = answered.next();
         std::iter::from_fn(move || {
             let (last, (last_time, last_bytes)) = end?;
-            end = answered.find(|(status, _)| last.sent_at - status.sent_at >= MIN_WINDOW);
+            end = answered.find(|(status, _)| last.sent_at - status.sent_at >= min_window);
             let (first, (first_time, first_bytes)) = end?;
             let sent_bytes = last.sent_bytes - first.sent_bytes;
             let received_bytes = last_bytes.saturating_sub(first_bytes);
-            let duration = (last_time - first_time).max(MIN_WINDOW);
+            let duration = (last_time - first_time).max(min_window);
             Some(PathSample {
                 lost_share: sent_bytes.saturating_sub(received_bytes) as f64
                     / sent_bytes.max(1) as f64,
