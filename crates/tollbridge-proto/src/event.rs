@@ -88,7 +88,7 @@ impl PlayedChunk {
 pub enum SkipReason {
     /// The base layer did not arrive before the playout deadline.
     Late,
-    /// No origin or neighbour answers.
+    /// No origin answers, and no neighbour delivers the base layer.
     Disconnected,
     /// The origins and relays have no uplink left for another base layer.
     NoCapacity,

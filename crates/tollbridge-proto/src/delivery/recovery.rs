@@ -125,10 +125,19 @@ impl Recovery {
 
     /// Returns whether no supplier grants or sends the base layer, for a recent lack of uplink.
     pub fn lacks_capacity(&self, now: Instant, base: BaseLayer, horizon: Duration) -> bool {
-        let is_unserved = base.state == RecoveryState::Stopped
+        self.is_unserved(now, base, horizon) && self.has_shortage(now, horizon)
+    }
+
+    /// Returns whether no supplier grants or sends the base layer.
+    pub fn is_unserved(&self, now: Instant, base: BaseLayer, horizon: Duration) -> bool {
+        base.state == RecoveryState::Stopped
             || self.is_awaiting_capacity
-            || self.get_orphan_duration(now) > horizon / 2;
-        is_unserved && self.shortage_at.is_some_and(|shortage_at| now - shortage_at < horizon)
+            || self.get_orphan_duration(now) > horizon / 2
+    }
+
+    /// Returns whether a shortage has been recorded within `horizon`.
+    pub fn has_shortage(&self, now: Instant, horizon: Duration) -> bool {
+        self.shortage_at.is_some_and(|shortage_at| now - shortage_at < horizon)
     }
 
     /// Records that the viewer finds no base parent, and that its origin has no uplink for it.

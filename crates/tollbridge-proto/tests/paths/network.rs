@@ -114,6 +114,11 @@ impl Network {
         self.get_status(index).phase
     }
 
+    /// Makes the publisher omit its next `count` chunks.
+    pub fn skip_chunks(&mut self, count: u32) {
+        self.next_chunk += count;
+    }
+
     pub fn run_for(&mut self, duration_ms: u64) {
         let end = self.now + Duration::from_millis(duration_ms);
         while self.now < end {

@@ -143,3 +143,46 @@ fn base_layer_returns_within_1200_ms_when_the_feed_returns_at_one_of_ten() {
         assert!(base_age_ms < Some(1_200), "fed_index={fed_index}: {base_age_ms:?}");
     }
 }
+
+#[test]
+fn viewer_that_a_neighbour_supplies_is_not_disconnected() {
+    let mut network = start_broadcast(3);
+    let viewer = network.add_node(Role::Viewer);
+    network.run_for(15_000);
+    network.nodes[viewer].blocked_sender = Some(ORIGIN);
+    network.run_for(8_000);
+    network.nodes[viewer].outcomes.clear();
+    // The next chunks arrive before these are due.
+    network.skip_chunks(5);
+    network.run_for(6_000);
+    let outcomes = &network.nodes[viewer].outcomes;
+    let mut reasons: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
+    reasons.dedup();
+    assert_eq!(reasons, [SkipReason::Late]);
+}
+
+#[test]
+fn viewer_that_is_refused_after_an_outage_reports_no_capacity_for_later_chunks() {
+    let mut network = start_broadcast(3);
+    // The old process can neither send nor receive without an address.
+    let locators = std::mem::take(&mut network.nodes[ORIGIN].locators);
+    network.run_for(4_000);
+    let origin = network.add_node_with_key(Role::Origin, ORIGIN);
+    network.nodes[origin].locators = locators;
+    network.nodes[origin].peer.set_fixed_budget(Some(Bitrate::ZERO));
+    network.run_for(3_000);
+    assert!(!network.nodes[VIEWER].outcomes.contains(&Err(SkipReason::NoCapacity)));
+    network.run_for(4_000);
+    assert_eq!(network.nodes[VIEWER].outcomes.last(), Some(&Err(SkipReason::NoCapacity)));
+}
+
+#[test]
+fn viewer_that_loses_its_slot_reports_no_capacity_from_its_first_skip() {
+    let mut network = start_broadcast(3);
+    network.nodes[ORIGIN].peer.set_fixed_budget(Some(Bitrate::ZERO));
+    network.run_for(10_000);
+    let outcomes = &network.nodes[VIEWER].outcomes;
+    let mut reasons: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.err()).collect();
+    reasons.dedup();
+    assert_eq!(reasons, [SkipReason::NoCapacity]);
+}

@@ -5,7 +5,7 @@ use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{NatShares, Operation};
 use tollbridge_proto::{Phase, SkipReason};
 
-use crate::harness::{BaseLayerRun, build_audience, build_options, check_links};
+use crate::harness::{BaseLayerRun, PLAYOUT_DELAY_S, build_audience, build_options, check_links};
 use crate::seeds::{SEEDS, check_seeds};
 
 #[test]
@@ -56,5 +56,39 @@ fn viewer_that_plays_the_base_layer_from_requests_is_live() {
         check_links(checks, "the phase is Live", &viewers, |link| {
             run.get_status(link).phase == Phase::Live
         });
+    });
+}
+
+/// A new origin offers one base slot until it has measured its uplink.
+#[test]
+fn restart_of_every_origin_is_no_lack_of_capacity() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let mut scenario = build_audience(seed, 16, 50.0);
+        (scenario.origins.count, scenario.origins.uplink_kbps) = (4, 20_000.0);
+        let mut run = BaseLayerRun::new(&scenario, build_options());
+        run.run_until(6.0);
+        let viewers = run.list_links(PeerRole::Viewer);
+        run.set_links(&viewers, 44.0, Some(200.0), Some(400.0));
+        let (mut sample_count, mut reasons) = (0, Vec::new());
+        for (crash_s, duration_s) in [(12.0, 4.0), (26.0, 1.5), (38.0, 4.0)] {
+            run.run_until(crash_s);
+            let origins = run.list_links(PeerRole::Origin);
+            run.simulation.apply_operation(&origins, Operation::Restart { duration_s });
+            let outage_s = crash_s..crash_s + duration_s;
+            let times_s = (0..).map(|step| crash_s + f64::from(step) / 5.0);
+            for time_s in times_s.take_while(|&time_s| time_s < outage_s.end + PLAYOUT_DELAY_S) {
+                run.run_until(time_s);
+                sample_count +=
+                    run.sum_statuses(&viewers, |s| (s.phase == Phase::NoCapacity).into());
+            }
+            run.play_until(outage_s.end);
+            for log in viewers.iter().map(|&link| run.get_log(link)) {
+                reasons.extend(log.iter_lines(&outage_s).filter_map(|line| line.outcome.err()));
+            }
+        }
+        checks.check_value("precondition: skips", reasons.len(), 200..);
+        checks.check_value("samples with the phase NoCapacity", sample_count, ..=0);
+        reasons.retain(|&reason| reason == SkipReason::NoCapacity);
+        checks.check_value("NoCapacity skips", reasons.len(), ..=0);
     });
 }

@@ -57,6 +57,11 @@ impl Membership {
         self.origins.get_primary()
     }
 
+    /// See [`OriginSelector::has_connected_within`].
+    pub fn has_connected_within(&self, now: Instant, duration: Duration) -> bool {
+        self.origins.has_connected_within(now, duration)
+    }
+
     pub fn get_reachability(&self, now: Instant) -> Reachability {
         self.tester.get_reachability(now)
     }
