@@ -11,12 +11,29 @@ use crate::ingest_protocol::{Report, TrackKind, read_message};
 /// sender that starts with a backlog.
 const MAX_LEAD_MS: i64 = 60_000;
 
+/// Returns how far `feed_ms` of a live feed that arrived in `elapsed_ms` count toward the limit.
+pub(super) fn compute_lead_ms(feed_ms: i64, elapsed_ms: i64) -> i64 {
+    feed_ms - elapsed_ms - elapsed_ms / 10
+}
+
+/// Returns the cause of a refusal if `lead_ms` exceeds the limit.
+pub(super) fn explain_excess_lead(lead_ms: i64) -> Option<String> {
+    (lead_ms > MAX_LEAD_MS).then(|| {
+        format!(
+            "it is over {} s ahead of real time; the sender must pace it, as ffmpeg does with -re",
+            MAX_LEAD_MS / 1000
+        )
+    })
+}
+
 /// What a process has achieved.
 #[derive(Debug, Default, Clone)]
 pub(super) struct Outcome {
     pub(super) has_picture: bool,
     /// How far a file has been decoded, on the process's timeline.
     pub(super) progress_ms: i64,
+    /// The decoding time of a live feed's last packet, on the process's timeline.
+    pub(super) last_decode_ms: i64,
     /// The last error of the video decoder.
     pub(super) video_error: Option<String>,
     pub(super) has_video_packet: bool,
@@ -130,11 +147,10 @@ impl ReportReceiver {
         let now_ms = feed.get_current_time();
         lock_mutex(&feed.buffer).record_held_input(kind, offset_ms + decode_ms, arrival_ms, now_ms);
         let elapsed_ms = arrival_ms - *self.first_arrival_ms.get_or_insert(arrival_ms);
-        if decode_ms - elapsed_ms > MAX_LEAD_MS + elapsed_ms / 10 {
-            lock_mutex(&self.outcome).refusal = Some(format!(
-                "it is over {} s ahead of real time; the sender must pace it, as ffmpeg does with -re",
-                MAX_LEAD_MS / 1000
-            ));
+        let mut outcome = lock_mutex(&self.outcome);
+        outcome.last_decode_ms = decode_ms;
+        if let Some(cause) = explain_excess_lead(compute_lead_ms(decode_ms, elapsed_ms)) {
+            outcome.refusal = Some(cause);
         }
     }
 }

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::process::IngestProcess;
+use super::receiver::{compute_lead_ms, explain_excess_lead};
 use super::{Feed, POLL_INTERVAL, RESTART_INTERVAL};
 use crate::encoder::lock_mutex;
 use crate::ingest_protocol::{Frame, Input, Request, TrackKind};
@@ -30,6 +31,10 @@ pub(super) struct FeedSink {
     /// `None` between a failure and `next_start_time`.
     process: Option<IngestProcess>,
     next_start_time: Instant,
+    /// The feed's time at the start of the last process.
+    process_start_ms: i64,
+    /// The sender's lead over the lives of the failed processes. Each measures only its own part.
+    lead_ms: i64,
     has_picture: bool,
     is_refused: bool,
     report_time: Instant,
@@ -46,6 +51,8 @@ impl FeedSink {
             input,
             process: None,
             next_start_time: Instant::now(),
+            process_start_ms: 0,
+            lead_ms: 0,
             has_picture: false,
             is_refused: false,
             report_time: Instant::now() + FIRST_PICTURE_TIMEOUT,
@@ -116,11 +123,18 @@ impl FeedSink {
                 }
                 _ => return Ok(()),
             };
+            let elapsed_ms = self.feed.get_current_time() - self.process_start_ms;
+            self.lead_ms =
+                (self.lead_ms + compute_lead_ms(outcome.last_decode_ms, elapsed_ms)).max(0);
+            if let Some(cause) = explain_excess_lead(self.lead_ms) {
+                return Err(Refusal(cause));
+            }
             self.process = None;
             self.feed.report_restart(&failure);
         }
         if Instant::now() >= self.next_start_time {
             self.next_start_time = Instant::now() + RESTART_INTERVAL;
+            self.process_start_ms = self.feed.get_current_time();
             match IngestProcess::spawn(&self.feed, self.input.clone(), None) {
                 Ok(process) => self.process = Some(process),
                 Err(error) => tracing::error!(error = &error as &dyn std::error::Error, "retrying"),

@@ -189,6 +189,33 @@ fn unpaced_rtmp_sender_is_refused_with_the_cause() {
 }
 
 #[test]
+fn unpaced_rtmp_sender_is_refused_although_each_decoder_is_restarted_within_the_allowed_lead() {
+    let directory = tempfile::tempdir().unwrap();
+    let [clip, script, ingest_program] =
+        ["clip.flv", "script", "ingest"].map(|name| directory.path().join(name));
+    let arguments = format!("-f lavfi -i color=s=64x36 -t 1 {H264_OPTIONS} -f flv -");
+    fs::write(&clip, run_ffmpeg(&arguments, &[])).unwrap();
+    // Each process reads about 30 s of the feed, and then falls behind as on a busy host.
+    let input = "exec 2>&-; head -c 100000; read -rn 1 && sleep 5";
+    fs::write(&script, format!("#!/bin/bash\nexec '{INGEST_PROGRAM}' \"$@\" < <({input})\n"))
+        .unwrap();
+    // Another process writes the executable, so that no child of this one inherits it open.
+    assert!(Command::new("install").args([&script, &ingest_program]).status().unwrap().success());
+    let config = EncoderConfig { ingest_program, ..build_config("rtmp://:0").unwrap() };
+    let encoder = Encoder::start(config, 1000, Instant::now()).unwrap();
+
+    // The rate keeps the backlog below its limit, and the sender ends after 60 s.
+    let arguments = format!(
+        "-readrate 50 -stream_loop 3000 -i {} -c copy -f flv {}/live/key",
+        clip.display(),
+        encoder.get_source()
+    );
+    let mut sender = Sender(build_ffmpeg(&arguments).stderr(Stdio::piped()).spawn().unwrap());
+    let message = std::io::read_to_string(sender.0.stderr.take().unwrap()).unwrap();
+    assert!(message.contains("ahead of real time; the sender must pace it"), "{message}");
+}
+
+#[test]
 fn file_continues_in_sync_after_its_decoder_is_killed() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let arguments =
