@@ -111,7 +111,9 @@ impl WebmMuxer {
         };
         let mut blocks: Vec<Block> = Vec::new();
         for (index, frame) in frames.iter().enumerate() {
-            let picture_ms = (index * usize::from(CHUNK_MS) + frames.len() / 2) / frames.len();
+            // Firefox repeats the previous interval for a cluster's last picture, and drops all up to
+            // the next keyframe if that overlaps the next cluster. Rounding down avoids an overlap.
+            let picture_ms = index * usize::from(CHUNK_MS) / frames.len();
             let superframes = self.superframes.build_superframes(&hidden_frames, frame);
             hidden_frames.clear();
             for data in superframes.ok_or(MuxError::InvalidFrame)? {

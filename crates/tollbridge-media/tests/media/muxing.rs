@@ -161,6 +161,25 @@ fn only_the_top_layer_has_every_picture_of_a_high_frame_rate() {
 }
 
 #[test]
+fn last_picture_of_a_cluster_ends_within_it_if_it_repeats_the_previous_interval() {
+    let clip = render_clip(CLIP_GRAPH, 1);
+    for picture_count in [5, 6, 10, 12] {
+        let pictures = vec![clip[0].pictures[0].clone(); picture_count];
+        let raw = RawChunk { pictures, samples: clip[0].samples.clone() };
+        let chunks = encode_clip(&[raw], |plan| plan.is_high_frame_rate = true);
+        let stream = mux_chunks(&chunks, |_| LAYER_COUNT);
+        let listing = run_ffmpeg("-i - -map 0:v -c copy -copyts -f framecrc -", &stream);
+        let times_ms: Vec<u32> = (String::from_utf8(listing).unwrap().lines())
+            .filter(|line| !line.starts_with('#'))
+            .map(|row| row.split(',').nth(2).unwrap().trim().parse().unwrap())
+            .collect();
+        assert_eq!(times_ms.len(), picture_count, "{times_ms:?}");
+        let end_ms = 2 * times_ms[picture_count - 1] - times_ms[picture_count - 2];
+        assert!((199..=200).contains(&end_ms), "pictures at {times_ms:?} end at {end_ms} ms");
+    }
+}
+
+#[test]
 fn payload_of_another_version_is_refused_with_both_versions() {
     let error = WebmMuxer::default().push_chunk(0, &[b"TBv1\0\0"]).unwrap_err().to_string();
     assert!(error.contains("version 1") && error.contains("version 2"), "{error}");
