@@ -35,10 +35,15 @@ export async function createPeerSource({ originUrls, token, isSharingEnabled }) 
 
 /** A Worker's own script must have the page's origin, but its imports need not. They load at once. */
 function createWorker() {
-  const imports = ["worker.js", "listener.js", "generated/viewer.js"].map(
-    (path) => `import ${JSON.stringify(new URL(path, import.meta.url))};`,
+  const [entryUrl, ...otherUrls] = ["worker.js", "listener.js", "generated/viewer.js"].map((path) =>
+    JSON.stringify(new URL(path, import.meta.url)),
   );
-  const url = URL.createObjectURL(new Blob(imports, { type: "text/javascript" }));
+  const statements = [
+    `import { startWorker } from ${entryUrl};`,
+    ...otherUrls.map((otherUrl) => `import ${otherUrl};`),
+    "startWorker();",
+  ];
+  const url = URL.createObjectURL(new Blob(statements, { type: "text/javascript" }));
   const worker = new Worker(url, { type: "module", name: "tollbridge" });
   URL.revokeObjectURL(url);
   return worker;

@@ -141,5 +141,8 @@ function handleMessage(message) {
   }
 }
 
-addEventListener("message", ({ data }) => callViewer(() => handleMessage(data)));
-postToPage({ type: "loaded" });
+/** This export comes last, so that a truncated response, which Firefox runs, fails to link. */
+export function startWorker() {
+  addEventListener("message", ({ data }) => callViewer(() => handleMessage(data)));
+  postToPage({ type: "loaded" });
+}

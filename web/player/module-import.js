@@ -12,7 +12,7 @@ const failureCounts = new Map();
  */
 export function importPeerModule() {
   const url = new URL("peer/source.js", BASE_URL);
-  return importModule(url, (retryCount) => `retry-${retryCount}/source.js`);
+  return importModule(url, "createPeerSource", (retryCount) => `retry-${retryCount}/source.js`);
 }
 
 /**
@@ -21,17 +21,21 @@ export function importPeerModule() {
  * @returns {Promise<typeof import("hls.js")>}
  */
 export function importHlsLibrary(url) {
-  return importModule(url, (retryCount) => `#retry-${retryCount}`);
+  return importModule(url, "default", (retryCount) => `#retry-${retryCount}`);
 }
 
 /**
  * @param {URL} url
+ * @param {string} exportName Firefox runs a truncated response, which may lack this export.
  * @param {(retryCount: number) => string} formatRetryUrl Returns a URL relative to `url`.
  */
-async function importModule(url, formatRetryUrl) {
+async function importModule(url, exportName, formatRetryUrl) {
   const failureCount = failureCounts.get(url.href) ?? 0;
   try {
-    return await import(failureCount ? new URL(formatRetryUrl(failureCount), url).href : url.href);
+    const { href } = failureCount ? new URL(formatRetryUrl(failureCount), url) : url;
+    const module = await import(href);
+    if (!(exportName in module)) throw new Error(`${href} does not export ${exportName}`);
+    return module;
   } catch (error) {
     failureCounts.set(url.href, failureCount + 1);
     throw error;

@@ -56,6 +56,10 @@ export class TollbridgePlayer extends HTMLElement {
   }
 
   connectedCallback() {
+    // A fallback that has started while the modules loaded would play on, invisibly.
+    for (const video of this.querySelectorAll("video")) {
+      Object.assign(video, { autoplay: false, preload: "none" }).load();
+    }
     this.#restartPlayer();
   }
 

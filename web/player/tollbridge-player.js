@@ -7,14 +7,27 @@ const MAX_RETRY_INTERVAL_MS = 10_000;
 async function loadElement(retryCount = 0) {
   try {
     await import(`./${retryCount ? `retry-${retryCount}/` : ""}player-element.js`);
+    // Firefox runs a truncated response, which may be empty or have a syntax error.
+    if (!customElements.get("tollbridge-player")) throw new Error("player-element.js is truncated");
   } catch (error) {
-    // A browser that is too old for the modules throws a SyntaxError.
-    if (!(error instanceof TypeError)) throw error;
     console.warn("the player did not load:", error);
     const delayMs = Math.min(RETRY_INTERVAL_MS * (retryCount + 1), MAX_RETRY_INTERVAL_MS);
     setTimeout(() => loadElement(retryCount + 1), delayMs);
   }
 }
+
+/** Passes the token of the URL of `/watch` to its player. A script of its own could fail to load. */
+function applyToken() {
+  const token = [location.hash, location.search]
+    .map((part) => new URLSearchParams(part.slice(1)).get("token"))
+    .find(Boolean);
+  const player = document.querySelector("tollbridge-player[data-token-from-url]");
+  if (token && player) player.setAttribute("token", token);
+}
+
+applyToken();
+// A link that differs only in its fragment does not reload the page.
+addEventListener("hashchange", applyToken);
 
 // This is the newest browser feature that the player needs. Without it, the children show instead.
 if ("timeout" in AbortSignal) loadElement();

@@ -70,15 +70,27 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     });
   }
 
-  for (const path of ["player/dom.js", "peer/listener.js"]) {
-    await context.test(`Firefox repeats a failed request for ${path}`, async (context) => {
+  for (const [path, fault] of [
+    ["player/dom.js", "failed"],
+    ["peer/listener.js", "failed"],
+    ["player/dom.js", "truncated"],
+    ["player/player-element.js", "truncated"],
+    ["peer/source.js", "truncated"],
+    ["peer/worker.js", "truncated"],
+  ]) {
+    await context.test(`Firefox repeats a ${fault} request for ${path}`, async (context) => {
       let failureCount = 0;
       const proxy = createServer(async ({ url = "" }, response) => {
         // The browser must not need the failed URL again.
-        if (url === `/${path}`) return void response.writeHead(502).end(String(++failureCount));
+        if (url === `/${path}` && fault === "failed") {
+          return void response.writeHead(502).end(String(++failureCount));
+        }
         const answer = await fetch(new URL(url, publicUrl));
         const type = answer.headers.get("content-type") ?? "";
         const headers = { "content-type": type, "access-control-allow-origin": "*" };
+        // Firefox takes a response that ends after its head for an empty one.
+        if (url === `/${path}` && failureCount++ === 0)
+          return void response.writeHead(200, headers).end();
         response.writeHead(answer.status, headers).end(Buffer.from(await answer.arrayBuffer()));
       }).listen(await reservePort(), "127.0.0.1");
       context.after(() => proxy.close().closeAllConnections());
@@ -90,6 +102,53 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
       assert.ok(failureCount > 0);
     });
   }
+
+  await runPageTest("the token of the URL needs no script but the player's", async (page) => {
+    await page.route("**/peer/*.js", (route) => route.fulfill({ status: 502 }));
+    await page.goto(`${url}#token=first`);
+    await page.waitForSelector('tollbridge-player[token="first"]');
+  });
+
+  await runPageTest("the fallback video stops when the element is defined", async (page) => {
+    /** @type {Route[]} */
+    const heldRoutes = [];
+    await page.route("**/player/dom.js", (route) => heldRoutes.push(route), { times: 1 });
+    // The request stays pending, so the video does not stop for an error.
+    await page.route("**/live.m3u8", () => {});
+    await page.goto(url, { waitUntil: "commit" });
+    const fallback = page.locator("video[controls]");
+    const isPaused = () => fallback.evaluate((video) => Reflect.get(video, "paused"));
+    await fallback.evaluate((/** @type {HTMLVideoElement} */ video) => {
+      video.muted = true;
+      video.play().catch(() => {});
+    });
+    assert.equal(await isPaused(), false);
+    await waitUntil(() => heldRoutes.length, Boolean);
+    await heldRoutes[0].continue();
+    await page.waitForSelector("tollbridge-player[state]");
+    assert.equal(await isPaused(), true);
+  });
+
+  const options = { todo: "known issue: a new Worker requests its scripts again" };
+  await context.test(
+    "a peer restarts without the origin of its scripts",
+    options,
+    async (context) => {
+      const page = await browser.newPage();
+      context.after(() => page.close());
+      await page.goto(url);
+      assert.notEqual((await waitForLiveStatus(page)).transport, "hls");
+      await page.context().route("**/peer/**", (route) => route.abort());
+      await page.$eval("tollbridge-player", (player) => player.setAttribute("mode", "auto"));
+      const getResult = () =>
+        page.$eval("tollbridge-player", (player) =>
+          player.getAttribute("state") === "error"
+            ? "error"
+            : Reflect.get(player, "status")?.transport,
+        );
+      assert.match(await waitUntil(getResult, Boolean), /^web/, "the new source is no peer");
+    },
+  );
 
   await runPageTest("a link with another token in its fragment applies", async (page) => {
     await page.goto(`${url}#token=first`);
