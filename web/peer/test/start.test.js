@@ -146,7 +146,7 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
             ? "error"
             : Reflect.get(player, "status")?.transport,
         );
-      assert.match(await waitUntil(getResult, Boolean), /^web/, "the new source is no peer");
+      assert.match(`${await waitUntil(getResult, Boolean)}`, /^web/, "the new source is no peer");
     },
   );
 
