@@ -20,7 +20,9 @@ const RUNNING_TIMEOUT: Duration = Duration::from_secs(5);
 const AGE_TOLERANCE: Duration = Duration::from_secs(1);
 /// A reading with a longer round trip is too vague to tell whether its timeline continues another.
 const MAX_SWITCH_ROUND_TRIP: Duration = Duration::from_millis(1_500);
-/// The time in which a resumed publisher learns from another origin that its clock is behind.
+/// A greater step back waits for [`REWIND_DELAY`]. Its correction would make a chunk overdue.
+const MAX_IMMEDIATE_REWIND: Duration = Duration::from_millis(200);
+/// The time in which a resumed server learns from another that its clock is behind.
 const REWIND_DELAY: Duration = Duration::from_secs(2);
 
 /// The offset from the caller's monotonic clock to the stream clock.
@@ -86,6 +88,13 @@ impl ClockReport {
         Self { feed_age: self.feed_age.max(RUNNING_TIMEOUT), ..self }
     }
 
+    /// Returns whether this reading and its newest chunk show that `own` has missed a pause, which
+    /// the feed age of `own` then omits too.
+    fn shows_missed_pause(&self, own: &Self) -> bool {
+        self.is_ahead_of(own, MAX_AGREEING_STEP)
+            && self.stream_time - self.feed_age + EPOCH_TIMEOUT >= own.stream_time - own.feed_age
+    }
+
     fn is_fresher_than(&self, other: &Self) -> bool {
         self.feed_age + EPOCH_TIMEOUT < other.feed_age
     }
@@ -135,7 +144,8 @@ impl StreamClock {
     /// ignored in favour of a clock with a more recent chunk, or to avoid a jump.
     ///
     /// Chunk numbers jump only to a settled timeline that is senior, or that replaces one which no
-    /// longer runs. They jump back on one timeline only if every server has missed a pause.
+    /// longer runs. They jump back on one timeline only if every server has missed a pause, or if
+    /// the origins have drifted apart without a feed.
     pub fn record_report(&mut self, now: Instant, sent_at: Instant, report: &ClockReport) -> bool {
         let has_feed = report.feed_age < EPOCH_TIMEOUT;
         let earlier = self.get_report(sent_at);
@@ -146,10 +156,17 @@ impl StreamClock {
             return false;
         }
         self.has_jumped |= is_ahead(MAX_CONTINUOUS_STEP);
+        if has_feed
+            && self.is_long_rewind(now, sent_at, report)
+            && now - *self.ahead_since.get_or_insert(now) < REWIND_DELAY
+        {
+            // After a short pause, only the time in the origin's answer is wrong.
+            return true;
+        }
         self.ahead_since.take_if(|_| has_feed);
         let is_accepted = self.get_report(now).is_none_or(|own| {
             if own.timeline == report.timeline {
-                return !own.is_fresher_than(report);
+                return !own.is_fresher_than(report) || report.shows_missed_pause(&own);
             }
             let round_trip = now - sent_at;
             let step = get_step(own.stream_time, report.stream_time + round_trip / 2);
@@ -164,9 +181,25 @@ impl StreamClock {
             report.is_fresher_than(&own) && round_trip < MAX_SWITCH_ROUND_TRIP && is_acceptable
         });
         if is_accepted {
+            // `is_ahead` tolerates the drift of days without a feed, which is a step all the same.
+            self.has_jumped |= earlier.is_some_and(|own| {
+                own.timeline == report.timeline
+                    && own.stream_time > report.stream_time + MAX_CONTINUOUS_STEP
+            });
             self.follow_report(now, sent_at, report);
         }
         is_accepted
+    }
+
+    /// Returns whether this timeline runs, and a `report` made between `sent_at` and `now` is below its
+    /// bounds and would set it back by more than [`MAX_IMMEDIATE_REWIND`].
+    fn is_long_rewind(&self, now: Instant, sent_at: Instant, report: &ClockReport) -> bool {
+        let Some((bounds, time)) = self.bounds.zip(self.get_time(now)) else { return false };
+        let min_time_us = sent_at.as_micros().saturating_add_signed(bounds.min_micros);
+        self.timeline == Some(report.timeline)
+            && self.get_feed_age(now) < RUNNING_TIMEOUT
+            && report.stream_time.as_micros() < min_time_us
+            && time > report.stream_time + (now - sent_at) / 2 + MAX_IMMEDIATE_REWIND
     }
 
     /// At a publisher or an origin, moves to the timeline of a `report` made between `sent_at` and
@@ -359,6 +392,44 @@ mod tests {
         assert!(!record_report(&mut clock, 10, 2, 500, 0));
         assert!(!record_report(&mut clock, 10, 1, 98, 86_400));
         assert_eq!((get_offset_ms(&clock), clock.take_jump()), (90_000, false));
+    }
+
+    #[test]
+    fn step_back_to_an_origin_that_has_drifted_without_a_feed_is_a_jump() {
+        const WEEK_S: u64 = 604_800;
+        for (offset_s, expected) in [(WEEK_S - 18, true), (WEEK_S - 1, false), (WEEK_S + 18, false)]
+        {
+            let mut clock = StreamClock::default();
+            assert!(record_report(&mut clock, 1, 1, WEEK_S, WEEK_S));
+            assert!(record_report(&mut clock, 2, 1, offset_s, 0));
+            assert_eq!((get_offset_ms(&clock), clock.take_jump()), (offset_s * 1_000, expected));
+        }
+    }
+
+    #[test]
+    fn reading_that_has_missed_a_short_pause_counts_only_after_2_s() {
+        let mut clock = StreamClock::default();
+        // Each step is the time, the origin's offset and the expected one, in ms.
+        for (now_ms, offset_ms, expected_ms) in [
+            (0, 9_000, 9_000),
+            (1_000, 8_500, 9_000),
+            (1_200, 9_000, 9_000),
+            (3_500, 8_500, 9_000),
+            (5_000, 8_500, 9_000),
+            (5_500, 8_500, 8_500),
+            (5_600, 8_400, 8_400),
+        ] {
+            let now = Instant::ZERO + Duration::from_millis(now_ms);
+            let stream_time = Duration::from_millis(now_ms + offset_ms);
+            let report = ClockReport { stream_time, ..create_report(1, 5, 0) };
+            assert!(clock.record_report(now, now, &report));
+            assert_eq!(get_offset_ms(&clock), expected_ms, "at {now_ms} ms");
+        }
+        // The answer to a ping that has waited during the pause is only just below the bounds.
+        let [sent_at, now] = [6_000, 6_600].map(|ms| Instant::ZERO + Duration::from_millis(ms));
+        let stream_time = Duration::from_millis(6_000 + 8_350);
+        clock.record_report(now, sent_at, &ClockReport { stream_time, ..create_report(1, 5, 0) });
+        assert_eq!(get_offset_ms(&clock), 8_400);
     }
 
     /// Returns a report of a clock that reads 1,000 s times its `timeline`.

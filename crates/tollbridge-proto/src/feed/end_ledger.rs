@@ -7,6 +7,9 @@ use crate::clock::ClockReport;
 use crate::stream::get_chunk_time;
 use crate::{Duration, Instant};
 
+/// Every viewer pings an origin within this time.
+const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
+
 /// The ends that an origin must write to its disk.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct EndSnapshot {
@@ -123,10 +126,16 @@ impl EndLedger {
         self.open_end.filter(|(_, closes_at)| now < *closes_at).map(|(number, _)| number)
     }
 
+    /// Returns whether an end is open, or has closed so recently that viewers may not know of it.
+    pub(crate) fn has_recent_end(&self, now: Instant) -> bool {
+        self.open_end.is_some_and(|(_, closes_at)| now < closes_at + ANNOUNCEMENT_DURATION)
+    }
+
     /// Records that a chunk of the buffered input has arrived.
     pub(super) fn record_chunk(&mut self, now: Instant, is_last: bool) {
-        let number = self.get_open_number(now).filter(|_| !is_last);
-        self.open_end = number.map(|number| (number, now + EPOCH_TIMEOUT));
+        if let Some(number) = self.get_open_number(now) {
+            self.open_end = Some((number, if is_last { now } else { now + EPOCH_TIMEOUT }));
+        }
     }
 }
 

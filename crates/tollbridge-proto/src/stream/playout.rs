@@ -7,6 +7,9 @@ use crate::{Duration, Event, Instant, LAYER_COUNT, PlayedChunk, SkipReason};
 
 /// A chunk that is overdue by more than this is not played.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
+/// If no origin announces the last chunk of an ended broadcast, the playout ends this long after the
+/// last that is known. It exceeds a publisher's buffered input.
+const OPEN_END_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reports every chunk once and in order, from the first keyframe whose base layer is on time, or
 /// from a call of [`start_skipping`](Self::start_skipping).
@@ -226,7 +229,7 @@ impl Playout {
         if self.state != State::Playing || stream_time < due_time {
             return None;
         }
-        if last_chunk.is_none()
+        if self.signed_last_chunk.or(self.announced_last_chunk).is_none()
             && self.open_last_chunk.is_some_and(|last| last < chunk)
             && store.get_header(chunk).is_some_and(|header| Some(header.epoch) != self.epoch)
         {
@@ -252,6 +255,7 @@ impl Playout {
             (self.epoch, self.decodable_layer_count) = (Some(header.epoch), 0);
         }
         self.has_played = true;
+        self.open_last_chunk = self.open_last_chunk.map(|last| last.max(chunk));
         let received_count = header.layout.count_complete_layers(store.get_playable_mask(chunk));
         let layer_count = self.select_layer_count(header, received_count);
         let stripes = 0..header.layout.get_cumulative_stripe_count(layer_count);
@@ -327,9 +331,12 @@ impl Playout {
         layer_count.max(1)
     }
 
-    /// Returns the chunk that ends the broadcast, if its header or an origin has announced it.
+    /// Returns the chunk that ends the broadcast, if its header or an origin has announced it. The
+    /// origins may have stopped before either, and [`OPEN_END_TIMEOUT`] then applies.
     fn get_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
-        self.get_signed_last_chunk(store).or(self.announced_last_chunk)
+        let timeout_chunk =
+            self.open_last_chunk.map(|last| last.saturating_add(get_chunk_at(OPEN_END_TIMEOUT)));
+        self.get_signed_last_chunk(store).or(self.announced_last_chunk).or(timeout_chunk)
     }
 
     /// The next broadcast may have replaced the newest header, so the next chunk's counts too.

@@ -671,6 +671,25 @@ fn standby_with_a_fast_wall_clock_that_signs_on_another_timeline_ends() {
     assert!(run.network.nodes[&STANDBY].has_ended, "the standby has outlived the end");
 }
 
+/// Known issue: after the reboot, the age of the end has a tolerance of 10 s.
+#[test]
+#[should_panic(expected = "the viewer has outlived the end")]
+fn viewer_that_is_cut_off_from_its_start_ends_after_a_reboot() {
+    let actions = [
+        (STANDBY_AND_VIEWER_SPLIT, 0.0),
+        (Action::Kill(STANDBY), 0.0),
+        (Action::Restart(VIEWERS.start), 4.0),
+        (END_REQUEST, 5.0),
+        (Action::KillServers, 0.0),
+        (Action::Reboot(2), 0.0),
+        (Action::Reboot(3), 0.0),
+        (Action::Heal, 10.0),
+    ];
+    let run = execute_with_disks(find_partition_seed(), &actions);
+    assert!(run.ends[0].is_confirmed);
+    assert!(run.network.nodes[&VIEWERS.start].has_ended, "the viewer has outlived the end");
+}
+
 #[test]
 fn repeated_request_ends_a_viewer_that_started_after_the_first() {
     for (repeat_delay_s, is_standby_restarted) in
@@ -754,4 +773,55 @@ fn viewer_among_new_viewers_keeps_the_signed_numbers_after_every_server_restarts
     network.run_for(15.0);
     let renumberings = network.nodes[&VIEWERS.start].list_renumberings();
     assert!(renumberings.is_empty(), "the viewer has renumbered");
+}
+
+#[test]
+fn viewers_end_if_every_server_stops_before_the_last_chunk() {
+    let mut network = crate::start_broadcast();
+    let now = network.now;
+    // The SRT latency can be 8 s.
+    assert_eq!(network.get_node(PRIMARY).request_end(now, 40), Ok(()));
+    network.run_for(5.0);
+    network.nodes.retain(|index, _| VIEWERS.contains(index));
+    let live_chunk = network.get_status(VIEWERS.start).stream_time_ms.unwrap() / 200;
+    network.run_for(8.0);
+    assert_everything_ends(&mut network);
+    for viewer in VIEWERS {
+        let played = network.nodes[&viewer].lines.iter().rfind(|line| line.played.is_some());
+        assert!(u64::from(played.unwrap().chunk) + 2 >= live_chunk, "viewer {viewer}: {played:?}");
+    }
+}
+
+#[test]
+fn viewers_end_if_the_origins_drain_right_after_the_confirmation() {
+    for (buffered_count, is_publisher_stopped) in [(2, false), (2, true), (40, false)] {
+        let mut network = crate::start_broadcast();
+        let now = network.now;
+        assert_eq!(network.get_node(PRIMARY).request_end(now, buffered_count), Ok(()));
+        network.run_for(0.05);
+        network.nodes.retain(|&index, _| index != PRIMARY || !is_publisher_stopped);
+        let now = network.now;
+        ORIGINS.for_each(|origin| network.get_node(origin).peer.start_drain(now));
+        network.run_for(3.2);
+        network.nodes.retain(|index, _| VIEWERS.contains(index));
+        network.run_for(8.0);
+        assert_everything_ends(&mut network);
+    }
+}
+
+#[test]
+fn viewer_whose_host_pauses_across_the_end_reports_every_chunk() {
+    for lead_s in [1.0, 8.0, 20.0] {
+        let mut network = crate::start_broadcast();
+        pause_origins(&mut network, &[VIEWERS.start], |network| {
+            network.run_for(lead_s);
+            assert_eq!(request_end(network, PRIMARY), Ok(()));
+            network.run_for(10.0);
+        });
+        network.run_for(5.0);
+        assert_everything_ends(&mut network);
+        let [own, other] = [VIEWERS.start, VIEWERS.start + 1]
+            .map(|viewer| network.nodes[&viewer].lines.last().unwrap().chunk);
+        assert_eq!(own, other, "the pause began {lead_s} s before the end");
+    }
 }

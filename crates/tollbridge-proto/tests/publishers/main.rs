@@ -209,6 +209,26 @@ fn standby_that_restarts_with_an_origin_in_a_split_does_not_reset_the_clock() {
     }
 }
 
+/// Known issue: a timeline that continues from the viewers' clocks is younger than the other side's.
+#[test]
+#[should_panic(expected = "the viewer has renumbered")]
+fn restored_timeline_survives_a_split_in_which_every_server_restarts() {
+    let mut network = start_broadcast();
+    let origin = ORIGINS.start + 1;
+    source_ends::split_nodes(&mut network, &[STANDBY, origin], VIEWERS.end);
+    network.start_origin(origin);
+    network.start_publisher(STANDBY, 0);
+    network.run_for(10.0);
+    network.start_origin(ORIGINS.start);
+    network.start_publisher(PRIMARY, 2 * DAY_S);
+    assert_recovery(&mut network, PRIMARY);
+    assert_renumbering_count(&network, 0);
+    network.cuts.clear();
+    network.run_for(15.0);
+    let renumberings = network.nodes[&VIEWERS.start].list_renumberings();
+    assert!(renumberings.is_empty(), "the viewer has renumbered");
+}
+
 #[test]
 fn publishers_that_start_in_a_split_converge_on_one_clock() {
     let mut network = Network::default();
