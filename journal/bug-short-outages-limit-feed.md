@@ -10,5 +10,9 @@ Found by a tester, which is a model, on real processes. 5b53e60 does not have it
 - **Result:** With four outages and two origins, 16 runs have no reduced chunk, against 260. One origin, or six outages, leave about 100, as without any limit,
   since pacing starts.
 - **Failed attempt:** A first limit of 0.4 s in place of 3 s left 115 reduced chunks, and cost that sole origin 32 skips in 40 runs.
-- **Open:** Outages in one direction cause no silence.
-- **Test:** `series_of_short_outages_costs_no_layer`, and `series_of_short_outages_in_one_direction_costs_no_layer`, which is expected to fail.
+- **One direction:** Such outages cause no silence at the publisher, and its reports are too sparse to show them. The origin now measures the 180 ms
+  between its blocks instead, and says so in a spare bit of its answer. With four outages and two or three origins, 16 runs have no reduced chunk,
+  against 286. On real processes, none of three runs lost two layers, against one of three.
+- **Open:** With one origin, or six outages, pacing starts in up to three runs of eight.
+- **Tests:** `series_of_short_outages_costs_no_layer`, `series_of_short_outages_in_one_direction_costs_no_layer`, and
+  `series_of_six_short_outages_to_a_sole_origin_costs_no_layer`, which is expected to fail.

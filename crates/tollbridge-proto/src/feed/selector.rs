@@ -9,8 +9,8 @@ use super::ownership::OwnerRecord;
 use super::status::{MAX_ROUND_TRIP, get_earliest_send_time};
 use super::{
     EPOCH_TIMEOUT, EndLedger, EndReport, EndState, EpochState, FeedAnswer, FeedStatus, MeshReport,
-    OriginFeedState, OriginId, OtherPublishers, OwnerReport, Participation, Pong, Rank, SignerRank,
-    SplitReport,
+    OriginFeedState, OriginFlags, OriginId, OtherPublishers, OwnerReport, Participation, Pong,
+    Rank, SignerRank, SplitReport,
 };
 use crate::clock::{ClockReport, MAX_AGREEING_STEP};
 use crate::session::{PublicKey, SessionId};
@@ -182,7 +182,7 @@ impl PublisherSelector {
             },
             complete_layer_count: None,
             received_block_bytes: 0,
-            has_clients: false,
+            flags: OriginFlags::default(),
         }
     }
 

@@ -103,8 +103,33 @@ pub struct FeedAnswer {
     pub complete_layer_count: Option<u8>,
     /// The size of all blocks that have arrived in this session.
     pub received_block_bytes: u64,
+    /// What else decides how much the publisher sends to this origin.
+    pub flags: OriginFlags,
+}
+
+/// The flags of a [`FeedAnswer`], which share one byte.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub struct OriginFlags {
     /// Whether the origin has a viewer's session, or sends the stream outside the overlay.
     pub has_clients: bool,
+    /// Whether the blocks have recently stopped. Behind a slow path they keep arriving.
+    pub has_outage: bool,
+}
+
+impl From<OriginFlags> for u8 {
+    fn from(flags: OriginFlags) -> Self {
+        Self::from(flags.has_clients) | Self::from(flags.has_outage) << 1
+    }
+}
+
+impl TryFrom<u8> for OriginFlags {
+    type Error = &'static str;
+
+    fn try_from(bits: u8) -> Result<Self, Self::Error> {
+        let flags = Self { has_clients: bits & 1 != 0, has_outage: bits & 2 != 0 };
+        (u8::from(flags) == bits).then_some(flags).ok_or("an unknown origin flag is set")
+    }
 }
 
 /// Whether an epoch produces chunks.

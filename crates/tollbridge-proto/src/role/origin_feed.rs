@@ -7,7 +7,8 @@ use crate::allocation::{Need, Supplier};
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::{Availability, DownloadScheduler, StreamState, StripePlan};
 use crate::feed::{
-    AudienceClock, EndLedger, FeedStatus, MeshReport, PlaylistReport, PublisherSelector,
+    AudienceClock, EndLedger, FeedStatus, MeshReport, OutageDetector, PlaylistReport,
+    PublisherSelector,
 };
 use crate::parameters::get_stripe_wire_rate;
 use crate::session::{PublicKey, SessionId};
@@ -22,6 +23,7 @@ pub struct OriginFeed {
     selector: PublisherSelector,
     audience_clock: AudienceClock,
     downloads: DownloadScheduler,
+    outage_detector: OutageDetector,
     /// A wall clock reading, and when it was taken.
     unix_time: Option<(Instant, Duration)>,
     /// Whether viewers need the wall clock, to check each other's tokens.
@@ -36,6 +38,7 @@ impl OriginFeed {
             selector: PublisherSelector::default(),
             audience_clock: AudienceClock::default(),
             downloads: DownloadScheduler::new(random),
+            outage_detector: OutageDetector::default(),
             unix_time: None,
             playlist: None,
         }
@@ -256,7 +259,8 @@ impl OriginFeed {
         });
         answer.split.origin_id = endpoint.get_local_key().into();
         answer.received_block_bytes = endpoint.get_connections()[id].received_block_bytes;
-        answer.has_clients = has_egress
+        answer.flags.has_outage = self.outage_detector.has_recent_outage(now);
+        answer.flags.has_clients = has_egress
             || endpoint.get_connections().iter().any(|other| other.get_kind() == PeerKind::Viewer);
         endpoint.renew_lease(now, id);
         endpoint.send_message(now, id, &Message::FeedAnswer(Box::new(answer)));
@@ -272,6 +276,7 @@ impl OriginFeed {
         availability: &mut Availability,
     ) -> Option<Arc<Segment>> {
         let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
+        self.outage_detector.record_block(now);
         if !self.selector.is_accepted(now, id, chunk) {
             return None;
         }

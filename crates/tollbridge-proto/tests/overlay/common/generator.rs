@@ -12,8 +12,8 @@ use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, SignedCla
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
-    Message, OriginFeedState, OtherPublishers, OwnerReport, Participation, PeerTag, Pong, Query,
-    Rank, Reachability, StripeSet, TreePath,
+    Message, OriginFeedState, OriginFlags, OtherPublishers, OwnerReport, Participation, PeerTag,
+    Pong, Query, Rank, Reachability, StripeSet, TreePath,
 };
 
 /// Number of variants of [`Message`].
@@ -198,7 +198,7 @@ impl<'a> Generator<'a, '_> {
             end_state: EndState::Received,
             complete_layer_count: Some(stripe),
             received_block_bytes: self.generate_number()?,
-            has_clients: flag,
+            flags: OriginFlags { has_clients: flag, has_outage: stripe > 0 },
         })
     }
 
