@@ -142,8 +142,13 @@ fn select_session<'a>(
     {
         return Err("they are not MPEG-TS in RTP, as ffmpeg sends it with -f rtp_mpegts");
     }
+    // An encoder that stops using RTP may keep its port.
+    let is_plain = !source.requires_rtp && !is_rtp && rtp::has_transport_packets(datagram);
+    let is_other_sender = |current: &Session| {
+        current.sender != sender || (is_plain && current.reorder_buffer.is_some())
+    };
     session.take_if(|current| {
-        current.sender != sender && current.last_receive_time.elapsed() > TAKEOVER_DELAY
+        is_other_sender(current) && current.last_receive_time.elapsed() > TAKEOVER_DELAY
     });
     let current = session.get_or_insert_with(|| Session {
         sender,
@@ -152,5 +157,5 @@ fn select_session<'a>(
         last_datagram: Vec::new(),
         last_receive_time: Instant::now(),
     });
-    (current.sender == sender).then_some(current).ok_or("another encoder is sending")
+    (!is_other_sender(current)).then_some(current).ok_or("another encoder is sending")
 }

@@ -81,6 +81,16 @@ fn reordered_and_repeated_rtp_plays_intact_in_unicast_and_multicast() {
 }
 
 #[test]
+fn plain_datagrams_play_after_rtp_from_the_same_port() {
+    let mut datagrams = encode_parts(&[build_part(6, "")], "mpegts");
+    for (number, (_, datagram)) in (0u16..).zip(&mut datagrams).take(50) {
+        *datagram = [&[0x80, 33][..], &number.to_be_bytes(), &[0; 8], datagram].concat();
+    }
+    let chunk_count = play_datagrams("udp://:0", datagrams).0.len();
+    assert!(chunk_count >= 15, "{chunk_count} of 30 chunks");
+}
+
+#[test]
 fn lost_packets_and_lost_sound_are_faults() {
     run_cases([FeedFault::Damaged, FeedFault::SoundLost], |fault| {
         let mut datagrams = encode_parts(&[build_part(7, "")], "mpegts");
