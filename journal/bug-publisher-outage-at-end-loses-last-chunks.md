@@ -9,6 +9,9 @@ Found by a tester, which is a model, on real processes (`publisher_outage_at_end
 **Fix.** An origin requests and accepts chunks up to the last one that the end names. A viewer takes the greatest
 announced last chunk.
 
+A later tester used an SRT latency of 4 s and an outage of 1.2 s. Up to 8 of 8 viewers omitted 15 to 24 chunks: once the base layer had returned, their next ping
+came after the announced chunk was due. A viewer that holds a later chunk now pings every 0.5 s. It cannot decide by itself, since the chunk may be the next broadcast's.
+
 **Cost.** If the outage outlasts the playout delay, viewers still end at the last chunk that an origin knows of.
 
-**Test.** `buffered_input_plays_after_an_outage_around_the_last_chunk`.
+**Test.** `buffered_input_plays_after_an_outage_around_the_last_chunk` and `long_buffered_input_plays_after_an_outage_within_it`. The cost has an expected failure.

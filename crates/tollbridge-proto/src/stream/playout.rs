@@ -144,6 +144,13 @@ impl Playout {
         self.announced_last_chunk = self.announced_last_chunk.max(Some(chunk));
     }
 
+    /// Returns whether `store` has a chunk after the announced last one. Only an origin can tell whether
+    /// that is buffered input from after an outage, or the next broadcast.
+    pub fn has_chunk_after_announced_end<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> bool {
+        (self.announced_last_chunk.zip(store.get_newest_header()))
+            .is_some_and(|(last, header)| self.signed_last_chunk.is_none() && header.chunk > last)
+    }
+
     /// Records that the broadcast has ended with `chunk` or later. Until the last chunk is known,
     /// another epoch after `chunk` counts as the next broadcast.
     pub fn set_open_last_chunk(&mut self, chunk: u32) {

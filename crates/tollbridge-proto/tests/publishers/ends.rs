@@ -244,6 +244,37 @@ fn buffered_input_plays_after_an_outage_around_the_last_chunk() {
 }
 
 #[test]
+fn long_buffered_input_plays_after_an_outage_within_it() {
+    assert_last_chunk_is_reported_after_outages(&[0.9, 1.1, 1.3, 1.5, 1.7, 1.9]);
+}
+
+/// Known issue: until it returns, the publisher looks like one that has crashed after the end.
+#[test]
+#[should_panic(expected = "outage of 4 s")]
+fn long_buffered_input_is_reported_after_an_outage_beyond_the_playout_delay() {
+    assert_last_chunk_is_reported_after_outages(&[4.0]);
+}
+
+fn assert_last_chunk_is_reported_after_outages(outages_s: &[f64]) {
+    for &outage_s in outages_s {
+        let mut network = crate::start_broadcast();
+        let (now, live_chunk) =
+            (network.now, network.get_status(PRIMARY).stream_time_ms.unwrap() / 200);
+        assert_eq!(network.get_node(PRIMARY).request_end(now, 40), Ok(()));
+        network.run_for(0.3);
+        cut_off(&mut network, PRIMARY);
+        network.run_for(outage_s);
+        network.cuts.clear();
+        network.run_for(8.0);
+        assert_everything_ends(&mut network);
+        for viewer in VIEWERS {
+            let last_chunk = u64::from(network.nodes[&viewer].lines.last().unwrap().chunk);
+            assert_eq!(last_chunk, live_chunk + 41, "viewer {viewer}, outage of {outage_s} s");
+        }
+    }
+}
+
+#[test]
 fn live_publisher_whose_answers_are_late_ends_the_broadcast() {
     let mut network = start_broadcast_with_standby(0);
     VIEWERS.for_each(|viewer| _ = network.nodes.remove(&viewer));

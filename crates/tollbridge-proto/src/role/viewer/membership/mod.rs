@@ -70,6 +70,11 @@ impl Membership {
         self.origins.is_unauthorized()
     }
 
+    /// See [`OriginSelector::request_ping`].
+    pub fn request_ping(&mut self) {
+        self.origins.request_ping();
+    }
+
     pub fn is_standby(&self, id: SessionId) -> bool {
         self.standbys.contains(&id)
     }
