@@ -26,3 +26,6 @@
 - **Cost:** None seen.
 - **Test:** "the first connectivity check to an origin nominates" in `web/peer/test/fallbacks.test.js`. It replaces the expected failure
   "it skips no chunk", which depended on the host's load: it passed four of four runs without the fix.
+  "a page skips no chunk when its origin restarts slowly" enforces that test's assertion, with its timing. In 41 runs on two cores, 31 of them beside
+  four or six busy loops, the latest base layer arrived 1.5 to 2.2 s after its publication, against a playout delay of 3 s. With `a=ice-lite` restored,
+  six runs took 2.7 to 2.8 s, so only the first test detects that cause. With a stop of 3.2 s in place of 1.5, the second fails.

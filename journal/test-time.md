@@ -28,3 +28,15 @@ still run one at a time.
 ## What failed
 Tests chose an origin's port by binding port 0 and closing the socket. Side by side, another socket once took that port before the origin
 started. A test now takes a port below the ephemeral range, and holds the TCP port of the same number as a lock.
+
+## Tests under load
+Each row is from two cores, with busy loops at the tests' priority. The cells are single runs unless they give a count.
+
+| Test | Passes with | Fails with | Cause |
+|---|---|---|---|
+| Unpaced RTMP | 0 to 24 loops, four runs | 12 or 24 loops, before the fix | [A bug in the publisher](bug-decoder-restarts-hide-unpaced-sender.md). |
+| `hls.test.js` | 4 loops | | |
+| The page's HLS fallback | 2 loops | 4 loops | The page was not live in 60 s. The encoders of the renditions [need about one core](hls.md#what-failed). |
+| Layer rates | No loop | 4 loops | The layers reach 80 % of their rates, so they fit the downlinks before the change, which then gains nothing. |
+
+The last two measure real-time encoding, so they keep their limits and their reserved cores.

@@ -83,7 +83,7 @@ test("without a VP9 decoder, /watch plays HLS", TEST_OPTIONS, async (context) =>
   });
 });
 
-test("a page plays on after its origin has restarted slowly", TEST_OPTIONS, async (context) => {
+test("a page skips no chunk when its origin restarts slowly", TEST_OPTIONS, async (context) => {
   const broadcast = await Broadcast.create(context);
   const origin = await startPublicOrigin(broadcast);
   await broadcast.startPublisher("synthetic");
@@ -92,6 +92,7 @@ test("a page plays on after its origin has restarted slowly", TEST_OPTIONS, asyn
   await page.goto(`${origin.publicUrl}watch?chunks`);
   await waitForTransport(page, "webrtc");
   await assertPlaying(lines);
+  const startIndex = lines.length;
   await killNode(origin);
   const { child } = await broadcast.startOrigin();
   child.kill("SIGSTOP");
@@ -99,6 +100,8 @@ test("a page plays on after its origin has restarted slowly", TEST_OPTIONS, asyn
   child.kill("SIGCONT");
   await page.waitForTimeout(3000);
   await assertPlaying(lines);
+  const skips = lines.slice(startIndex).filter((line) => line.skip);
+  assert.deepEqual(skips, []);
 });
 
 // An origin sends no DTLS before the nomination, and a later check can follow only after 0.9 s.
