@@ -226,6 +226,21 @@ fn skips_cover_the_last_ten_seconds() {
 }
 
 #[test]
+fn viewer_reports_its_first_chunk_as_missing_only_well_after_the_playout_delay() {
+    for (delay_s, expected_s) in [(2, 10), (3, 10), (10, 17)] {
+        let sample =
+            ViewerSample { playout_delay: Duration::from_secs(delay_s), ..ViewerSample::default() };
+        let mut reporter = ViewerReporter::default();
+        let first_skip_s = (0..30).find(|second| {
+            let now = Instant::ZERO + Duration::from_secs(100 + second);
+            reporter.update_summary(now, &sample, &Counters::default());
+            reporter.get_summary().recent_skip_count > 0
+        });
+        assert_eq!(first_skip_s, Some(expected_s), "delay_s={delay_s}");
+    }
+}
+
+#[test]
 fn viewer_whose_playout_has_stopped_has_no_picture() {
     let sample = ViewerSample { decodable_layer_count: 3, ..ViewerSample::default() };
     let play_ten_chunks =

@@ -15,6 +15,8 @@ pub(super) const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(3);
 pub(super) const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A viewer that has played no chunk for this long has no picture.
 const PLAYOUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A first chunk is overdue this long after the playout delay.
+const FIRST_CHUNK_MARGIN: Duration = Duration::from_secs(7);
 /// The share of a downlink that is left for payload.
 const PAYLOAD_SHARE: f64 = 0.9;
 
@@ -29,6 +31,8 @@ pub struct ViewerSample {
     pub max_payload_rate: Option<Bitrate>,
     /// Whether the viewer waits for a broadcast to start.
     pub is_waiting: bool,
+    /// The time from a chunk's publication to its playout.
+    pub playout_delay: Duration,
     /// The viewer's uplink.
     pub uplink: UplinkSample,
 }
@@ -41,8 +45,8 @@ pub struct ViewerReporter {
     /// The origin that counts this viewer.
     origin: Option<SessionId>,
     reported_at: Instant,
-    /// When the viewer last waited for a broadcast, and so had nothing to skip.
-    waited_at: Instant,
+    /// When the viewer started or last waited for a broadcast, and so had nothing to skip.
+    waited_at: Option<Instant>,
 }
 
 impl ViewerReporter {
@@ -53,11 +57,12 @@ impl ViewerReporter {
         }
         let recent = self.history.get_increase(MAX_WINDOW);
         if sample.is_waiting {
-            self.waited_at = now;
+            self.waited_at = Some(now);
         }
-        let broadcast_duration = recent.time.min(now - self.waited_at);
+        let broadcast_duration = now - *self.waited_at.get_or_insert(now);
+        let timeout = MAX_WINDOW.max(sample.playout_delay + FIRST_CHUNK_MARGIN);
         // The playout reports no skips before its first chunk.
-        let skip_count = if counters.played_chunk_count == 0 && broadcast_duration >= MAX_WINDOW {
+        let skip_count = if counters.played_chunk_count == 0 && broadcast_duration >= timeout {
             MAX_SKIP_COUNT
         } else {
             recent.skipped_chunk_count.min(MAX_SKIP_COUNT.into()) as u32
