@@ -18,6 +18,8 @@ pub(super) const CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 /// The tolerated error of an age that a wall clock gives after a reboot.
 const ESTIMATE_TOLERANCE: Duration = Duration::from_secs(10);
+/// A process that has run for less than this is taken not to have slept.
+const NEW_PROCESS_UPTIME: Duration = Duration::from_secs(5);
 /// The number of timelines for which a node keeps the latest end, and its own start.
 pub(super) const MAX_TIMELINE_COUNT: usize = 4;
 /// The number of ends that a node keeps although their timeline has a later one.
@@ -88,6 +90,12 @@ impl EndReport {
     pub(super) fn discard_disputed_age(self, unix_time: Duration) -> Self {
         let min_age = self.raise_age(unix_time - WALL_CLOCK_TOLERANCE).age;
         Self { age: self.age.filter(|_| self.age == min_age), ..self }
+    }
+
+    /// Returns whether the age puts the end before the start of a new process with `uptime`. A stream
+    /// time that disagrees has then come from an origin whose clock has missed a pause.
+    pub(super) fn is_before_new_process(&self, uptime: Duration) -> bool {
+        uptime < NEW_PROCESS_UPTIME && self.age > Some(uptime + MAX_ROUND_TRIP)
     }
 
     /// Returns whether the end is in the future of `clock`, which must then be wrong.

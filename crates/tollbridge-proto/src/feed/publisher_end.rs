@@ -163,6 +163,9 @@ impl PublisherEnd {
         self.connected_at = self.connected_at.min(now);
         let unix_time = unix_time - (now - asked_at);
         let is_applicable = |end: &EndReport| {
+            if end.is_before_new_process(uptime) {
+                return false;
+            }
             // This publisher cannot have heard of an end from before its first answers. If it has
             // missed a later one, that may be older than a paused origin believes.
             let is_in_first_outage =

@@ -99,7 +99,8 @@ impl ViewerEnd {
             |end: &EndReport| self.start.is_before(uptime, &end.complete_age(unix_time));
         let applicable_ends = new_ends.iter().filter(|end| {
             let earlier = (!earlier_table.has_end(end)).then_some(&earlier_start);
-            self.start.is_confirmed_before(earlier, uptime, &end.complete_age(unix_time))
+            !end.is_before_new_process(uptime)
+                && self.start.is_confirmed_before(earlier, uptime, &end.complete_age(unix_time))
         });
         self.applicable_numbers.extend(applicable_ends.map(|end| end.number));
         let known_ends = self.table.list_reports(now);

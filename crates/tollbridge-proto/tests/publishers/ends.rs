@@ -258,8 +258,10 @@ fn long_buffered_input_is_reported_after_an_outage_beyond_the_playout_delay() {
 fn assert_last_chunk_is_reported_after_outages(outages_s: &[f64]) {
     for &outage_s in outages_s {
         let mut network = crate::start_broadcast();
-        let (now, live_chunk) =
-            (network.now, network.get_status(PRIMARY).stream_time_ms.unwrap() / 200);
+        let (now, live_chunk) = (
+            network.now,
+            network.get_status(PRIMARY).stream_time_ms.expect("it has a clock") / 200,
+        );
         assert_eq!(network.get_node(PRIMARY).request_end(now, 40), Ok(()));
         network.run_for(0.3);
         cut_off(&mut network, PRIMARY);
@@ -268,7 +270,8 @@ fn assert_last_chunk_is_reported_after_outages(outages_s: &[f64]) {
         network.run_for(8.0);
         assert_everything_ends(&mut network);
         for viewer in VIEWERS {
-            let last_chunk = u64::from(network.nodes[&viewer].lines.last().unwrap().chunk);
+            let last_chunk =
+                u64::from(network.nodes[&viewer].lines.last().expect("it has played").chunk);
             assert_eq!(last_chunk, live_chunk + 41, "viewer {viewer}, outage of {outage_s} s");
         }
     }
@@ -531,6 +534,27 @@ fn origins_whose_wall_clocks_pause_too_do_not_end_what_starts_in_the_pause() {
     ORIGINS.for_each(|origin| network.get_node(origin).unix_offset = UNIX_OFFSET);
     network.run_for(8.0);
     assert_eq!(network.get_phase(PRIMARY), Phase::Live, "the old end has stopped the publisher");
+}
+
+#[test]
+fn origin_that_resumes_without_an_end_does_not_date_new_processes_before_it() {
+    for stale_s in [0.1, 0.5, 2.0] {
+        let mut network = start_broadcast_with_wall_clocks();
+        pause_origins(&mut network, &[ORIGINS.start], |network| {
+            network.run_for(5.0);
+            assert_eq!(request_end(network, PRIMARY), Ok(()));
+            network.run_for(16.0);
+        });
+        // The resumed origin is the first to answer.
+        isolate_node(&mut network, ORIGINS.start + 1);
+        start_next_broadcast(&mut network, PRIMARY);
+        network.run_for(stale_s);
+        network.cuts.clear();
+        network.run_for(10.0);
+        for index in VIEWERS.chain([PRIMARY]) {
+            assert_eq!(network.get_phase(index), Phase::Live, "node {index}, {stale_s} s");
+        }
+    }
 }
 
 #[test]
