@@ -8,5 +8,8 @@ Shown by a developer, which is a model, on whole peers in virtual time.
 - **Fix:** The phase is `live` while recently received answers report the publisher's running epoch, whatever their round trip.
 - **Open:** Such a publisher cannot start or take over. With a limit of 3 s it started at round trips of up to 2.6 s, but 3 of 89 tests of publishers
   failed, all on ends: the limit also bounds the error of an end's age. A rise to 2.6 s costs most chunks with either limit.
+- **Second attempt, not kept:** Only the election accepted round trips of up to 3 s, at the publisher and at the origin. The publisher then started, the tests of
+  elections and ends passed, and 18,000 random schedules had no new failure. But an answer that has waited 3 s in a paused process could then start an epoch,
+  a standby behind a queue of 2 s could take over, and the margins of an end's age still assume 1.5 s. No test covers these, and a false end is worse.
 - **Cost:** `unreachable` comes one round trip later.
 - **Tests:** `publisher_whose_chunks_arrive_stays_live_behind_a_round_trip_of_2_s`, and `publisher_starts_behind_a_round_trip_of_2_s`, which is expected to fail.
