@@ -20,7 +20,11 @@ A tester, which is a model, found these on real processes. The tests are in `web
 |---|---|---|---|
 | Firefox never started after a connection closed within a module's response | It runs a body that is shorter than its `Content-Length`. A syntax error counted as an old browser, and an empty module as a success | Every error is retried, and so is a module without its expected export | "Firefox repeats a truncated request for ..." |
 | After one 502 for `peer/watch.js`, `/watch` refused a valid token | That second script tag was not repeated | The embedded script applies the token | "the token of the URL needs no script but the player's" |
-| A fallback video that the fan had started played on, invisibly | The element ignored its children | It resets them | "the fallback video stops when the element is defined" |
+| A fallback video that the fan had started played on, invisibly | The element ignored its children | It unloads them | "the fallback video stops when the element is defined" |
+
+The first version of that reset called `load` on every child. That overrides `preload="none"`, so each Chromium page downloaded seven HLS
+segments and polled the playlist, as a second tester found. Now only a started video is reset, without its source
+("a peer's page does not load the fallback video").
 
 A module that is cut exactly between two declarations, after its last export, still goes unnoticed.
 

@@ -8,7 +8,7 @@ import { QuotaNotice } from "./quota-notice.js";
 import { Session } from "./session.js";
 import { isSharingEnabled } from "./sharing-choice.js";
 import { SharingNotice } from "./sharing-notice.js";
-import { createHlsSource, selectSource } from "./source-selection.js";
+import { createHlsSource, hasHlsPlayer, selectSource } from "./source-selection.js";
 import { getFailureState, getJoiningState } from "./state.js";
 import { attachTemplate } from "./template.js";
 
@@ -58,7 +58,11 @@ export class TollbridgePlayer extends HTMLElement {
   connectedCallback() {
     // A fallback that has started while the modules loaded would play on, invisibly.
     for (const video of this.querySelectorAll("video")) {
-      Object.assign(video, { autoplay: false, preload: "none" }).load();
+      if (video.paused && video.readyState === video.HAVE_NOTHING) continue;
+      // With a source, `load` would request it despite `preload="none"`.
+      video.removeAttribute("src");
+      for (const source of video.querySelectorAll("source")) source.remove();
+      video.load();
     }
     this.#restartPlayer();
   }
@@ -135,6 +139,7 @@ export class TollbridgePlayer extends HTMLElement {
     this.#decoderFailedAtMs = performance.now();
     if (!isRepeated || this.#assignedSource || !session || !("openMedia" in session.source)) return;
     const fallback = createHlsSource(this);
+    if (!hasHlsPlayer(fallback)) return;
     const { phase } = await fallback.fetchStatus();
     if (phase === "live" && session === this.#session) this.#startSession(fallback);
   }

@@ -42,9 +42,13 @@ export async function selectSource(element, signal, showFailure) {
 }
 
 /** @param {HlsSource} source */
+export function hasHlsPlayer(source) {
+  return source.libraryUrl !== null || hasNativeHlsPlayer();
+}
+
+/** @param {HlsSource} source */
 async function isHlsUsable(source) {
-  const hasPlayer = source.libraryUrl !== null || hasNativeHlsPlayer();
-  return hasPlayer && (await source.fetchStatus()).phase !== "unreachable";
+  return hasHlsPlayer(source) && (await source.fetchStatus()).phase !== "unreachable";
 }
 
 /** @param {Element} element */

@@ -127,6 +127,16 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     await heldRoutes[0].continue();
     await page.waitForSelector("tollbridge-player[state]");
     assert.equal(await isPaused(), true);
+    assert.equal(await fallback.getAttribute("src"), null);
+  });
+
+  await runPageTest("a peer's page does not load the fallback video", async (page) => {
+    /** @type {string[]} */
+    const hlsUrls = [];
+    page.on("request", (request) => request.url().includes("/hls/") && hlsUrls.push(request.url()));
+    await page.goto(url);
+    await waitForLiveStatus(page);
+    assert.deepEqual(hlsUrls, []);
   });
 
   const options = { todo: "known issue: a new Worker requests its scripts again" };

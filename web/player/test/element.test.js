@@ -386,6 +386,28 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     await waitForState(page, "live");
   });
 
+  test("repeated decoder failures keep the peer in a browser that cannot play HLS", async (context) => {
+    const { page } = await openPlayer(context);
+    const peer = await waitForPeer(page);
+    await page.evaluate(() => Reflect.set(HTMLMediaElement.prototype, "canPlayType", () => ""));
+    const video = await page.locator("#video").elementHandle();
+    await video?.evaluate((own) => {
+      own.addEventListener("error", () =>
+        Reflect.set(own, "errorCount", (Reflect.get(own, "errorCount") ?? 0) + 1),
+      );
+    });
+    await peer.evaluate((peer) => (peer.isCorrupt = true));
+    while (
+      await peer.evaluate(
+        (peer, own) => !peer.isClosed && !(Reflect.get(own ?? {}, "errorCount") >= 3),
+        video,
+      )
+    ) {
+      await page.waitForTimeout(100);
+    }
+    assert.equal(await peer.evaluate((peer) => peer.isClosed), false);
+  });
+
   test("repeated decoder failures change to HLS", async (context) => {
     const { page } = await openPlayer(context);
     const peer = await waitForPeer(page);
