@@ -37,6 +37,8 @@ pub(super) fn read_container(
         ));
     }
     // MP4 stores durations, so its times step back only for the frames before an edit.
+    // That demuxer returns -1 at the end of every file, which only its duration can judge.
+    let end_error = if name == "gxf" { Error::from(-1) } else { Error::Eof };
     let may_restart = !name.starts_with("mov,");
     output.send_report(&Report::Container { name, program: None });
     let timing = libav::get_container_timing(&input);
@@ -57,7 +59,7 @@ pub(super) fn read_container(
     let error = loop {
         let mut packet = Packet::empty();
         if let Err(error) = packet.read(&mut input) {
-            break Some(error).filter(|error| *error != Error::Eof);
+            break Some(error).filter(|error| ![Error::Eof, end_error].contains(error));
         }
         // Some containers declare a stream with its first packet.
         if formats.len() != input.nb_streams() as usize {

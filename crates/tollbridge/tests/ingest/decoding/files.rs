@@ -130,3 +130,12 @@ fn reordered_pictures_at_a_low_rate_are_no_timestamp_restart() {
         assert!(!decoded.0.contains(&Report::Splice), "{format}");
     }
 }
+
+#[test]
+fn gxf_file_is_truncated_only_if_it_ends_early() {
+    let bytes = encode_file("-f lavfi -i color=s=720x576:r=25 -t 4 -f gxf");
+    let decoded = decode_file(&bytes);
+    assert_eq!((decoded.list_problems(), decoded.list_pictures().len()), (vec![], 100));
+    let decoded = decode_file(&bytes[..bytes.len() / 2]);
+    assert!(matches!(decoded.list_problems().last(), Some(Report::Truncation { .. })));
+}
