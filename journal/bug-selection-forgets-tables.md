@@ -11,3 +11,13 @@
 
 - **Cost:** Until a private first track is recognized, the next one plays, as in 0.1.0. A reconnect while the playing track is absent from
   the table still selects anew, because that is the remedy for a shift of the audio PIDs.
+
+## Follow-up
+
+A second tester, which is a model, found that the last fix counted data streams as audio positions. New audio PIDs in a table that also
+gained or lost one gave silence or track 2. Positions are now compared only if every stream that could be audio has been recognized, so a
+feed with such a data stream keeps the fourth bug. It also found an older bug: a table change starts the probes again, the playing private
+track counted as removed meanwhile, and an added track replaced it. A stream now stays recognized while it is declared.
+
+**Tests:** `data_stream_takes_no_rank_when_the_audio_pids_change`, `added_track_does_not_replace_a_private_one_that_is_probed_again`,
+`private_track_keeps_its_number_when_the_audio_pids_change`.

@@ -105,7 +105,7 @@ pub struct Selection {
     pub known_streams: Vec<(u32, TrackKind)>,
     /// The programs that have been among `known_programs` beside the playing one, and have left.
     pub former_programs: BTreeSet<u16>,
-    /// The last table of `program`, in its order. A stream in an unrecognized codec counts as audio.
+    /// The streams in the last table of `program` that have been recognized, in its order.
     pub table_streams: Vec<(u32, TrackKind)>,
     /// The streams whose codec was not recognized yet when the ranks of the audio tracks were set.
     pub unranked_ids: Vec<u32>,

@@ -7,32 +7,41 @@ use tollbridge_media::ingest_protocol::{Selection, TrackKind};
 pub(super) const TRACK_KINDS: [TrackKind; 2] = [TrackKind::Video, TrackKind::Audio];
 
 /// Records the `table` of the selected program, and returns the streams in the order of preference,
-/// with those that have left it. Those in `unrecognized_ids` have no rank yet.
+/// with those that have left it. Those in `unrecognized_ids` may be data, or audio that a probe has
+/// yet to recognize.
 pub(super) fn update_ranks(
     selection: &mut Selection,
     table: Vec<(u32, TrackKind)>,
     unrecognized_ids: &[u32],
 ) -> Vec<(u32, TrackKind)> {
+    let is_recognized = |stream: &(u32, TrackKind)| !unrecognized_ids.contains(&stream.0);
+    // Every change of the tables starts the probes again.
     let mut declared = table.clone();
-    declared.retain(|stream| !unrecognized_ids.contains(&stream.0));
-    if !table.is_empty() {
+    declared.retain(|stream| {
+        is_recognized(stream)
+            || selection.known_streams.contains(stream)
+            || selection.table_streams.contains(stream)
+    });
+    if !declared.is_empty() {
         // A reconnect is the only way to leave a playing stream that is no longer declared.
-        let is_declared = |&id: &u32| table.iter().any(|stream| stream.0 == id);
+        let is_declared = |&id: &u32| declared.iter().any(|stream| stream.0 == id);
         let previous_streams = mem::take(&mut selection.previous_streams);
         if selection.known_streams.is_empty()
-            && table == selection.table_streams
+            && declared == selection.table_streams
             && selection.stream_ids.iter().flatten().all(is_declared)
         {
             selection.known_streams = previous_streams;
         }
         if selection.known_streams.is_empty() || is_renumbered(&selection.known_streams, &declared)
         {
+            declared.retain(is_recognized);
             selection.known_streams.clone_from(&declared);
             selection.unranked_ids = unrecognized_ids.to_vec();
-        } else {
+        } else if declared.len() == table.len() {
+            // With a stream that has never been recognized, the positions are uncertain.
             TRACK_KINDS.into_iter().for_each(|kind| replace_ids(selection, &table, kind));
         }
-        selection.table_streams = table;
+        selection.table_streams.clone_from(&declared);
     }
     let rank_kind = |kind| {
         let [known, declared] =

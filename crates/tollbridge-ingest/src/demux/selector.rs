@@ -246,7 +246,10 @@ impl Selector {
             if is_new && kind == TrackKind::Audio {
                 self.selection.unranked_ids.clone_from(&self.unrecognized_ids);
             }
-            self.selection.table_streams = list_program_streams(&self.table_streams, program);
+            if !is_same_program {
+                self.selection.table_streams =
+                    list_program_streams(&self.declared_streams, program);
+            }
             // When a stream succeeds another, the new id of the other kind may be about to do so too.
             let is_updated = |stream: &(_, _)| stream.1 == kind || !is_new || !is_same_program;
             let ranked = list_program_streams(&self.ranked_streams, program);

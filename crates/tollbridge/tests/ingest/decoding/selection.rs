@@ -354,3 +354,37 @@ fn program_may_return_to_its_previous_number() {
     let decoded = decode_multiplex(&job, &encode_streams(), &[(0, old), (2, new), (9, old)], &[]);
     assert_played(&decoded, &[360, 540, 360], &[1, 2, 1]);
 }
+
+#[test]
+fn data_stream_takes_no_rank_when_the_audio_pids_change() {
+    let (streams, [first, second, third]) = (encode_streams(), AUDIO);
+    let [data, empty] = [(9, PRIVATE_DATA), (10, MP2)];
+    let cases: [(&[_], &[_]); 3] = [
+        (&[first, empty], &[data, second, third]),
+        (&[data, first, empty], &[second, third]),
+        (&[first, data, empty], &[data, second, third]),
+    ];
+    for (before, after) in cases {
+        let decoded = decode_audio_tables(1, &streams, &[(0, before), (3, after)]);
+        assert_played(&decoded, &[360], &[1, 2]);
+    }
+}
+
+#[test]
+fn added_track_does_not_replace_a_private_one_that_is_probed_again() {
+    let (job, private) = (build_job(Input::TransportStream), (AUDIO[2].0, PRIVATE_DATA));
+    let versions: [(_, Tables); 2] =
+        [(0, &[(1, &[SMALL, private])]), (3, &[(1, &[SMALL, AUDIO[0], private])])];
+    let decoded = decode_multiplex(&job, &encode_streams(), &versions, &[(private, 3..4)]);
+    assert_played(&decoded, &[360], &[3]);
+}
+
+#[test]
+fn private_track_keeps_its_number_when_the_audio_pids_change() {
+    let (job, private) = (build_job(Input::TransportStream), (AUDIO[2].0, PRIVATE_DATA));
+    let versions: [(_, Tables); 2] =
+        [(0, &[(1, &[SMALL, AUDIO[0], (9, MP2)])]), (3, &[(1, &[SMALL, private, AUDIO[1]])])];
+    let decoded = decode_multiplex(&job, &encode_streams(), &versions, &[(private, 3..4)]);
+    // The other track plays until the codec is recognized.
+    assert_played(&decoded, &[360], &[1, 2, 3]);
+}
