@@ -72,6 +72,15 @@ pub(super) fn encode_parts(parts: &[Part], format: &str) -> Vec<(Duration, Vec<u
 /// Sends `parts` in real time on one connection of `protocol`, or plays them as a `file`. Asserts
 /// that the chunks are consecutive and last as long as the parts, and returns them.
 fn play_parts(protocol: &str, parts: &[Part]) -> Vec<EncodedChunk> {
+    play_parts_with_buffer(protocol, parts, None)
+}
+
+/// `jitter_buffer_ms` replaces the default of a live source.
+fn play_parts_with_buffer(
+    protocol: &str,
+    parts: &[Part],
+    jitter_buffer_ms: Option<u16>,
+) -> Vec<EncodedChunk> {
     let pieces = encode_parts(parts, if protocol == "rtmp" { "flv" } else { "mpegts" });
     let chunks = if protocol == "file" {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -79,7 +88,7 @@ fn play_parts(protocol: &str, parts: &[Part]) -> Vec<EncodedChunk> {
             .unwrap();
         read_chunks(&mut start_tall_encoder(file.path().to_str().unwrap()), usize::MAX)
     } else {
-        send_pieces(protocol, pieces)
+        send_pieces(protocol, pieces, jitter_buffer_ms)
     };
     let numbers: Vec<_> = chunks.iter().map(|encoded| encoded.chunk).collect();
     assert!(numbers.windows(2).all(|pair| pair[1] == pair[0] + 1), "skips in {numbers:?}");
@@ -92,14 +101,23 @@ fn play_parts(protocol: &str, parts: &[Part]) -> Vec<EncodedChunk> {
     chunks
 }
 
+fn build_tall_config(source: &str) -> EncoderConfig {
+    EncoderConfig { max_height: Some(540), ..build_config(source).unwrap() }
+}
+
 fn start_tall_encoder(source: &str) -> Encoder {
-    let config = EncoderConfig { max_height: Some(540), ..build_config(source).unwrap() };
-    Encoder::start(config, 1000, Instant::now()).unwrap()
+    Encoder::start(build_tall_config(source), 1000, Instant::now()).unwrap()
 }
 
 /// Returns all chunks, with the feed ended directly after the last piece.
-fn send_pieces(protocol: &str, pieces: Vec<(Duration, Vec<u8>)>) -> Vec<EncodedChunk> {
-    let mut encoder = start_tall_encoder(&format!("{protocol}://:0"));
+fn send_pieces(
+    protocol: &str,
+    pieces: Vec<(Duration, Vec<u8>)>,
+    jitter_buffer_ms: Option<u16>,
+) -> Vec<EncodedChunk> {
+    let mut config = build_tall_config(&format!("{protocol}://:0"));
+    config.jitter_buffer_ms = jitter_buffer_ms.unwrap_or(config.jitter_buffer_ms);
+    let mut encoder = Encoder::start(config, 1000, Instant::now()).unwrap();
     let suffix = if protocol == "rtmp" { "/live/key" } else { "?pkt_size=1316" };
     // The data format forwards the bytes unchanged.
     let arguments = format!(
@@ -215,7 +233,11 @@ fn frame_rate_may_fall_and_rise() {
             ["50", "5", "2", "30"].map(|frame_rate| Part { frame_rate, ..build_part(2, options) });
         let seconds: Vec<_> = (1..8).collect();
         let beep_seconds = if options.is_empty() { &seconds[..] } else { &[] };
-        assert_pulses(&play_parts(protocol, &parts), &seconds, beep_seconds);
+        // MPEG-TS holds each picture until the next, which is 500 ms at 2 frames/s. A buffer that
+        // measured sound has made small then grows, which can split a pulse.
+        let jitter_buffer_ms = (protocol == "udp" && options.is_empty()).then_some(600);
+        let chunks = play_parts_with_buffer(protocol, &parts, jitter_buffer_ms);
+        assert_pulses(&chunks, &seconds, beep_seconds);
     });
 }
 
@@ -266,7 +288,7 @@ fn srt_caller_may_pause_without_reconnecting() {
     for (time, _) in pieces.iter_mut().filter(|(time, _)| time.as_secs() >= 2) {
         *time += Duration::from_secs(6);
     }
-    let chunks = send_pieces("srt", pieces);
+    let chunks = send_pieces("srt", pieces, None);
     assert_lip_sync(&chunks[chunks.len() - 14..]);
 }
 

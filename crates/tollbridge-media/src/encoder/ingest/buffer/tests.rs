@@ -208,6 +208,41 @@ fn falling_frame_rate_causes_no_underrun_and_adds_no_delay() {
 }
 
 #[test]
+fn small_buffer_omits_and_repeats_no_sound_when_a_falling_frame_rate_delays_the_pictures() {
+    let get_interval = |time_ms| match time_ms {
+        2000..4000 => 200,
+        4000..6400 => 480,
+        _ => FRAME_MS,
+    };
+    let is_sent = |time_ms| (time_ms - 4000) % get_interval(time_ms) == 0;
+    for phase_ms in (0..CHUNK_MS).step_by(10) {
+        // A picture of MPEG-TS is complete when the next one starts.
+        let (output, underrun_count) = play_feed(12_000, |kind, time_ms| match kind {
+            TrackKind::Video => {
+                is_sent(time_ms).then_some(phase_ms + time_ms + get_interval(time_ms))
+            }
+            TrackKind::Audio => Some(phase_ms + (time_ms / 120 + 1) * 120),
+        });
+        assert_eq!(underrun_count, 0, "{phase_ms} ms");
+        let audio_indexes: Vec<_> = output.iter().filter_map(|frame| frame.audio_index).collect();
+        // The drift correction moves a frame across the sampled instant now and then.
+        assert!(
+            audio_indexes.windows(2).all(|pair| (0..=2).contains(&(pair[1] - pair[0]))),
+            "{phase_ms} ms: {audio_indexes:?}"
+        );
+        let silence_ms = (output.len() - audio_indexes.len()) as i64 * FRAME_MS;
+        assert!(silence_ms <= MAX_LATENESS_MS, "{phase_ms} ms: {silence_ms} ms of silence");
+        for index in (50..160).filter(|index| is_sent(index * FRAME_MS)) {
+            assert!(
+                output.iter().any(|frame| frame.picture_index == index),
+                "{phase_ms} ms: picture {index}"
+            );
+        }
+        assert_bounded_delay(&output, 12_000, 0);
+    }
+}
+
+#[test]
 fn track_that_is_sent_late_regains_sync_without_an_underrun() {
     for late_kind in [TrackKind::Audio, TrackKind::Video] {
         let (output, underrun_count) = play_feed(12_000, |kind, time_ms| {
