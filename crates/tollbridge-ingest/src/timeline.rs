@@ -428,6 +428,16 @@ mod tests {
         assert!(failures.is_empty(), "{failures:?}");
     }
 
+    /// Known issue: the gap hides the step from the audio, until the offsets are made equal.
+    #[test]
+    #[should_panic(expected = "failed: Audio")]
+    fn jump_back_within_an_audio_gap_keeps_lip_sync_throughout() {
+        assert_true_times(0, |kind, time_ms| {
+            (kind == TrackKind::Video || !(7500..9000).contains(&time_ms))
+                .then_some(time_ms - 1200 * i64::from(time_ms >= 8000))
+        });
+    }
+
     #[test]
     fn one_wrong_timestamp_keeps_lip_sync_even_in_the_first_packet() {
         for (wrong_kind, wrong_ms) in

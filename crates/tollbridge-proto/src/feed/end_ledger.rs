@@ -146,10 +146,16 @@ mod tests {
     #[test]
     fn each_end_is_written_once() {
         let (mut ledger, now) = (EndLedger::default(), Instant::ZERO);
-        let create_end = |number| EndReport { number, ..EndReport::default() };
-        ledger.restore_ends(now, &[create_end(1)]);
-        for (number, expected) in [(1, false), (2, true), (2, false)] {
-            ledger.merge_reports(now, now, &[create_end(number)]);
+        let create_end = |number, age_s| EndReport {
+            number,
+            age: Some(Duration::from_secs(age_s)),
+            ..EndReport::default()
+        };
+        ledger.restore_ends(now, &[create_end(1, 9)]);
+        // A repeated report of an end can have another age.
+        for (number, age_s, expected) in [(1, 9, false), (2, 1, true), (2, 1, false), (2, 2, false)]
+        {
+            ledger.merge_reports(now, now, &[create_end(number, age_s)]);
             assert_eq!(ledger.poll_snapshot(now).is_some(), expected, "end {number}");
         }
     }

@@ -275,14 +275,27 @@ fn media_playlist_url_admits_one_client() {
 
 #[test]
 fn page_downloads_stay_within_the_upload_limit() {
+    assert_downloads_stay_within_the_upload_limit("player/limits-form.js", "");
+}
+
+/// Known issue: only the files and HLS have a pacer.
+#[test]
+#[should_panic(expected = "downloads of stream.json exceed --max-upload")]
+fn manifest_downloads_stay_within_the_upload_limit() {
+    // With 40 kB in each answer, even one request a second exceeds the limit.
+    let flags = format!("--public-url https://a.example/{}", "x".repeat(40_000));
+    assert_downloads_stay_within_the_upload_limit("stream.json", &flags);
+}
+
+fn assert_downloads_stay_within_the_upload_limit(path: &str, flags: &str) {
     let stream = Stream::create(&["127.0.0.1"], "");
-    let origin = HlsOrigin::start(&stream, 0, "--max-upload 100kbit");
-    let url = origin.url.replace("hls/", "player/limits-form.js");
+    let origin = HlsOrigin::start(&stream, 0, &format!("--max-upload 100kbit {flags}"));
+    let url = origin.url.replace("hls/", path);
     let (started_at, mut byte_count) = (std::time::Instant::now(), 0);
     while started_at.elapsed().as_secs() < 20 {
         byte_count += send_request("GET", &url, &[], "").body_mut().read_to_vec().unwrap().len();
         let max_bytes = (started_at.elapsed().as_secs() + 5) * 100_000 / 8;
-        assert!(byte_count as u64 <= max_bytes, "page downloads exceed --max-upload");
+        assert!(byte_count as u64 <= max_bytes, "downloads of {path} exceed --max-upload");
     }
 }
 
