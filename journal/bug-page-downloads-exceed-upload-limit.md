@@ -9,5 +9,6 @@
   while half of the limit was idle (`files_get_half_of_what_busy_hls_leaves_of_the_upload_limit`).
 - **Rejected without a trial:** the HLS pacer. Its allowance is zero at a full origin, where a fan can still play from relays, and a browser
   does not retry a refused script. Pacing without `--max-upload`, since an idle origin measures only about 10 Mbit/s.
-- **Cost:** Pages load slowly in a rush, and at 1/64 of the limit from a full origin. `/stream.json`, errors and TLS handshakes are not counted.
-- **Test:** `page_downloads_stay_within_the_upload_limit`.
+- **Cost:** Pages load slowly in a rush, and at 1/64 of the limit from a full origin.
+- **Open:** `/stream.json`, errors and TLS handshakes are not counted. No fix was built.
+- **Tests:** `page_downloads_stay_within_the_upload_limit`, and the expected failure `manifest_downloads_stay_within_the_upload_limit`.
