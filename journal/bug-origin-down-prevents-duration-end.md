@@ -27,6 +27,14 @@ in one of the two runs, or does not decide. A majority of the origins decided at
 the standby now does not decide: it keeps running until the origins return, and then exits or ends the broadcast. `POST /end` works meanwhile.
 If the standby and all of its origins have also restarted, the run equals a first start with the other origins down, and the source ends it.
 
+**The side that has restarted.** One publisher that outlasts the restart of the origins [is enough](bug-slate-misleads-ownership.md). Without one, no server on that side
+has a memory of the match, and three sources of evidence remain. None was built.
+
+- Silence: an origin that has never answered counts as hidden. Then no file or `--duration` ends a broadcast whose descriptor lists an origin that is down from the start, which is plain use.
+- Viewers: their clocks show that a broadcast ran, but not that it still runs elsewhere. A restart of every server, with one origin lost, looks the same. A false viewer could also defer every end.
+- A file at each origin with the owner's last list of origins. This would fix the case for origins that keep their disks, but not for a replaced host. It is a new stored format with a write at each
+  change of the list. After a publisher and the origins were shut down together without an end, it would also defer the next broadcast's end if one origin did not start.
+
 **Rejected, by reasoning.** An end that the owner revokes at the heal would spare the owner's side. The viewers on the other side would
 still exit, a confirmed end would no longer be final, and the stale owner could join and end a broadcast that has started since.
 
