@@ -7,7 +7,8 @@ Found by a tester, which is a model, on real processes.
 **Cause.** The 202 precedes the last chunk. A draining origin answered no ping, so viewers never learned of the end. One that knew of it still waited for an
 origin to announce the last chunk.
 
-**Fix.** A draining origin answers pings while an end is open, and for 3 s after. A viewer that knows of the end stops 10 s after the last chunk that it knows or has played.
+**Fix.** A draining origin answers pings while an end is open, and for 3 s after. It does not exit early in that time: at first one without children did, and a second
+tester's viewers, which waited for the first chunk, never stopped. A viewer that knows of the end stops 10 s after the last chunk that it knows or has played.
 That exceeds the 8 s of input that SRT can buffer. The timeout alone did not fix the tester's case.
 
 **Cost.** Such a viewer reports up to 10 s of skips for chunks that were never signed. If every origin is killed before a viewer's next ping, within 2 s, that viewer

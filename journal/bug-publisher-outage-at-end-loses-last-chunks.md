@@ -12,6 +12,9 @@ announced last chunk.
 A later tester used an SRT latency of 4 s and an outage of 1.2 s. Up to 8 of 8 viewers omitted 15 to 24 chunks: once the base layer had returned, their next ping
 came after the announced chunk was due. A viewer that holds a later chunk now pings every 0.5 s. It cannot decide by itself, since the chunk may be the next broadcast's.
 
+A third tester cut one of two origins off during that input. It announced its last chunk as final, and its viewers omitted 22 to 24. They now continue with the epoch that plays,
+as far as another origin reports the end as open (`origin_that_is_cut_off_during_the_buffered_input_does_not_shorten_it`).
+
 **Cost.** If the outage outlasts the playout delay, viewers still end at the last chunk that an origin knows of.
 
 **Test.** `buffered_input_plays_after_an_outage_around_the_last_chunk` and `long_buffered_input_plays_after_an_outage_within_it`. The cost has an expected failure.

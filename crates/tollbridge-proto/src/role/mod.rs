@@ -354,7 +354,9 @@ impl<S: Suite> Peer<S> {
     fn run_tick(&mut self, now: Instant, elapsed: Duration) {
         dispatch!(&mut self.role, role => role.advance_window(&mut self.stream,  now));
         self.run_token_tick(now);
-        let is_idle = !dispatch!(&self.role, role => role.has_receivers());
+        // Viewers that are no children learn of an end only by their next ping.
+        let is_idle = !dispatch!(&self.role, role => role.has_receivers())
+            && !self.get_end_ledger_mut().is_some_and(|ends| ends.has_recent_end(now));
         if self.drain_deadline.is_some_and(|deadline| now >= deadline || is_idle) {
             self.endpoint.close_connections(now, |_| true);
         } else {

@@ -343,7 +343,13 @@ impl Playout {
     fn get_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
         let timeout_chunk =
             self.open_last_chunk.map(|last| last.saturating_add(get_chunk_at(OPEN_END_TIMEOUT)));
-        self.get_signed_last_chunk(store).or(self.announced_last_chunk).or(timeout_chunk)
+        // An origin that is cut off announces too early a chunk, while the end is open at another.
+        let continued_chunk = (store.get_newest_header())
+            .filter(|header| Some(header.epoch) == self.epoch)
+            .and_then(|header| self.open_last_chunk.min(Some(header.chunk)));
+        let announced_chunk =
+            self.announced_last_chunk.map(|last| last.max(continued_chunk.unwrap_or(0)));
+        self.get_signed_last_chunk(store).or(announced_chunk).or(timeout_chunk)
     }
 
     /// The next broadcast may have replaced the newest header, so the next chunk's counts too.

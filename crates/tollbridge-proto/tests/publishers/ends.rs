@@ -865,6 +865,45 @@ fn viewers_end_if_the_origins_drain_right_after_the_confirmation() {
 }
 
 #[test]
+fn waiting_viewers_end_if_the_origins_drain_right_after_the_confirmation() {
+    let mut network = Network::default();
+    network.start_origins();
+    network.start_publisher(PRIMARY, 0);
+    network.get_node(PRIMARY).source.has_chunk = false;
+    network.start_viewers();
+    network.run_for(8.0);
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(0.05);
+    let now = network.now;
+    ORIGINS.for_each(|origin| network.get_node(origin).peer.start_drain(now));
+    for _ in 0..32 {
+        network.run_for(0.1);
+        network.nodes.retain(|_, node| !node.peer.is_drained());
+    }
+    assert!(ORIGINS.into_iter().all(|origin| !network.nodes.contains_key(&origin)));
+    network.run_for(8.0);
+    assert_everything_ends(&mut network);
+}
+
+#[test]
+fn origin_that_is_cut_off_during_the_buffered_input_does_not_shorten_it() {
+    for origin in ORIGINS {
+        let mut network = crate::start_broadcast();
+        let live_chunk = network.get_status(PRIMARY).stream_time_ms.unwrap() / 200;
+        let now = network.now;
+        assert_eq!(network.get_node(PRIMARY).request_end(now, 40), Ok(()));
+        network.run_for(0.3);
+        network.cuts.extend([(PRIMARY, origin), (ORIGINS.start, ORIGINS.start + 1)]);
+        network.run_for(15.0);
+        for viewer in VIEWERS {
+            let node = &network.nodes[&viewer];
+            let last_chunk = u64::from(node.lines.last().unwrap().chunk);
+            assert_eq!((last_chunk, node.has_ended), (live_chunk + 41, true), "viewer {viewer}");
+        }
+    }
+}
+
+#[test]
 fn viewer_whose_host_pauses_across_the_end_reports_every_chunk() {
     for lead_s in [1.0, 8.0, 20.0] {
         let mut network = crate::start_broadcast();
