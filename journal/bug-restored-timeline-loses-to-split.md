@@ -1,7 +1,7 @@
 # A timeline restored from the viewers loses to the other side of a split (open)
 
 Found by a developer, which is a model, in 100,000 new random schedules at 430ac97: seeds 1000000 to 1049999 with consecutive broadcasts, the next 25,000 plain, and the last
-25,000 on an unsettled timeline. Four failed.
+25,000 on an unsettled timeline. Four failed. At ff5bdc8, the same seeds without 1088309 failed.
 
 | Seeds | Trace |
 |---|---|

@@ -10,4 +10,4 @@ Found by a tester, which is a model, on real processes. 5b53e60 did not have it.
 
 **Cost.** A process whose clock omits a sleep that begins in those 5 s can miss an end. The bug remains if the resumed origin is the only one that a new process reaches for longer.
 
-**Test.** `origin_that_resumes_without_an_end_does_not_date_new_processes_before_it`.
+**Test.** `origin_that_resumes_without_an_end_does_not_date_new_processes_before_it`. The remaining case is an expected failure.

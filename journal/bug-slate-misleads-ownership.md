@@ -24,7 +24,10 @@ having no publisher. Only an owner can say that: it outranks whatever starts the
 - A slate's own end waits for every origin.
 - A publisher that is not the owner reports its hidden origins, so a restarted origin regains that evidence.
 - `POST /takeover` makes a feed the owner although an origin is hidden. Its source would have ended the broadcast without the split, too.
-- A deferred end ignores an unselected slate, and is cancelled when the owner's process reports again.
+- A deferred end ignores an unselected slate, and is cancelled when an origin reports that another feed has signed since this publisher took over.
+
+At 430ac97, it was cancelled when the owner's process reported again. A further tester showed that wrong in both directions. The match ended if the owner had signed through
+the split and then stopped for a break. A slate's end was lost if the owner only ran beside it without a feed. Both have a test now.
 
 **Rejected, by reasoning.** Undoing ef4d82a alone defers the end of every match after one of ten origins has crashed under the slate that precedes it. Taking
 an origin's clean exit as evidence helps only after SIGTERM, and needs the time of the exit in each report.
@@ -36,8 +39,8 @@ an origin's clean exit as evidence helps only after SIGTERM, and needs the time 
 - An origin is lost under a slate after a feed, and a publisher with another name continues without `POST /takeover`.
 - A slate's own source ends while any origin is down.
 
-A status grows by 2 bytes, and 3 for each hidden origin, only at a slate or beside a hidden origin. Simulated runs with one publisher are unchanged.
+A status grows by 2 bytes, and 3 for each hidden origin, only at a slate or beside a hidden origin, and an answer to a publisher without a feed by about 5. Simulated runs with one publisher are unchanged.
 
-**Test.** Eight cases in `tests/publishers/source_ends.rs`, and `split_schedules.rs`. Before the fix, 84 of its 500 schedules failed: 71 false ends, 9 lost ends, and 4 ends
+**Test.** Ten cases in `tests/publishers/source_ends.rs`, and `split_schedules.rs`. Before the fix, 84 of its 500 schedules failed: 71 false ends, 9 lost ends, and 4 ends
 of the owner that waited. A first version of those schedules also restarted an origin beside a paused former owner, and 1 of 4,000 then ended the match. That is
 [the side that has restarted](bug-origin-down-prevents-duration-end.md).

@@ -253,7 +253,7 @@ impl SigningElection {
         let answers: Vec<_> = self.origins.iter_connected_answers(now).collect();
         let (rank, own) = (self.get_rank(now), self.get_live_epoch(now));
         self.ownership.record_answers(now, &answers, self.candidacy.total_origin_count, rank, own);
-        self.update_deferred_end(answer);
+        self.update_deferred_end(asked_at, answer);
         let rivals = self.list_rivals(now);
         self.candidacy.compare_rivals(
             now,
@@ -472,17 +472,20 @@ impl SigningElection {
             answer.epoch.is_some() && !answer.is_epoch_ending && self.end.is_known_to(answer);
     }
 
-    /// Cancels a deferred end if `answer` shows the owner, or that the broadcast has continued with
-    /// more than an unselected slate.
-    fn update_deferred_end(&mut self, answer: &FeedAnswer) {
+    /// Cancels a deferred end if `answer` to a status sent at `asked_at` shows that a feed has signed
+    /// during this publisher's last epoch or since, or that a selected slate has followed it.
+    fn update_deferred_end(&mut self, asked_at: Instant, answer: &FeedAnswer) {
+        // The previous publisher may sign until it hears of a takeover.
+        let since = self.signed.map_or(self.started_at, |own| own.started_at) + MAX_ROUND_TRIP;
+        let has_feed_signed = matches!(answer.other_publishers,
+            OtherPublishers::Signed { age, .. } if since + age < asked_at);
         let other = answer.epoch.filter(|(epoch, _)| Some(*epoch) != self.get_signed_epoch());
         let is_content = self.expire_selection(answer.rank).is_content();
         if let Some(end) = &mut self.deferred_end {
             let has_continued = other.is_some_and(|(epoch, state)| {
                 state == EpochState::Live || epoch.number > end.max_number
             });
-            end.is_cancelled |= (has_continued && is_content)
-                || answer.other_publishers == OtherPublishers::WithOwner;
+            end.is_cancelled |= (has_continued && is_content) || has_feed_signed;
         }
     }
 
@@ -591,7 +594,7 @@ impl SigningElection {
             None if has_answer(|answer| answer.is_restarted_signer) => {
                 has_answer(|answer| answer.standby_rank.is_some())
             }
-            None => has_answer(|answer| answer.other_publishers != OtherPublishers::None),
+            None => has_answer(|answer| answer.other_publishers.is_any_running()),
         }
     }
 

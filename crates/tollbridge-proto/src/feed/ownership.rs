@@ -78,15 +78,26 @@ pub enum OwnerReport {
     },
 }
 
-/// Which publishers, apart from the receiver of an answer, report to an origin.
+/// What an origin knows about the publishers other than the receiver of an answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OtherPublishers {
-    /// None.
+    /// None reports to it.
     None,
-    /// At least one.
-    WithoutOwner,
-    /// The owner, in a process that has signed.
-    WithOwner,
+    /// At least one reports to it.
+    Running,
+    /// For a receiver without a feed: another feed has signed.
+    Signed {
+        /// The time since that feed last reported a live epoch.
+        age: Duration,
+        /// Whether any other publisher reports to the origin.
+        is_any_running: bool,
+    },
+}
+
+impl OtherPublishers {
+    pub(super) fn is_any_running(self) -> bool {
+        matches!(self, Self::Running | Self::Signed { is_any_running: true, .. })
+    }
 }
 
 /// An origin's record of the last owner that it has followed. It outlasts that publisher's session.
@@ -97,6 +108,8 @@ pub(super) struct OwnerRecord {
     /// The session of that status, until it ends.
     id: Option<SessionId>,
     has_feed_signed: bool,
+    /// The last epoch that a feed has reported as live, and when.
+    live_feed: Option<(Epoch, Instant)>,
     /// The origins that any publisher has reported as hidden.
     hidden_origins: BTreeSet<OriginId>,
 }
@@ -114,6 +127,9 @@ impl OwnerRecord {
     ) {
         let is_slate = status.rank.priority == 0;
         self.has_feed_signed |= !is_slate && status.epoch.is_some();
+        if let Some((epoch, EpochState::Live)) = status.epoch.filter(|_| !is_slate) {
+            self.live_feed = Some((epoch, now));
+        }
         if let OwnerReport::Evidence { is_slate_after_feed, hidden_origins } = &status.owner {
             self.has_feed_signed |= is_slate_after_feed;
             self.hidden_origins.extend(hidden_origins.iter().filter(|id| origin_ids.contains(id)));
@@ -145,9 +161,12 @@ impl OwnerRecord {
         self.id.take_if(|own| *own == id);
     }
 
-    /// Returns whether the session `id` is the owner's, and its process has signed.
-    pub fn is_signed_owner(&self, id: SessionId) -> bool {
-        self.id == Some(id) && self.get_owner().is_some_and(|(owner, _)| owner.epoch.is_some())
+    /// Returns the time since another feed last signed, if the sender of `status` has no feed. It may
+    /// then have deferred an end.
+    pub fn get_other_feed_age(&self, now: Instant, status: &FeedStatus) -> Option<Duration> {
+        let (epoch, signed_at) = self.live_feed?;
+        (status.echo.is_some() && !status.is_ready && status.get_epoch() != Some(epoch))
+            .then(|| now - signed_at)
     }
 
     /// Combines `mesh_evidence`, from the pongs of other origins, with the publishers' statuses. They

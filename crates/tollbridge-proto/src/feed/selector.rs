@@ -146,11 +146,11 @@ impl PublisherSelector {
         origins.retain(|evidence| !status.origins.contains(&evidence.id));
         let followed = self.followed.as_ref();
         let signer = followed.filter(|own| !own.is_ending);
-        let others = self.candidates.iter_others(now, id);
-        let other_publishers = match others.map(|other| self.owner.is_signed_owner(other)).max() {
+        let is_any_running = self.candidates.iter_others(now, id).next().is_some();
+        let other_publishers = match self.owner.get_other_feed_age(now, status) {
+            Some(age) => OtherPublishers::Signed { age, is_any_running },
+            None if is_any_running => OtherPublishers::Running,
             None => OtherPublishers::None,
-            Some(false) => OtherPublishers::WithoutOwner,
-            Some(true) => OtherPublishers::WithOwner,
         };
         FeedAnswer {
             sent_at: now - Instant::ZERO,

@@ -538,7 +538,18 @@ fn origins_whose_wall_clocks_pause_too_do_not_end_what_starts_in_the_pause() {
 
 #[test]
 fn origin_that_resumes_without_an_end_does_not_date_new_processes_before_it() {
-    for stale_s in [0.1, 0.5, 2.0] {
+    assert_new_processes_outlast_a_resumed_origin(&[0.1, 0.5, 2.0]);
+}
+
+/// Known issue: the process cannot tell this from a sleep of its own across the end.
+#[test]
+#[should_panic(expected = ", 6 s")]
+fn process_that_reaches_only_a_resumed_origin_for_6_s_outlasts_an_old_end() {
+    assert_new_processes_outlast_a_resumed_origin(&[6.0]);
+}
+
+fn assert_new_processes_outlast_a_resumed_origin(stale_durations_s: &[f64]) {
+    for &stale_s in stale_durations_s {
         let mut network = start_broadcast_with_wall_clocks();
         pause_origins(&mut network, &[ORIGINS.start], |network| {
             network.run_for(5.0);

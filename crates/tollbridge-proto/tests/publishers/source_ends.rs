@@ -423,3 +423,40 @@ fn deferred_end_is_cancelled_if_the_owner_returns_without_a_feed() {
         assert!(!network.nodes.contains_key(&STANDBY), "the standby still waits");
     }
 }
+
+#[test]
+fn deferred_end_is_cancelled_if_the_owner_has_signed_in_the_split_and_stopped() {
+    for (is_slate_with_owner, is_restarted) in [(false, false), (true, false), (true, true)] {
+        let mut network = start_broadcast_with_slate(3, true);
+        network.start_publisher(STANDBY, 0);
+        network.run_for(5.0);
+        let side = [STANDBY, FIRST_ORIGIN, SLATE];
+        split_nodes(&mut network, &side[..3 - usize::from(is_slate_with_owner)], FIRST_ORIGIN + 3);
+        network.run_for(5.0);
+        run_until_exit(&mut network, STANDBY, 5.0);
+        network.nodes.remove(&PRIMARY);
+        if is_restarted {
+            network.start_publisher(PRIMARY, 0);
+            network.get_node(PRIMARY).source.has_chunk = false;
+        }
+        run_until_exit(&mut network, STANDBY, 5.0);
+        network.cuts.clear();
+        run_until_exit(&mut network, STANDBY, 10.0);
+        assert!(network.last_chunk_times.is_empty(), "the broadcast has ended");
+        assert!(!network.nodes.contains_key(&STANDBY), "the standby still waits");
+    }
+}
+
+#[test]
+fn deferred_end_of_a_slate_completes_beside_an_owner_without_a_feed() {
+    let mut network = start_broadcast_with_slate(3, true);
+    network.get_node(PRIMARY).source.has_chunk = false;
+    network.run_for(5.0);
+    network.nodes.remove(&FIRST_ORIGIN);
+    network.run_for(5.0);
+    run_until_exit(&mut network, SLATE, 5.0);
+    assert!(network.last_chunk_times.is_empty(), "the slate has not waited");
+    network.start_origin(FIRST_ORIGIN);
+    run_until_exit(&mut network, SLATE, 10.0);
+    assert!(network.nodes[&network.topology.viewers.start].has_ended, "the end is lost");
+}

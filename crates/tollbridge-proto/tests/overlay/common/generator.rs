@@ -192,7 +192,11 @@ impl<'a> Generator<'a, '_> {
             has_other_signer: flag,
             is_restarted_signer: flag,
             split: Default::default(),
-            other_publishers: if flag { OtherPublishers::WithOwner } else { OtherPublishers::None },
+            other_publishers: if flag {
+                OtherPublishers::Signed { age: Duration::MAX, is_any_running: flag }
+            } else {
+                OtherPublishers::None
+            },
             max_selection: self.generate_number()?,
             ends: self.generate_ends()?,
             end_state: EndState::Received,
