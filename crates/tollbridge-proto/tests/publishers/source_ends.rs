@@ -293,6 +293,29 @@ fn source_of_a_standby_ends_the_broadcast_long_after_an_origin_was_lost_in_a_res
 #[test]
 #[should_panic(expected = "the broadcast has not ended")]
 fn source_ends_the_broadcast_after_an_origin_was_lost_under_a_slate() {
+    let mut network = start_feed_after_an_origin_was_lost_under_a_slate();
+    assert!(end_source(&mut network, PRIMARY), "the broadcast has not ended");
+}
+
+#[test]
+fn end_that_waits_for_an_origin_lost_under_a_slate_completes_at_its_return_or_on_request() {
+    for is_requested in [false, true] {
+        let mut network = start_feed_after_an_origin_was_lost_under_a_slate();
+        network.run_for(8.0);
+        run_until_exit(&mut network, PRIMARY, 13.0);
+        let now = network.now;
+        match is_requested {
+            true => network.get_node(PRIMARY).request_end(now, 0).unwrap(),
+            false => network.start_origin(ORIGINS.start),
+        }
+        run_until_exit(&mut network, PRIMARY, 10.0);
+        for viewer in network.topology.viewers.clone() {
+            assert!(network.nodes[&viewer].has_ended, "viewer {viewer}, {is_requested}");
+        }
+    }
+}
+
+fn start_feed_after_an_origin_was_lost_under_a_slate() -> Network {
     let mut network = Network::default();
     network.start_origins();
     network.start_publisher(STANDBY, 0);
@@ -302,7 +325,7 @@ fn source_ends_the_broadcast_after_an_origin_was_lost_under_a_slate() {
     network.nodes.remove(&ORIGINS.start);
     network.run_for(10.0);
     network.start_publisher(PRIMARY, 0);
-    assert!(end_source(&mut network, PRIMARY), "the broadcast has not ended");
+    network
 }
 
 #[test]
