@@ -36,6 +36,17 @@ pub fn list_relay_cases() -> Vec<(String, RelayCase)> {
         ("64 kB bucket", RelayCase::new(Class { burst_bytes: 64_000, ..CABLE }, Redrawn)),
         ("distant bucket", RelayCase::new(distant, Constant)),
         ("8 kB bucket", RelayCase::new(Class { burst_bytes: 8_000, ..CABLE }, Redrawn)),
+        (
+            "shrinking bucket",
+            RelayCase {
+                duration: Duration::from_secs(15),
+                is_bucket_scaled: true,
+                ..RelayCase::new(
+                    Class { burst_bytes: 120_000, uplink_kbps: (5_000, 10_000), ..CABLE },
+                    Alternating(0.2),
+                )
+            },
+        ),
         ("25 ms queue", RelayCase::new(Class { queue_ms: 25, ..FIBER }, Redrawn)),
         ("10 ms queue", RelayCase::new(Class { queue_ms: 10, ..FIBER }, Redrawn)),
         ("fiber to 4 %", RelayCase::new(FIBER, Alternating(0.04))),

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tollbridge_netem::Scenario;
+use tollbridge_netem::{Link as EmulatedLink, LinkSettings, Scenario};
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
 use crate::classes::{
@@ -32,6 +32,8 @@ pub struct RelayCase {
     pub grant_factor: f64,
     /// The core has the episodes of `scenarios/delay-variation.toml`.
     pub has_delay_episodes: bool,
+    /// The depth of the uplink's token bucket changes by the same factor as its rate.
+    pub is_bucket_scaled: bool,
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +69,7 @@ impl RelayCase {
             has_congested_children: false,
             grant_factor: 1.0,
             has_delay_episodes: false,
+            is_bucket_scaled: false,
         }
     }
 
@@ -85,7 +88,8 @@ impl RelayCase {
             let scenario = Scenario::parse_text(text).expect("the scenario is valid");
             network.episodes = scenario.delay_episodes.into_iter().zip(seed << 8..).collect();
         }
-        let nominal = self.add_relay(&mut network);
+        let settings = self.add_relay(&mut network);
+        let nominal = settings.nominal_rate;
         let mut changes = self
             .schedule
             .draw_changes(&self.class, self.duration, &mut network.rng)
@@ -102,6 +106,12 @@ impl RelayCase {
                 let step = divide_rates(nominal.scale_by(factor), capacity);
                 (capacity, change_time) = (nominal.scale_by(factor), time);
                 pending_factor = Some(step).filter(|step| !(0.6..1.66).contains(step));
+                if self.is_bucket_scaled {
+                    // This also drops the queue, as the replacement of a shaper does.
+                    let burst_bytes = (f64::from(settings.burst_bytes) * factor) as u32;
+                    let settings = LinkSettings { burst_bytes, ..settings };
+                    network.nodes[RELAY].uplink = EmulatedLink::new(settings, capacity, seed);
+                }
                 network.nodes[RELAY].uplink.set_rate(network.now, capacity);
             }
             let shed = self.allocate(&mut network, &stripes, &mut idle_children);
@@ -144,8 +154,8 @@ impl RelayCase {
             .push(counters.overflow_packet_count as f64 / counters.offered_packet_count as f64);
     }
 
-    /// Adds the relay and its parents, and returns its nominal uplink.
-    fn add_relay(&self, network: &mut Network) -> Bitrate {
+    /// Adds the relay and its parents, and returns the settings of its uplink.
+    fn add_relay(&self, network: &mut Network) -> LinkSettings {
         let (uplink, downlink) = self.class.draw_links(&mut network.rng);
         network.add_node(uplink, downlink);
         network.nodes[RELAY].fault = self.relay_fault;
@@ -158,7 +168,7 @@ impl RelayCase {
             network.connect(RELAY, parent);
             network.nodes[RELAY].parents.push(parent);
         }
-        uplink.nominal_rate
+        uplink
     }
 
     /// Applies the budget, and returns the number of children that were shed.

@@ -4,25 +4,40 @@ use tollbridge_proto::{Duration, LAYER_COUNT, Phase, Role};
 
 use crate::network::{Network, PUBLISHER_ROLE};
 
+/// Starts a viewer whose uplink has `delay_ms`, and returns the chunks that it plays of 100, from
+/// eight round trips later.
+fn join_delayed_viewer(origin_count: usize, delay_ms: u64) -> usize {
+    let mut network = Network::new(origin_count, 3);
+    network.add_node(PUBLISHER_ROLE);
+    network.run_for(5_000);
+    let viewer = network.add_node(Role::Viewer);
+    network.nodes[viewer].uplink_delay = Duration::from_millis(delay_ms);
+    network.run_for(8 * delay_ms);
+    network.nodes[viewer].outcomes.clear();
+    network.run_for(20_000);
+    network.nodes[viewer].outcomes.iter().flatten().count()
+}
+
 #[test]
 fn viewer_joins_within_eight_round_trips_of_up_to_2500_ms() {
     for delay_ms in [900, 1_600, 2_500] {
         for origin_count in [1, 4] {
-            let mut network = Network::new(origin_count, 3);
-            network.add_node(PUBLISHER_ROLE);
-            network.run_for(5_000);
-            let viewer = network.add_node(Role::Viewer);
-            network.nodes[viewer].uplink_delay = Duration::from_millis(delay_ms);
-            network.run_for(8 * delay_ms);
-            network.nodes[viewer].outcomes.clear();
-            network.run_for(20_000);
-            let played_count = network.nodes[viewer].outcomes.iter().flatten().count();
+            let played_count = join_delayed_viewer(origin_count, delay_ms);
             assert!(
                 played_count >= 99,
                 "delay_ms={delay_ms}, origin_count={origin_count}: {played_count} of 100 chunks"
             );
         }
     }
+}
+
+/// Known issue: at a sole origin, the viewer connects and plays nothing.
+#[test]
+#[should_panic(expected = "the viewer does not play")]
+fn viewer_joins_behind_an_uplink_queue_of_over_3_s() {
+    let played_counts = [3_000, 3_500, 4_000].map(|delay_ms| join_delayed_viewer(1, delay_ms));
+    let has_played = played_counts.iter().all(|&count| count >= 99);
+    assert!(has_played, "the viewer does not play: {played_counts:?} of 100 chunks");
 }
 
 /// Returns the publisher's phase and the viewer's last outcome, 40 s after the publisher's uplink

@@ -130,6 +130,49 @@ fn viewer_at_400_kbps_behind_a_short_queue_skips_nothing() {
     });
 }
 
+/// Known issue: about one viewer in a hundred skips. None does behind a queue of 1.5 s.
+#[test]
+#[should_panic(expected = " x unplayed chunks")]
+fn no_viewer_of_many_at_400_kbps_skips_behind_a_queue_of_80_ms() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let (relay_count, interval_s) = (24, STEADY_S.start..60.0);
+        let mut scenario = build_fiber_audience(seed, 4 * relay_count, 125.0);
+        (scenario.classes[0].delay_ms, scenario.classes[0].loss) = ([5.0, 20.0].into(), 0.002);
+        scenario.events = vec![build_join(0.0, 0.25, 1.0), build_join(JOIN_S, 0.75, 0.0)];
+        let mut run = AllLayersRun::new(&scenario, build_options());
+        run.run_until(JOIN_S + 0.01);
+        let viewers = run.list_links(PeerRole::Viewer).split_off(relay_count as usize);
+        run.set_relaying(&viewers, false);
+        viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, 400, 0, 80));
+        run.play_until(interval_s.end);
+        run.check_no_skip(checks, &viewers, interval_s);
+    });
+}
+
+/// Known issue: the spikes cost a viewer whose downlink carries four layers two or three of them.
+#[test]
+#[should_panic(expected = " x layers in ")]
+fn delay_spikes_cost_at_most_one_layer_behind_a_queue_of_6_kb() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let (mut run, viewers) = join_viewers(seed, 0.0);
+        viewers.chunks(1).for_each(|viewer| add_shaper(&run, viewer, 3_500, 1_600, 14));
+        let links = [PeerRole::Origin, PeerRole::Viewer].map(|role| run.list_links(role)).concat();
+        for start_s in (12..STEADY_S.end as u32).step_by(5) {
+            for (time_s, delay_ms) in [(start_s, 155), (start_s + 1, 0)] {
+                run.run_until(time_s.into());
+                let delays = links.iter().map(|&link| (link, Duration::from_millis(delay_ms)));
+                for &viewer in &viewers {
+                    run.modify_ingress(viewer, |ingress| {
+                        ingress.route_delays.extend(delays.clone())
+                    });
+                }
+            }
+        }
+        run.play_until(STEADY_S.end);
+        run.check_layers(checks, &viewers, STEADY_S, 3);
+    });
+}
+
 #[test]
 fn random_loss_at_most_viewers_leaves_the_origin_budget_for_the_others() {
     check_seeds(&SEEDS, |seed, checks| {
