@@ -6,3 +6,4 @@ mod limits;
 mod network;
 mod round_trips;
 mod states;
+mod still_picture;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
 use tollbridge_proto::stream::{
-    ChunkHeader, Layout, SigningKey, StreamCrypto, SyntheticSource, get_chunk_at,
+    ChunkHeader, Layout, SigningKey, StreamCrypto, SyntheticSource, get_chunk_at, sign_chunk,
 };
 use tollbridge_proto::{
     Duration, Event, Instant, Locator, Mechanisms, Peer, PeerConfig, Phase, Role,
@@ -42,6 +42,9 @@ pub struct Network {
     pub nodes: Vec<Node>,
     /// The descriptor of the nodes that start from now on.
     pub descriptor: StreamDescriptor,
+    pub layout: Layout,
+    /// Each layer's payload is cut to this length, as a still picture leaves its rate unused.
+    pub max_payload_bytes: usize,
     next_chunk: u32,
     source: SyntheticSource<StandardSuite>,
     in_flight: BTreeMap<Instant, Vec<Datagram>>,
@@ -67,6 +70,8 @@ impl Network {
                 playout_delay: Duration::from_secs(playout_delay_s),
                 token_key: None,
             },
+            layout: Layout::new([200, 400, 600, 800, 1_000]).unwrap(),
+            max_payload_bytes: usize::MAX,
             next_chunk: 0,
             source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
             in_flight: BTreeMap::new(),
@@ -141,9 +146,10 @@ impl Network {
             && let chunk = get_chunk_at(peer.get_stream_time(self.now).unwrap())
             && chunk >= self.next_chunk
         {
-            let layout = Layout::new([200, 400, 600, 800, 1_000]).unwrap();
-            let header = ChunkHeader { epoch, ..self.source.build_header(chunk, layout) };
-            let segments = self.source.generate_segments(&SIGNING_KEY, &header).unwrap();
+            let header = ChunkHeader { epoch, ..self.source.build_header(chunk, self.layout) };
+            let mut payloads = self.source.generate_payloads(chunk, &self.layout);
+            payloads.iter_mut().for_each(|payload| payload.truncate(self.max_payload_bytes));
+            let segments = sign_chunk::<StandardSuite>(&SIGNING_KEY, &header, &payloads).unwrap();
             peer.publish_chunk(self.now, segments);
             self.next_chunk = chunk + 1;
         }

@@ -10,7 +10,7 @@ const ADMITTED_SHARE: f32 = 0.985;
 const ADMISSION_ERROR_COUNT: f32 = 0.6;
 /// A larger error than this counts less with each update in demand, by this factor, down to this
 /// value. Light traffic fits a deep bucket at any rate, so only admitting more can resolve it.
-const MAX_LASTING_ERROR: f32 = 0.25;
+pub const MAX_LASTING_ERROR: f32 = 0.25;
 const EXCESS_ERROR_DECAY: f32 = 0.9;
 /// An error counts in full for this number of updates in demand, in which a padding train is due.
 const RESOLVING_UPDATE_COUNT: u8 = 20;

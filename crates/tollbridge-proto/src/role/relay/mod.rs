@@ -38,6 +38,9 @@ pub const PIGGYBACK_DELAY: Duration = Duration::from_millis(300);
 pub const ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(1_200);
 /// An origin advertises to each child this often.
 const ORIGIN_ADVERTISEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// A viewer bids for a layer only if most of it fits. One that has not fitted for this long counts
+/// as demand, without which an uplink that carries a still picture is never measured.
+const BLOCKED_LAYER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a role lets its relay supply.
 #[derive(Debug, Clone, Copy)]
@@ -74,6 +77,9 @@ pub struct Relay {
     feedback: FeedbackMonitor,
     introducer: Introducer,
     price: Price,
+    /// For how long an origin with an uncertain uplink has had room for every stripe that its
+    /// neighbours lack, but not for the whole layer of one.
+    blocked_layer_duration: Duration,
     uploads: UploadScheduler,
     /// For each silent child, the chunk and the stripe of each push that it has missed.
     withheld_pushes: SessionMap<Vec<(u32, u8)>>,
@@ -106,6 +112,7 @@ impl Relay {
             declines: DeclinePacer::default(),
             feedback: FeedbackMonitor::default(),
             introducer: Introducer::new(random),
+            blocked_layer_duration: Duration::ZERO,
             price: if config.mechanisms.prices { Price::new(min_price) } else { Price::FREE },
         }
     }
@@ -172,7 +179,8 @@ impl Relay {
     pub fn get_link_load<S: Suite>(&self, endpoint: &Endpoint<S>, may_pad: bool) -> LinkLoad {
         LinkLoad {
             granted: self.allocator.get_granted(),
-            is_in_demand: self.price.has_unmet_demand(),
+            is_in_demand: self.price.has_unmet_demand()
+                || self.blocked_layer_duration >= BLOCKED_LAYER_TIMEOUT,
             may_relay: may_pad && self.is_relaying_allowed(endpoint),
             max_upload: endpoint.get_max_upload(),
             ..LinkLoad::default()
@@ -437,13 +445,25 @@ impl Relay {
     ) {
         let (layout, subscribable) =
             (stream.get_layout(), self.advertiser.get_subscribable_stripes());
+        let is_uncertain = self.is_origin && endpoint.get_link().is_uplink_uncertain();
+        let (spare, mut has_blocked_layer) = (self.get_spare(), false);
         let unmet = (endpoint.get_connections().sample(random, NEIGHBOUR_SAMPLE_COUNT))
             .filter_map(|connection| self.neighbours.get_unmet_demand(now, connection))
             .map(|demand| {
+                let rate = get_stripe_wire_rate(&layout, demand.stripe.into());
+                // A stripe that the layout lacks has no layer.
+                let layer = layout.get_layer(demand.stripe.into());
+                has_blocked_layer |= is_uncertain
+                    && layer < crate::LAYER_COUNT
+                    && rate * layout.get_stripes(layer).len() as u64 > spare;
                 let value = value::compute_offered_value(demand, &layout, subscribable);
-                (value, get_stripe_wire_rate(&layout, demand.stripe.into()))
+                (value, rate)
             });
-        self.price.update(elapsed, self.get_spare(), get_stripe_wire_rate(&layout, 0), unmet);
+        self.price.update(elapsed, spare, get_stripe_wire_rate(&layout, 0), unmet);
+        self.blocked_layer_duration = match has_blocked_layer && !self.price.has_unmet_demand() {
+            true => self.blocked_layer_duration + elapsed,
+            false => Duration::ZERO,
+        };
     }
 
     /// Advertises to the idle children, to those of the `withdrawn` stripes, and to those in turn.
