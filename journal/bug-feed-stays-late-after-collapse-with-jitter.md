@@ -12,6 +12,8 @@ Found by a tester, which is a model, on real processes at 73dcb91, 6454434 and 5
   cost up to 243 skips in 50 s without any jitter. While answers are delayed, the limit is now 80 % of the rate that arrives.
 - **Cost:** On a slow uplink with jitter, the floor overflows the queue or fills 400 ms of it about every 8 s. Below the base layer's rate, more chunks are skipped.
 - **Limit:** Jitter of 400 ms in each direction resets the floor too. With 5 % loss as well, at least one of 12 runs had not recovered after 45 s.
+  With two origins and a queue of 1 s, 5 of 16 runs lack layers then, and two of those skip. Without a collapse, 2 of 8 lack layers, and none skips.
+  `all_layers_return_after_a_collapse_on_a_lossy_path_with_400_ms_of_jitter` is expected to fail.
 - **Tests:** `all_layers_return_after_a_collapse_on_a_path_with_jitter`, `all_layers_return_after_an_outage_on_a_path_with_jitter` and
   `full_queue_of_2_s_to_a_sole_origin_drains`.
 
