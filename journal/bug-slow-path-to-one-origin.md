@@ -28,3 +28,12 @@ Found by a developer, which is a model, on whole peers in virtual time.
 - **Open:** A path of 4,500 kbit/s loses under half of its blocks, so it gets no limit.
 - **Tests:** `slow_path_to_one_origin_with_a_queue_of_1500_ms_keeps_the_feed_and_recovers`, and
   `slightly_slow_path_to_one_origin_with_a_queue_of_1500_ms_keeps_the_feed`, which is expected to fail.
+
+## The lasting limit outlived the slow path
+
+Found by a tester, which is a model, on real processes.
+
+- **Symptom:** The path was fast again, but had an outage of 0.3 s every 5 s, or 20 to 30 % of random loss. The origin stayed at 325 kbit/s for over 50 s.
+- **Cause:** Every loss of 25 % lowered the lasting limit by a fifth, and stopped its growth for 6 s.
+- **Fix:** Only a delay or a collapse lowers it, since an excess rate fills a deep queue before it causes loss.
+- **Test:** `limit_of_a_slow_path_ends_despite_short_outages_or_random_loss`.
