@@ -32,6 +32,7 @@ percentage of gray samples 5, 8 and 14 s after a join, at 360p25 and 1.2 Mbit/s.
 - **Rejected:** Waiting 60 s, as in RTMP, would cost a feed with intra refresh a minute at every reconnect. The gray share alone does not
   separate the columns, and a tolerance of 2 or 32 for luma did so less well than 8.
 - **Cost:** HEVC with intra refresh starts after 11 s, not 5, and after up to 60 s if its content has that much neutral gray.
+  A file of such video that lacks a keyframe and is shorter than that is refused.
 - **Open:** Noise or motion in the whole picture covers the gray, so wrong pictures can play if keyframes are over 11 s apart.
 - **Tests:** `hevc_with_parameter_sets_between_keyframes_starts_at_a_keyframe`, `hevc_with_intra_refresh_starts_without_a_keyframe`, and
   the expected failure `noisy_hevc_with_parameter_sets_between_keyframes_20_s_apart_starts_at_a_keyframe`.

@@ -20,13 +20,12 @@ const PACKET_LAYOUTS: [(usize, usize); 3] = [(188, 0), (192, 4), (204, 0)];
 
 /// Returns `None` unless `datagram` is RTP with whole transport packets.
 pub(super) fn parse_datagram(datagram: &[u8]) -> Option<RtpPacket<'_>> {
-    RtpPacket::parse(datagram).ok().filter(|packet| has_transport_packets(packet.payload()))
-}
-
-/// Returns whether `payload` is whole transport packets.
-pub(super) fn has_transport_packets(payload: &[u8]) -> bool {
-    PACKET_LAYOUTS.iter().any(|&(size, index)| {
-        payload.len().is_multiple_of(size) && payload.get(index) == Some(&SYNC_BYTE)
+    RtpPacket::parse(datagram).ok().filter(|packet| {
+        let payload = packet.payload();
+        let has_layout = |&(size, index): &(usize, usize)| {
+            payload.len().is_multiple_of(size) && payload.get(index) == Some(&SYNC_BYTE)
+        };
+        PACKET_LAYOUTS.iter().any(has_layout)
     })
 }
 

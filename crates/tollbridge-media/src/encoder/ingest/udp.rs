@@ -60,13 +60,18 @@ struct Session {
     reorder_buffer: Option<ReorderBuffer>,
     last_datagram: Vec<u8>,
     last_receive_time: Instant,
+    /// When `reorder_buffer` last got a packet.
+    last_rtp_time: Option<Instant>,
 }
 
 impl Session {
     fn write_datagram(&mut self, datagram: &[u8]) -> Result<(), Refusal> {
         self.last_receive_time = Instant::now();
         match (&mut self.reorder_buffer, rtp::parse_datagram(datagram)) {
-            (Some(buffer), Some(packet)) => buffer.push_packet(&packet, self.last_receive_time),
+            (Some(buffer), Some(packet)) => {
+                self.last_rtp_time = Some(self.last_receive_time);
+                buffer.push_packet(&packet, self.last_receive_time);
+            }
             // RTCP or parity on the same port.
             (Some(_), None) => {}
             // A network may deliver a datagram twice.
@@ -142,13 +147,13 @@ fn select_session<'a>(
     {
         return Err("they are not MPEG-TS in RTP, as ffmpeg sends it with -f rtp_mpegts");
     }
-    // An encoder that stops using RTP may keep its port.
-    let is_plain = !source.requires_rtp && !is_rtp && rtp::has_transport_packets(datagram);
-    let is_other_sender = |current: &Session| {
-        current.sender != sender || (is_plain && current.reorder_buffer.is_some())
-    };
-    session.take_if(|current| {
-        is_other_sender(current) && current.last_receive_time.elapsed() > TAKEOVER_DELAY
+    // An encoder that stops using RTP may keep its port. RTCP and parity have RTP's version bits.
+    let is_plain = !source.requires_rtp && datagram.first().is_some_and(|byte| byte >> 6 != 2);
+    session.take_if(|current| match current.sender == sender {
+        true => {
+            is_plain && current.last_rtp_time.is_some_and(|time| time.elapsed() > TAKEOVER_DELAY)
+        }
+        false => current.last_receive_time.elapsed() > TAKEOVER_DELAY,
     });
     let current = session.get_or_insert_with(|| Session {
         sender,
@@ -156,6 +161,7 @@ fn select_session<'a>(
         reorder_buffer: is_rtp.then(ReorderBuffer::default),
         last_datagram: Vec::new(),
         last_receive_time: Instant::now(),
+        last_rtp_time: None,
     });
-    (!is_other_sender(current)).then_some(current).ok_or("another encoder is sending")
+    (current.sender == sender).then_some(current).ok_or("another encoder is sending")
 }

@@ -86,6 +86,12 @@ fn plain_datagrams_play_after_rtp_from_the_same_port() {
     for (number, (_, datagram)) in (0u16..).zip(&mut datagrams).take(50) {
         *datagram = [&[0x80, 33][..], &number.to_be_bytes(), &[0; 8], datagram].concat();
     }
+    // By default, ffmpeg's datagrams are not whole transport packets.
+    for index in 51..datagrams.len() {
+        let length = datagrams[index].1.len().min(100);
+        let head: Vec<_> = datagrams[index].1.drain(..length).collect();
+        datagrams[index - 1].1.extend(head);
+    }
     let chunk_count = play_datagrams("udp://:0", datagrams).0.len();
     assert!(chunk_count >= 15, "{chunk_count} of 30 chunks");
 }
