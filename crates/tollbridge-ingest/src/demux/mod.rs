@@ -66,18 +66,35 @@ pub(crate) fn read_file(
     output: &Arc<Output>,
 ) -> Result<(), String> {
     let (file, mut head) = (File::open(path).map_err(|error| error.to_string())?, Vec::new());
+    let get_length =
+        |file: &File| file.metadata().map(|own| own.len()).map_err(|error| error.to_string());
+    let initial_length = get_length(&file)?;
+    // Without a stated duration, only its length shows that a file was truncated while it played.
+    let length_output = Arc::clone(output);
+    let check_length = move |length: u64| {
+        if length < initial_length {
+            let cause = format!("it has shrunk from {initial_length} bytes while it played");
+            length_output.send_report(&Report::Truncation { cause });
+        }
+    };
     (&file).take(PROBE_BYTES).read_to_end(&mut head).map_err(|error| error.to_string())?;
     if !matches!(libav::probe_format(&head), Some(("mpegts", _))) {
-        return container::read_container(job, path, start_ms, has_splice, output);
+        container::read_container(job, path, start_ms, has_splice, output)?;
+        return get_length(&file).map(check_length);
     }
     let (mut file, file_output) =
         (BufReader::new(Cursor::new(head).chain(file)), Arc::clone(output));
+    let mut read_byte_count = 0;
     let parts = iter::from_fn(move || {
         let report_error = |error: &_| {
             file_output.send_report(&Report::Truncation { cause: format!("{error}") });
         };
         let data = file.fill_buf().inspect_err(report_error).ok()?.to_vec();
         file.consume(data.len());
+        read_byte_count += data.len() as u64;
+        if data.is_empty() {
+            check_length(read_byte_count);
+        }
         file_output.send_report(&Report::FileRead { byte_count: data.len() as u64 });
         (!data.is_empty()).then_some((0, data))
     });

@@ -33,6 +33,24 @@ fn truncated_file_plays_and_then_fails() {
 }
 
 #[test]
+fn file_that_is_truncated_between_packets_while_it_plays_fails() {
+    // At this frame rate, the demultiplexer reads about 5 s ahead. Neither format states a duration.
+    feed_changes::run_cases([("mpegts", 188), ("vob", 2048)], |(format, packet_bytes)| {
+        let file = create_file(&format!(
+            "-f lavfi -i testsrc2=320x180:100:d=14 {H264_OPTIONS} -f {format}"
+        ));
+        let mut encoder = start_file_encoder(&file, false);
+        read_chunks(&mut encoder, 1);
+        let packet_count = file.as_file().metadata().unwrap().len() / packet_bytes;
+        file.as_file().set_len(packet_count / 2 * packet_bytes).unwrap();
+        let result = iter::repeat_with(|| encoder.wait_for_output())
+            .find(|result| matches!(result, Ok(Output::End) | Err(_)));
+        let error = result.unwrap().err().expect("the file has ended without an error");
+        assert!(error.to_string().contains("is truncated"), "{error}");
+    });
+}
+
+#[test]
 fn last_picture_is_not_frozen_while_the_sound_finishes() {
     let file = create_clip(25.0, 1, 4);
     let (mut encoder, mut chunk_count) = (start_file_encoder(&file, false), 0);
