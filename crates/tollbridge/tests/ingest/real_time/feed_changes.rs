@@ -1,6 +1,6 @@
 //! Feeds whose structure or timing changes within one connection.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::sync::Mutex;
 use std::thread;
 
@@ -121,14 +121,25 @@ fn send_pieces(
     let suffix = if protocol == "rtmp" { "/live/key" } else { "?pkt_size=1316" };
     // The data format forwards the bytes unchanged.
     let arguments = format!(
-        "-probesize 32 -f data -i - -map 0 -c copy -flush_packets 1 -f data {}{suffix}",
+        "-v info -nostats -probesize 32 -f data -i - -map 0 -c copy -flush_packets 1 -f data {}{suffix}",
         encoder.get_source()
     );
-    let mut sender = Sender(build_ffmpeg(&arguments).stdin(Stdio::piped()).spawn().unwrap());
+    let mut command = build_ffmpeg(&arguments);
+    let mut sender = Sender(command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
     let mut pipe = sender.0.stdin.take().unwrap();
-    // The delay lets ffmpeg start.
-    let start_time = Instant::now() + Duration::from_millis(500);
+    let mut log = BufReader::new(sender.0.stderr.take().unwrap()).lines().map_while(Result::ok);
     thread::spawn(move || {
+        // ffmpeg connects after it has probed some bytes. The feed's clock starts only then, so
+        // that a slow start causes no backlog.
+        let (mut pieces, mut byte_count) = (pieces.into_iter(), 0);
+        while byte_count < 32 {
+            let bytes = pieces.next().unwrap().1;
+            pipe.write_all(&bytes).unwrap();
+            byte_count += bytes.len();
+        }
+        assert!(log.any(|line| line.starts_with("Output #0")), "ffmpeg has not connected");
+        thread::spawn(move || log.for_each(|line| eprintln!("{line}")));
+        let start_time = Instant::now();
         for (time, bytes) in pieces {
             thread::sleep((start_time + time).saturating_duration_since(Instant::now()));
             pipe.write_all(&bytes).unwrap();
