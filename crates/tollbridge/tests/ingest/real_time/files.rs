@@ -45,7 +45,7 @@ fn file_that_is_truncated_between_packets_while_it_plays_fails() {
         file.as_file().set_len(packet_count / 2 * packet_bytes).unwrap();
         let result = iter::repeat_with(|| encoder.wait_for_output())
             .find(|result| matches!(result, Ok(Output::End) | Err(_)));
-        let error = result.unwrap().err().expect("the file has ended without an error");
+        let error = result.unwrap().expect_err("the file has ended without an error");
         assert!(error.to_string().contains("is truncated"), "{error}");
     });
 }
