@@ -23,6 +23,7 @@ pub(super) fn update_ranks(
             || selection.table_streams.contains(stream)
     });
     if !declared.is_empty() {
+        selection.unranked_ids.retain(|&id| table.iter().any(|stream| stream.0 == id));
         // A reconnect is the only way to leave a playing stream that is no longer declared.
         let is_declared = |&id: &u32| declared.iter().any(|stream| stream.0 == id);
         let previous_streams = mem::take(&mut selection.previous_streams);

@@ -225,8 +225,9 @@ impl Selector {
                 && previous != program
             {
                 self.selection.stream_ids = [None; 2];
-                // The sender may return to its previous number.
-                self.selection.known_programs.retain(|&known| known != previous);
+                // Only the programs that are declared with the successor are concurrent with it.
+                self.selection.known_programs.clear();
+                self.selection.former_programs.clear();
             }
             self.program = Some(program);
             let step_ms = time_ms.and_then(|now| Some(now - self.last_video_ms.replace(now)?));

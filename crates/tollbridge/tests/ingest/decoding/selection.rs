@@ -388,3 +388,24 @@ fn private_track_keeps_its_number_when_the_audio_pids_change() {
     // The other track plays until the codec is recognized.
     assert_played(&decoded, &[360], &[1, 2, 3]);
 }
+
+#[test]
+fn track_on_the_pid_of_a_former_data_stream_does_not_replace_the_playing_one() {
+    let (streams, [first, second, _]) = (encode_streams(), AUDIO);
+    let job = build_job(Input::TransportStream);
+    let versions: [(_, Tables); 3] = [
+        (0, &[(1, &[SMALL, (second.0, PRIVATE_DATA), first])]),
+        (2, &[(1, &[SMALL, first])]),
+        (4, &[(1, &[SMALL, second, first])]),
+    ];
+    assert_played(&decode_multiplex(&job, &streams, &versions, &[(second, 0..4)]), &[360], &[1]);
+}
+
+#[test]
+fn successor_may_take_the_number_of_a_program_that_left_with_its_predecessor() {
+    let [small, large] = [&[SMALL, AUDIO[0]][..], &[LARGE, AUDIO[1]]];
+    let versions: [(_, Tables); 3] =
+        [(0, &[(1, small), (2, large)]), (2, &[(3, small)]), (9, &[(2, large)])];
+    let job = build_job(Input::TransportStream);
+    assert_played(&decode_multiplex(&job, &encode_streams(), &versions, &[]), &[360, 540], &[1, 2]);
+}
