@@ -26,3 +26,6 @@ audio in one change still counts as a track that was recognized late.
 **Tests:** `data_stream_takes_no_rank_when_the_audio_pids_change`, `added_track_does_not_replace_a_private_one_that_is_probed_again`,
 `private_track_keeps_its_number_when_the_audio_pids_change`, `track_on_the_pid_of_a_former_data_stream_does_not_replace_the_playing_one`,
 `successor_may_take_the_number_of_a_program_that_left_with_its_predecessor`.
+
+**Expected failures:** `new_pid_succeeds_the_playing_track_after_an_earlier_change_beside_a_data_stream`,
+`data_stream_that_becomes_audio_does_not_replace_the_playing_track`.

@@ -409,3 +409,24 @@ fn successor_may_take_the_number_of_a_program_that_left_with_its_predecessor() {
     let job = build_job(Input::TransportStream);
     assert_played(&decode_multiplex(&job, &encode_streams(), &versions, &[]), &[360, 540], &[1, 2]);
 }
+
+#[test]
+#[should_panic(expected = "left: ([360], [1, 2])")]
+fn new_pid_succeeds_the_playing_track_after_an_earlier_change_beside_a_data_stream() {
+    let ([first, second, third], data) = (AUDIO, (9, PRIVATE_DATA));
+    let versions =
+        [(0, &[first, data][..]), (1, &[second, first, data]), (3, &[second, third, data])];
+    assert_played(&decode_audio_tables(0, &encode_streams(), &versions), &[360], &[1, 3]);
+}
+
+#[test]
+#[should_panic(expected = "left: ([360], [1, 2])")]
+fn data_stream_that_becomes_audio_does_not_replace_the_playing_track() {
+    let (job, [first, second, _]) = (build_job(Input::TransportStream), AUDIO);
+    let versions: [(_, Tables); 2] = [
+        (0, &[(1, &[SMALL, (second.0, PRIVATE_DATA), first])]),
+        (4, &[(1, &[SMALL, second, first])]),
+    ];
+    let decoded = decode_multiplex(&job, &encode_streams(), &versions, &[(second, 0..4)]);
+    assert_played(&decoded, &[360], &[1]);
+}
