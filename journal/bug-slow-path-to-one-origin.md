@@ -15,25 +15,26 @@ Found by a developer, which is a model, on whole peers in virtual time.
 - **Test:** `slow_path_to_one_origin_carries_the_base_layer_and_wastes_no_uplink`, `slow_uplink_with_a_short_queue_costs_no_chunk`, and
   `slow_uplink_with_a_queue_of_2_s_costs_no_chunk`, which is expected to fail.
 
-## A deep queue
+## A deep queue (open)
 
 - **Symptom:** Behind 1.5 s of queue and 600 to 3,000 kbit/s, that origin had no feed in 6 to 56 of 60 samples on real processes.
 - **Cause:** A limit at the delivered rate drained nothing, and each expiry overflowed the full queue again.
-- **Fix:** After a second collapse behind a deep queue, the limit lasts. It follows [the rate floor's rule](bug-feed-stays-late-after-collapse-with-jitter.md)
+- **Attempt (75d7067, undone):** After a second collapse behind a deep queue, the limit lasts. It follows [the rate floor's rule](bug-feed-stays-late-after-collapse-with-jitter.md)
   until the origin holds all layers and the feed no longer reaches it. From 20 s after the fault, the origin was always live in three real runs,
   and in 84 runs in virtual time with queues of 0.7 to 3 s.
-- **Cost:** That origin has the full rate about 10 to 14 s after its path has recovered, in place of 2 s.
+- **Its cost:** That origin had the full rate about 10 to 14 s after its path has recovered, in place of 2 s.
 - **Failed attempts:** The second collapse shows no delay, since the standing queue has become the least round trip. Ending the limit at 1.6 times
   the delivered rate alone ended it in every probe, before the queue showed.
 - **Open:** A path of 4,500 kbit/s loses under half of its blocks, so it gets no limit.
 - **Tests:** `slow_path_to_one_origin_with_a_queue_of_1500_ms_keeps_the_feed_and_recovers`, and
-  `slightly_slow_path_to_one_origin_with_a_queue_of_1500_ms_keeps_the_feed`, which is expected to fail.
+  `slightly_slow_path_to_one_origin_with_a_queue_of_1500_ms_keeps_the_feed`, which are expected to fail.
 
-## The lasting limit outlived the slow path
+## Why the lasting limit was undone
 
 Found by a tester, which is a model, on real processes.
 
 - **Symptom:** The path was fast again, but had an outage of 0.3 s every 5 s, or 20 to 30 % of random loss. The origin stayed at 325 kbit/s for over 50 s.
 - **Cause:** Every loss of 25 % lowered the lasting limit by a fifth, and stopped its growth for 6 s.
-- **Fix:** Only a delay or a collapse lowers it, since an excess rate fills a deep queue before it causes loss.
+- **Second attempt (64657ce):** Only a delay or a collapse lowered it. Both cases passed, but a stall of 600 ms every 4 s still held the origin at
+  345 kbit/s indefinitely. The old bug ends with its cause and this one does not, so both commits are undone.
 - **Test:** `limit_of_a_slow_path_ends_despite_short_outages_or_random_loss`.

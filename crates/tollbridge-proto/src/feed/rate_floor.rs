@@ -14,7 +14,7 @@ const DRAIN_DURATION: Duration = Duration::from_secs(6);
 /// The relative growth of the floor per second.
 const GROWTH_PER_SECOND: f64 = 0.25;
 
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Default)]
 pub struct RateFloor {
     rate: Bitrate,
     updated_at: Instant,
@@ -36,11 +36,6 @@ impl RateFloor {
             .map(|factor| delivered_rate.scale_by(factor));
         self.rate = self.rate.max(grown_rate.clamp(min_rate, max_rate)).max(base_rate);
         self.updated_at = now;
-    }
-
-    /// Returns whether the floor is so far above `delivered_rate` that it no longer grows.
-    pub fn is_unused(&self, delivered_rate: Bitrate) -> bool {
-        self.rate >= delivered_rate.scale_by(MAX_DELIVERED_FACTOR)
     }
 
     pub fn get_rate(&self) -> Bitrate {
