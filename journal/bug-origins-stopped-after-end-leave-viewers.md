@@ -12,6 +12,7 @@ tester's viewers, which waited for the first chunk, never stopped. A viewer that
 That exceeds the 8 s of input that SRT can buffer. The timeout alone did not fix the tester's case.
 
 **Cost.** Such a viewer reports up to 10 s of skips for chunks that were never signed. If every origin is killed before a viewer's next ping, within 2 s, that viewer
-learns of the end only when an origin returns.
+learns of the end only when an origin returns. On real processes, 7 of 8 viewers still waited after 20 s, and exited within 3.5 s of the origins' restart.
+`viewers_end_if_every_origin_is_killed_right_after_the_confirmation` is expected to fail.
 
 **Tests.** `viewers_end_if_the_origins_drain_right_after_the_confirmation` and `viewers_end_if_every_server_stops_before_the_last_chunk`.

@@ -47,6 +47,10 @@ pub struct Playout {
     joined_chunk: Option<u32>,
     /// The epoch of the last played chunk.
     epoch: Option<Epoch>,
+    /// The first played chunk of `epoch`.
+    epoch_start_chunk: u32,
+    /// The epoch that played when an origin first reported the end, unless it started after that end.
+    ended_epoch: Option<Epoch>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,6 +82,8 @@ impl Playout {
             earlier_last_chunk: None,
             joined_chunk: None,
             epoch: None,
+            epoch_start_chunk: 0,
+            ended_epoch: None,
         }
     }
 
@@ -141,11 +147,12 @@ impl Playout {
     /// Ends the playout after `chunk`, for a viewer that has missed the signed last chunk. The
     /// greatest counts, because an origin may learn of further chunks after an outage.
     pub fn set_last_chunk(&mut self, chunk: u32) {
+        self.record_ended_epoch(chunk);
         self.announced_last_chunk = self.announced_last_chunk.max(Some(chunk));
     }
 
-    /// Returns whether `store` has a chunk after the announced last one. Only an origin can tell whether
-    /// that is buffered input from after an outage, or the next broadcast.
+    /// Returns whether `store` has a chunk after the announced last one. An origin may then announce
+    /// a later one, if that is buffered input from after an outage.
     pub fn has_chunk_after_announced_end<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> bool {
         (self.announced_last_chunk.zip(store.get_newest_header()))
             .is_some_and(|(last, header)| self.signed_last_chunk.is_none() && header.chunk > last)
@@ -154,7 +161,16 @@ impl Playout {
     /// Records that the broadcast has ended with `chunk` or later. Until the last chunk is known,
     /// another epoch after `chunk` counts as the next broadcast.
     pub fn set_open_last_chunk(&mut self, chunk: u32) {
+        self.record_ended_epoch(chunk);
         self.open_last_chunk = self.open_last_chunk.max(Some(chunk));
+    }
+
+    /// An epoch that plays later may be the next broadcast's, even before `last_chunk`: that number
+    /// is an estimate if the end is of another timeline.
+    fn record_ended_epoch(&mut self, last_chunk: u32) {
+        if self.announced_last_chunk.or(self.open_last_chunk).is_none() {
+            self.ended_epoch = self.epoch.filter(|_| self.epoch_start_chunk <= last_chunk);
+        }
     }
 
     /// Ends the playout without a further chunk. Returns [`Event::Ended`] unless that was reported.
@@ -260,6 +276,7 @@ impl Playout {
         }
         if self.epoch != Some(header.epoch) {
             (self.epoch, self.decodable_layer_count) = (Some(header.epoch), 0);
+            self.epoch_start_chunk = chunk;
         }
         self.has_played = true;
         self.open_last_chunk = self.open_last_chunk.map(|last| last.max(chunk));
@@ -347,9 +364,21 @@ impl Playout {
         let continued_chunk = (store.get_newest_header())
             .filter(|header| Some(header.epoch) == self.epoch)
             .and_then(|header| self.open_last_chunk.min(Some(header.chunk)));
-        let announced_chunk =
-            self.announced_last_chunk.map(|last| last.max(continued_chunk.unwrap_or(0)));
+        let announced_chunk = self
+            .announced_last_chunk
+            .map(|last| self.extend_last_chunk(store, last).max(continued_chunk.unwrap_or(0)));
         self.get_signed_last_chunk(store).or(announced_chunk).or(timeout_chunk)
+    }
+
+    /// Returns the last held chunk that continues `ended_epoch` after the announced `last_chunk`, or
+    /// else `last_chunk`. The next broadcast has another epoch. [`OPEN_END_TIMEOUT`] bounds the
+    /// result, because a publisher that is cut off from the end continues its epoch too.
+    fn extend_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>, last_chunk: u32) -> u32 {
+        (last_chunk..=last_chunk.saturating_add(get_chunk_at(OPEN_END_TIMEOUT)))
+            .filter_map(|chunk| store.get_header(chunk))
+            .take_while(|header| Some(header.epoch) == self.ended_epoch)
+            .last()
+            .map_or(last_chunk, |header| header.chunk)
     }
 
     /// The next broadcast may have replaced the newest header, so the next chunk's counts too.

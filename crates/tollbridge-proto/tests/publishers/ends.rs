@@ -2,7 +2,9 @@
 
 use tollbridge_proto::{Bitrate, Duration, Phase, RequestError};
 
-use crate::network::{Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, Shaper, VIEWERS};
+use crate::network::{
+    Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, Shaper, Topology, VIEWERS,
+};
 use crate::run::Run;
 use crate::schedule::{Action, Schedule};
 use crate::{RECOVERY_S, start_broadcast_with_standby};
@@ -246,6 +248,11 @@ fn buffered_input_plays_after_an_outage_around_the_last_chunk() {
 #[test]
 fn long_buffered_input_plays_after_an_outage_within_it() {
     assert_last_chunk_is_reported_after_outages(&[0.9, 1.1, 1.3, 1.5, 1.7, 1.9]);
+}
+
+#[test]
+fn long_buffered_input_plays_after_an_outage_just_within_the_playout_delay() {
+    assert_last_chunk_is_reported_after_outages(&[2.1, 2.3, 2.5, 2.7]);
 }
 
 /// Known issue: until it returns, the publisher looks like one that has crashed after the end.
@@ -911,6 +918,52 @@ fn origin_that_is_cut_off_during_the_buffered_input_does_not_shorten_it() {
             let last_chunk = u64::from(node.lines.last().unwrap().chunk);
             assert_eq!((last_chunk, node.has_ended), (live_chunk + 41, true), "viewer {viewer}");
         }
+    }
+}
+
+#[test]
+fn relayed_buffered_input_plays_at_a_viewer_that_reaches_only_a_cut_off_origin() {
+    let (viewer, [fed_origin, cut_origin]) = (VIEWERS.end - 1, [ORIGINS.start, ORIGINS.start + 1]);
+    for seed in 0..8 {
+        let mut network: Network = Network::new(Topology::default(), seed);
+        network.start_origins();
+        network.start_publisher(PRIMARY, 0);
+        network.start_viewers();
+        network.run_for(15.0);
+        // The viewer keeps the neighbours that it has met through either origin.
+        network.cuts.insert((fed_origin, viewer));
+        network.run_for(10.0);
+        let live_chunk = network.get_status(PRIMARY).stream_time_ms.unwrap() / 200;
+        let now = network.now;
+        assert_eq!(network.get_node(PRIMARY).request_end(now, 40), Ok(()));
+        network.run_for(0.3);
+        network.cuts.extend([(PRIMARY, cut_origin), (fed_origin, cut_origin)]);
+        network.run_for(8.5 + PLAYOUT_DELAY_S);
+        for viewer in VIEWERS {
+            let node = &network.nodes[&viewer];
+            let last_chunk = u64::from(node.lines.last().unwrap().chunk);
+            let expected = (live_chunk + 41, true);
+            assert_eq!((last_chunk, node.has_ended), expected, "seed {seed}, viewer {viewer}");
+        }
+    }
+}
+
+/// Known issue: a viewer learns of an end only from an origin's answer to its ping.
+#[test]
+#[should_panic(expected = "still waits for an origin")]
+fn viewers_end_if_every_origin_is_killed_right_after_the_confirmation() {
+    let mut network = crate::start_broadcast();
+    assert_eq!(request_end(&mut network, PRIMARY), Ok(()));
+    network.run_for(0.05);
+    for origin in ORIGINS {
+        let now = network.now;
+        let ledger = network.get_node(origin).peer.get_end_ledger_mut().unwrap();
+        assert_eq!(ledger.list_reports(now).len(), 1, "origin {origin} lacks the end");
+    }
+    network.nodes.retain(|index, _| !ORIGINS.contains(index));
+    network.run_for(30.0);
+    for viewer in VIEWERS {
+        assert!(network.nodes[&viewer].has_ended, "viewer {viewer} still waits for an origin");
     }
 }
 

@@ -124,6 +124,50 @@ fn next_broadcast_does_not_undo_an_end() {
 }
 
 #[test]
+fn epoch_of_the_announced_last_chunk_continues_until_another_epoch() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("11101");
+    assert_eq!(viewer.play_on_time(1), "1");
+    viewer.playout.set_last_chunk(2);
+    for chunk in 5..8 {
+        let mut header = create_header(chunk);
+        header.epoch.number += u64::from(chunk == 5);
+        viewer.receive_stripes(&header, 1);
+    }
+    assert_eq!(viewer.play_on_time(9), "1101E");
+}
+
+#[test]
+fn epoch_continues_for_at_most_10_s_after_the_announced_last_chunk() {
+    let mut viewer = Viewer::new();
+    viewer.receive_layers("111");
+    let mut record = viewer.play_on_time(1);
+    viewer.playout.set_last_chunk(2);
+    for chunk in 3..70 {
+        viewer.receive_stripes(&create_header(chunk), 1);
+        record += &viewer.play_on_time(1);
+    }
+    assert_eq!(record, "1".repeat(53) + "E");
+}
+
+#[test]
+fn epoch_that_starts_after_the_end_or_its_announcement_does_not_continue() {
+    for (poll_count, last_chunk) in [(6, 2), (1, 5)] {
+        let mut viewer = Viewer::new();
+        viewer.receive_layers("111");
+        for chunk in 5..9 {
+            let mut header = create_header(chunk);
+            header.epoch.number += 1;
+            viewer.receive_stripes(&header, 1);
+        }
+        let mut record = viewer.play_on_time(poll_count);
+        viewer.playout.set_last_chunk(last_chunk);
+        record += &viewer.play_on_time(9);
+        assert_eq!(record, "111001E", "last_chunk {last_chunk}");
+    }
+}
+
+#[test]
 fn last_chunk_of_the_next_broadcast_does_not_replace_the_announced_one() {
     let mut viewer = Viewer::new();
     viewer.receive_layers("111");
