@@ -58,6 +58,14 @@ impl SupplierHistory {
         record.expires_at = record.expires_at.max(record.backoff_end);
     }
 
+    /// Makes every backoff for `stripe` end at `max_end` or earlier.
+    pub fn limit_backoffs(&mut self, stripe: usize, max_end: Instant) {
+        for record in self.records.iter_mut().filter(|record| usize::from(record.stripe) == stripe)
+        {
+            record.backoff_end = record.backoff_end.min(max_end);
+        }
+    }
+
     /// Records the delivery ratio with which the subscription to `stripe` at `id` has ended.
     pub fn record_delivery_ratio(
         &mut self,

@@ -104,6 +104,22 @@ fn refused_base_bid_is_repeated_sooner_than_another() {
 }
 
 #[test]
+fn failed_parent_gets_a_bid_soon_only_if_its_replacement_carries_another_epoch() {
+    for (foreign_id, expected) in [(EXPENSIVE, Some(CHEAP)), (SessionId::from_index(2), None)] {
+        let mut viewer = Viewer::with_parent();
+        viewer.selector.set_responsive(STRIPE, false);
+        assert_eq!(viewer.place_bid(), Some(EXPENSIVE));
+        viewer.selector.handle_grant(viewer.now, EXPENSIVE, STRIPE, &TreePath::default());
+        viewer.selector.set_responsive(STRIPE, false);
+        viewer.selector.record_foreign_epoch(viewer.now, foreign_id);
+        assert_eq!(viewer.place_bid(), None);
+        viewer.now += Duration::from_secs(1);
+        viewer.selector.record_foreign_epoch(viewer.now, foreign_id);
+        assert_eq!(viewer.place_bid(), expected);
+    }
+}
+
+#[test]
 fn only_a_new_bid_of_the_own_supplier_crosses() {
     let mut viewer = Viewer::new();
     assert_eq!(viewer.place_bid(), Some(CHEAP));

@@ -167,7 +167,13 @@ impl Reception {
             + self.window.get_queue_delay().max(downlink_lag).max(tolerance);
         let suppliers = &mut context.suppliers;
         self.epochs.set_base_epoch(stream.get_store().get_epoch_tag(), base.age);
-        suppliers.retain(|other| self.epochs.admit_supplier(now, other.advertisement.epoch));
+        suppliers.retain(|other| {
+            let is_admitted = self.epochs.admit_supplier(now, other.advertisement.epoch);
+            if !is_admitted {
+                self.subscriptions.parents.record_foreign_epoch(now, other.id);
+            }
+            is_admitted
+        });
         suppliers.retain_mut(|supplier| {
             supplier.timeout += segment_time + cross_traffic_delay;
             supplier.round_trip += queue_delay.max(answer_lag);
