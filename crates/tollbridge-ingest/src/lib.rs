@@ -57,9 +57,9 @@ fn run_job(job: &Job, requests: impl Iterator<Item = Request> + Send + 'static) 
     let result = match &job.input {
         Input::TransportStream => demux::read_live_transport_stream(job, requests, &output),
         Input::Frames => demux::read_frames(job, requests, &output),
-        Input::File { path, start_ms, has_splice } => {
+        Input::File { path, start_ms, has_splice, initial_length } => {
             follow_read_limit(requests, &output);
-            demux::read_file(job, Path::new(path), *start_ms, *has_splice, &output)
+            demux::read_file(job, Path::new(path), *start_ms, *has_splice, *initial_length, &output)
         }
         Input::TestPattern => {
             follow_read_limit(requests, &output);

@@ -91,6 +91,13 @@ pub(crate) fn probe_format(bytes: &[u8]) -> Option<(&'static str, bool)> {
     Some((name.to_str().ok()?, score >= ffi::AVPROBE_SCORE_MAX / 4))
 }
 
+/// Returns the byte offset at which the last read has found the end of the file, if it has.
+pub(crate) fn get_end_offset(input: &Input) -> Option<u64> {
+    // SAFETY: `pb` is null, or valid while the context is open.
+    let reader = unsafe { (*input.as_ptr()).pb.as_ref() }?;
+    u64::try_from(reader.pos).ok().filter(|_| reader.eof_reached != 0)
+}
+
 /// What a container says about its timestamps.
 pub(crate) struct ContainerTiming {
     pub(crate) may_jump: bool,

@@ -85,6 +85,8 @@ pub enum Input {
         start_ms: i64,
         /// Whether an earlier process has sent [`Report::Splice`], so that a seek would miss `start_ms`.
         has_splice: bool,
+        /// Its length in bytes when it began to play, or 0. It is truncated if it ends before that.
+        initial_length: u64,
     },
     /// [`Request::Bytes`] of a live MPEG transport stream.
     TransportStream,

@@ -22,11 +22,14 @@ use crate::timeline::Timeline;
 /// A file that ends this long before the duration in its header is truncated.
 const DURATION_TOLERANCE_MS: i64 = 1500;
 
+/// Calls `check_end` with [`libav::get_end_offset`] as soon as the reading ends, which is seconds
+/// before the decoding does.
 pub(super) fn read_container(
     job: &Job,
     path: &Path,
     start_ms: i64,
     mut has_splice: bool,
+    check_end: impl FnOnce(Option<u64>),
     output: &Arc<Output>,
 ) -> Result<(), String> {
     let mut input = libav::open_file(path).map_err(|error| error.to_string())?;
@@ -95,6 +98,7 @@ pub(super) fn read_container(
         }
         report_selection(&mut selector, output);
     };
+    check_end(libav::get_end_offset(&input));
     selector.take_waiting_packets().into_iter().for_each(|input| router.route_packet(input));
     router.finish_tracks();
     // Some containers count their duration from time 0, and not from their first packet.

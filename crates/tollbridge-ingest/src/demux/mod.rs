@@ -63,12 +63,12 @@ pub(crate) fn read_file(
     path: &Path,
     start_ms: i64,
     has_splice: bool,
+    initial_length: u64,
     output: &Arc<Output>,
 ) -> Result<(), String> {
     let (file, mut head) = (File::open(path).map_err(|error| error.to_string())?, Vec::new());
-    let get_length =
-        |file: &File| file.metadata().map(|own| own.len()).map_err(|error| error.to_string());
-    let initial_length = get_length(&file)?;
+    let metadata = file.metadata().map_err(|error| error.to_string())?;
+    let initial_length = initial_length.max(metadata.len());
     // Without a stated duration, only its length shows that a file was truncated while it played.
     let length_output = Arc::clone(output);
     let check_length = move |length: u64| {
@@ -79,8 +79,14 @@ pub(crate) fn read_file(
     };
     (&file).take(PROBE_BYTES).read_to_end(&mut head).map_err(|error| error.to_string())?;
     if !matches!(libav::probe_format(&head), Some(("mpegts", _))) {
-        container::read_container(job, path, start_ms, has_splice, output)?;
-        return get_length(&file).map(check_length);
+        // The length covers a demultiplexer that seeks after the end, which clears `end_offset`.
+        let check_end = |end_offset: Option<u64>| {
+            let length = file.metadata().ok().map(|metadata| metadata.len());
+            if let Some(length) = end_offset.into_iter().chain(length).min() {
+                check_length(length);
+            }
+        };
+        return container::read_container(job, path, start_ms, has_splice, check_end, output);
     }
     let (mut file, file_output) =
         (BufReader::new(Cursor::new(head).chain(file)), Arc::clone(output));

@@ -122,7 +122,7 @@ fn run_process(job: &Job, requests: Vec<Request>) -> Decoded {
 }
 
 fn decode_path(path: &Path, start_ms: i64) -> Decoded {
-    let input = Input::File { path: path.into(), start_ms, has_splice: false };
+    let input = Input::File { path: path.into(), start_ms, has_splice: false, initial_length: 0 };
     run_job(input, None, vec![Request::SetReadLimit { time_ms: i64::MAX }])
 }
 

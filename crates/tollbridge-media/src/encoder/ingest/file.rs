@@ -1,5 +1,7 @@
 //! Plays a file or the test pattern. The buffer's read position paces the decoding.
 
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::Arc;
@@ -61,11 +63,13 @@ fn play_once(
         if path.is_none_or(Path::is_file) { PROGRESS_TIMEOUT } else { Duration::MAX };
     let (mut timeout, mut has_splice) = (base_timeout, false);
     let (mut start_ms, mut progress_ms, mut failure_count, mut has_picture) = (0, 0, 0, false);
+    let initial_metadata = path.and_then(|path| path.metadata().ok());
     loop {
         let input = path.map_or(Input::TestPattern, |path| Input::File {
             path: path.into(),
             start_ms,
             has_splice,
+            initial_length: get_initial_length(path, initial_metadata.as_ref()).unwrap_or(0),
         });
         let start_time = Instant::now();
         let mut process = IngestProcess::spawn(feed, input, Some(offset_ms))?;
@@ -117,6 +121,12 @@ fn play_once(
         }
         sleep_until(start_time + RESTART_INTERVAL);
     }
+}
+
+/// Returns the length in `initial_metadata`, unless `path` names another file by now.
+fn get_initial_length(path: &Path, initial_metadata: Option<&Metadata>) -> Option<u64> {
+    let (initial, current) = (initial_metadata?, path.metadata().ok()?);
+    ((initial.dev(), initial.ino()) == (current.dev(), current.ino())).then_some(initial.len())
 }
 
 fn pace_process(

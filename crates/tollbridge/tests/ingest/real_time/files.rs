@@ -32,22 +32,57 @@ fn truncated_file_plays_and_then_fails() {
     assert!(error.to_string().contains("is truncated"), "{error}");
 }
 
+/// At this frame rate, the demultiplexer reads about 5 s ahead of the 14 s.
+fn create_long_clip(format: &str) -> NamedTempFile {
+    create_file(&format!("-f lavfi -i testsrc2=320x180:100:d=14 {H264_OPTIONS} -f {format}"))
+}
+
+fn truncate_to_half(file: &NamedTempFile, packet_bytes: u64) {
+    let packet_count = file.as_file().metadata().unwrap().len() / packet_bytes;
+    file.as_file().set_len(packet_count / 2 * packet_bytes).unwrap();
+}
+
+#[track_caller]
+fn assert_truncation(encoder: &mut Encoder) {
+    let result = iter::repeat_with(|| encoder.wait_for_output())
+        .find(|result| matches!(result, Ok(Output::End) | Err(_)));
+    let error = result.unwrap().expect_err("the file has ended without an error");
+    assert!(error.to_string().contains("is truncated"), "{error}");
+}
+
 #[test]
 fn file_that_is_truncated_between_packets_while_it_plays_fails() {
-    // At this frame rate, the demultiplexer reads about 5 s ahead. Neither format states a duration.
+    // Neither format states a duration.
     feed_changes::run_cases([("mpegts", 188), ("vob", 2048)], |(format, packet_bytes)| {
-        let file = create_file(&format!(
-            "-f lavfi -i testsrc2=320x180:100:d=14 {H264_OPTIONS} -f {format}"
-        ));
+        let file = create_long_clip(format);
         let mut encoder = start_file_encoder(&file, false);
         read_chunks(&mut encoder, 1);
-        let packet_count = file.as_file().metadata().unwrap().len() / packet_bytes;
-        file.as_file().set_len(packet_count / 2 * packet_bytes).unwrap();
-        let result = iter::repeat_with(|| encoder.wait_for_output())
-            .find(|result| matches!(result, Ok(Output::End) | Err(_)));
-        let error = result.unwrap().expect_err("the file has ended without an error");
-        assert!(error.to_string().contains("is truncated"), "{error}");
+        truncate_to_half(&file, packet_bytes);
+        assert_truncation(&mut encoder);
     });
+}
+
+#[test]
+fn file_that_has_shrunk_fails_after_its_decoder_is_killed() {
+    let file = create_long_clip("mpegts");
+    let mut encoder = start_file_encoder(&file, false);
+    read_chunks(&mut encoder, 1);
+    truncate_to_half(&file, 188);
+    kill_decoder();
+    assert_truncation(&mut encoder);
+}
+
+#[test]
+fn file_that_has_regrown_after_its_reading_ended_fails() {
+    let file = create_long_clip("h264");
+    let data = fs::read(&file).unwrap();
+    let mut encoder = start_file_encoder(&file, false);
+    read_chunks(&mut encoder, 1);
+    file.as_file().set_len(0).unwrap();
+    // These chunks make the demultiplexer read on, and leave seconds of packets to decode.
+    read_chunks(&mut encoder, 12);
+    fs::write(&file, data).unwrap();
+    assert_truncation(&mut encoder);
 }
 
 #[test]
