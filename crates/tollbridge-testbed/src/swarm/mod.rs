@@ -101,7 +101,7 @@ pub fn run_swarm(
     freezes.into_iter().for_each(|freeze| recording.record_stall(convert_period(freeze)));
     let suspensions: Vec<_> =
         supervisor.list_suspensions().into_iter().map(convert_period).collect();
-    recording.record_suspensions(&suspensions);
+    recording.record_suspensions(&suspensions, supervisor.has_suspended_start());
     Ok(SwarmOutcome {
         records: recording.finish(end_time, supervisor.get_time(), supervisor.list_traffic()),
         is_interrupted: supervisor.is_interrupted(),

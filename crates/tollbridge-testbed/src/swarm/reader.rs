@@ -83,23 +83,12 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Starts the threads, and installs handlers for SIGINT, SIGTERM, SIGHUP and SIGCONT.
+    /// Starts the threads, and installs a handler for SIGCONT.
     pub fn start() -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREAD_COUNT)
             .enable_io()
             .build()?;
-        let is_interrupted = Arc::new(AtomicBool::new(false));
-        // A handler would undo `nohup`.
-        let hangup = (!is_ignored(SignalKind::hangup())?).then(SignalKind::hangup);
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup) {
-            let _context = runtime.enter();
-            let (mut signals, is_interrupted) = (signal(kind)?, is_interrupted.clone());
-            runtime.spawn(async move {
-                signals.recv().await;
-                is_interrupted.store(true, Ordering::Relaxed);
-            });
-        }
         let continued_at = Arc::<Mutex<Vec<Instant>>>::default();
         let kind = SignalKind::from_raw(rustix::process::Signal::CONT.as_raw());
         let (mut signals, times) =
@@ -110,7 +99,22 @@ impl Reader {
             }
         });
         let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
-        Ok(Self { runtime, sender, receiver, is_interrupted, continued_at })
+        Ok(Self { runtime, sender, receiver, is_interrupted: Arc::default(), continued_at })
+    }
+
+    /// Installs handlers for SIGINT, SIGTERM and SIGHUP, which end the process until then.
+    pub fn install_interrupt_handlers(&self) -> io::Result<()> {
+        // A handler would undo `nohup`.
+        let hangup = (!is_ignored(SignalKind::hangup())?).then(SignalKind::hangup);
+        for kind in [SignalKind::interrupt(), SignalKind::terminate()].into_iter().chain(hangup) {
+            let _context = self.runtime.enter();
+            let (mut signals, is_interrupted) = (signal(kind)?, self.is_interrupted.clone());
+            self.runtime.spawn(async move {
+                signals.recv().await;
+                is_interrupted.store(true, Ordering::Relaxed);
+            });
+        }
+        Ok(())
     }
 
     /// Returns whether this process has handled a SIGCONT within `period`.

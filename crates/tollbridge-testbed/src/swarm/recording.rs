@@ -163,15 +163,22 @@ impl Recording {
     }
 
     /// Records the ascending `suspensions` of the runner, in which it read no line and applied no action.
-    pub fn record_suspensions(&mut self, suspensions: &[Range<Instant>]) {
+    /// With `has_suspended_start`, the first one precedes the actions of time 0.
+    pub fn record_suspensions(
+        &mut self,
+        suspensions: &[Range<Instant>],
+        has_suspended_start: bool,
+    ) {
         suspensions.iter().for_each(|suspension| self.record_stall(suspension.clone()));
         let suspensions_s: Vec<_> = (suspensions.iter())
             .map(|period| convert_to_seconds(period.start)..convert_to_seconds(period.end))
             .collect();
         let duration_s = self.records.run.duration_s;
+        let start_delay = suspensions_s.first().filter(|_| has_suspended_start);
         let delay_action = |time_s: &mut f64| {
             let is_pending = |period: &&Range<f64>| period.start < *time_s && *time_s < period.end;
-            if let Some(period) = suspensions_s.iter().find(is_pending) {
+            let start_delay = start_delay.filter(|period| *time_s < period.end);
+            if let Some(period) = start_delay.or_else(|| suspensions_s.iter().find(is_pending)) {
                 *time_s = period.end.min(duration_s).max(*time_s);
             }
         };

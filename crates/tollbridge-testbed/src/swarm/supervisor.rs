@@ -63,6 +63,8 @@ pub struct Supervisor {
     host_count: usize,
     /// The publication of chunk 0 on the host's clock.
     start: Instant,
+    /// When the first step is due, which applies the actions of time 0.
+    first_step: Instant,
     last_step: Instant,
     /// The intervals between two steps that were as long as a host's stall.
     step_gaps: Vec<Range<Instant>>,
@@ -82,7 +84,10 @@ impl Supervisor {
     /// Waits until shortly before the start time, and starts the publisher if it runs here.
     pub fn start(config: SwarmConfig) -> Result<Self, SwarmError> {
         let directory = config.build_directory()?;
+        // A suspension can begin in the wait, so the reader must already record SIGCONT.
+        let (reader, now) = (Reader::start()?, read_clock());
         let (host, start) = (config.hosts.get_host(), config.hosts.get_start_instant()?);
+        let first_step = now.max(start - START_LEAD);
         let driver =
             Driver::with_origin_hosts(&config.scenario, host, config.hosts.origin_host_count);
         let mut busy_times: Vec<_> = (driver.list_rankings())
@@ -96,16 +101,18 @@ impl Supervisor {
             TakeoverPlan::default()
         };
         let (shared, shared_file) = SharedMemory::create()?;
-        sleep_until(start - START_LEAD);
+        sleep_until(first_step);
+        reader.install_interrupt_handlers()?;
         let mut supervisor = Self {
             driver,
             takeover_plan,
             launcher: Launcher::new(config, directory, start, shared_file)?,
-            reader: Reader::start()?,
+            reader,
             shared,
             host_count: host.count as usize,
             start,
-            last_step: read_clock(),
+            first_step,
+            last_step: first_step,
             step_gaps: Vec::new(),
             members: Vec::new(),
             slot_indices: BTreeMap::new(),
@@ -136,6 +143,11 @@ impl Supervisor {
         let is_suspension =
             |gap: &Range<Instant>| self.reader.has_continued(gap.start..gap.end + DELIVERY_GRACE);
         self.step_gaps.iter().filter(|gap| is_suspension(gap)).cloned().collect()
+    }
+
+    /// Returns whether the first suspension has delayed the actions of time 0.
+    pub fn has_suspended_start(&self) -> bool {
+        self.list_suspensions().first().is_some_and(|period| period.start == self.first_step)
     }
 
     /// Waits for at most 20 ms, applies the actions that are due, and collects the peers' output.

@@ -314,6 +314,31 @@ mod real_time {
     }
 
     #[test]
+    fn stop_of_the_runner_across_the_start_time_delays_the_first_actions() {
+        let directory = TempDir::new().unwrap();
+        let start_time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 7;
+        let flags =
+            format!("--viewers 3 --hosts 127.0.0.1 --host-index 0 --start-time {start_time}");
+        let mut command = build_command(TAKEOVER_PATH, directory.path(), &flags);
+        let mut runner = Runner(command.stderr(Stdio::piped()).spawn().unwrap());
+        let pid = Pid::from_child(&runner.0);
+        for (signal, time_s) in [(Signal::STOP, start_time - 3), (Signal::CONT, start_time + 3)] {
+            let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(time_s);
+            std::thread::sleep(time.duration_since(std::time::SystemTime::now()).unwrap());
+            kill_process(pid, signal).unwrap();
+        }
+        let lines = BufReader::new(runner.0.stderr.as_mut().unwrap()).lines();
+        assert!(lines.map(Result::unwrap).filter(|line| line.contains("skips")).nth(2).is_some());
+        kill_process(pid, Signal::TERM).unwrap();
+        assert_eq!(runner.0.wait().unwrap().code(), Some(1));
+
+        let RunRecords { host_stalls, timeline, .. } = RunRecords::read(directory.path()).unwrap();
+        let has_stop = host_stalls.iter().any(|stall| stall.start_s == 0.0 && stall.end_s > 2.5);
+        assert!(has_stop, "{host_stalls:?}");
+        assert!(timeline.iter().all(|row| row.time_s > 2.5), "{timeline:?}");
+    }
+
+    #[test]
     fn unwritable_standard_error_does_not_stop_the_run() {
         let directory = TempDir::new().unwrap();
         let mut command = build_command(TAKEOVER_PATH, directory.path(), "--viewers 3");
