@@ -16,3 +16,11 @@ Found by a tester, which is a model, on real processes. 5b53e60 does not have it
 - **Open:** With one origin, or six outages, pacing starts in up to three runs of eight.
 - **Tests:** `series_of_short_outages_costs_no_layer`, `series_of_short_outages_in_one_direction_costs_no_layer`, and
   `series_of_six_short_outages_to_a_sole_origin_costs_no_layer`, which is expected to fail.
+
+## Short collapses
+
+A tester, which is a model, found on real processes that this change had a cost. Four collapses of the uplink to 1 Mbit/s for 0.8 s each, behind a
+queue of 1.5 s, cost up to three layers for seconds in three of three runs. Blocks keep arriving in such a collapse, so the origin reports no outage.
+
+- **Fix:** The silence at the publisher counts again, beside the origin's report. Four of four runs then kept every layer.
+- **Test:** `loss_sets_no_limit_while_the_packets_of_the_origin_pause`. Whole peers in virtual time did not show the bug.
