@@ -23,8 +23,8 @@ A tester, which is a model, found these on real processes. The tests are in `web
 | A fallback video that the fan had started played on, invisibly | The element ignored its children | It unloads them | "the fallback video stops when the element is defined" |
 
 The first version of that reset called `load` on every child. That overrides `preload="none"`, so each Chromium page downloaded seven HLS
-segments and polled the playlist, as a second tester found. Now only a started video is reset, without its source
-("a peer's page does not load the fallback video").
+segments and polled the playlist, as a second tester found. Now only a started video, or one with `autoplay`, is reset, without its source
+("a peer's page does not load the fallback video", "a fallback video that waits to autoplay is unloaded").
 
 A module that is cut exactly between two declarations, after its last export, still goes unnoticed.
 

@@ -58,7 +58,7 @@ export class TollbridgePlayer extends HTMLElement {
   connectedCallback() {
     // A fallback that has started while the modules loaded would play on, invisibly.
     for (const video of this.querySelectorAll("video")) {
-      if (video.paused && video.readyState === video.HAVE_NOTHING) continue;
+      if (video.paused && !video.autoplay && video.readyState === video.HAVE_NOTHING) continue;
       // With a source, `load` would request it despite `preload="none"`.
       video.removeAttribute("src");
       for (const source of video.querySelectorAll("source")) source.remove();

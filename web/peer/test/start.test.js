@@ -130,6 +130,20 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     assert.equal(await fallback.getAttribute("src"), null);
   });
 
+  await runPageTest("a fallback video that waits to autoplay is unloaded", async (page) => {
+    /** @type {Route[]} */
+    const heldRoutes = [];
+    await page.route("**/player/dom.js", (route) => heldRoutes.push(route), { times: 1 });
+    await page.route("**/live.m3u8", () => {});
+    await page.goto(url, { waitUntil: "commit" });
+    const fallback = page.locator("video[controls]");
+    await fallback.evaluate((video) => Object.assign(video, { muted: true, autoplay: true }).id);
+    await waitUntil(() => heldRoutes.length, Boolean);
+    await heldRoutes[0].continue();
+    await page.waitForSelector("tollbridge-player[state]");
+    assert.equal(await fallback.getAttribute("src"), null);
+  });
+
   await runPageTest("a peer's page does not load the fallback video", async (page) => {
     /** @type {string[]} */
     const hlsUrls = [];
