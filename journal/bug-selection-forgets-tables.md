@@ -29,3 +29,8 @@ audio in one change still counts as a track that was recognized late.
 
 **Expected failures:** `new_pid_succeeds_the_playing_track_after_an_earlier_change_beside_a_data_stream`,
 `data_stream_that_becomes_audio_does_not_replace_the_playing_track`.
+
+**Also open,** found by a tester, which is a model: after an added track, a private track changes its PID, alone or with the others. It is unrecognized
+at that moment, so no rank passes to a new PID, and the previous table is lost before the probe ends. The tester saw the change of all PIDs work before
+data streams ceased to count as positions. No fix was tried: it needs the previous table with its private entries. Expected failure:
+`new_pid_of_a_private_track_succeeds_the_playing_track_after_an_earlier_change`.

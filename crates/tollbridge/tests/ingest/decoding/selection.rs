@@ -430,3 +430,17 @@ fn data_stream_that_becomes_audio_does_not_replace_the_playing_track() {
     let decoded = decode_multiplex(&job, &encode_streams(), &versions, &[(second, 0..4)]);
     assert_played(&decoded, &[360], &[1]);
 }
+
+#[test]
+#[should_panic(expected = "left: ([360], [1, 2])")]
+fn new_pid_of_a_private_track_succeeds_the_playing_track_after_an_earlier_change() {
+    let (job, [first, second, third]) = (build_job(Input::TransportStream), AUDIO);
+    let [old, new] = [first, third].map(|stream| (stream.0, PRIVATE_DATA));
+    let versions: [(_, Tables); 3] = [
+        (0, &[(1, &[SMALL, old])]),
+        (2, &[(1, &[SMALL, second, old])]),
+        (4, &[(1, &[SMALL, second, new])]),
+    ];
+    let decoded = decode_multiplex(&job, &encode_streams(), &versions, &[(new, 0..5)]);
+    assert_played(&decoded, &[360], &[1, 3]);
+}
