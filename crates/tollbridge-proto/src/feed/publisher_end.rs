@@ -163,7 +163,7 @@ impl PublisherEnd {
         self.connected_at = self.connected_at.min(now);
         let unix_time = unix_time - (now - asked_at);
         let is_applicable = |end: &EndReport| {
-            if end.is_before_new_process(uptime) {
+            if end.is_before_new_process(now - self.started_at) {
                 return false;
             }
             // This publisher cannot have heard of an end from before its first answers. If it has

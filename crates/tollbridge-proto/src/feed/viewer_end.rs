@@ -99,7 +99,7 @@ impl ViewerEnd {
             |end: &EndReport| self.start.is_before(uptime, &end.complete_age(unix_time));
         let applicable_ends = new_ends.iter().filter(|end| {
             let earlier = (!earlier_table.has_end(end)).then_some(&earlier_start);
-            !end.is_before_new_process(uptime)
+            !end.is_before_new_process(now - self.started_at)
                 && self.start.is_confirmed_before(earlier, uptime, &end.complete_age(unix_time))
         });
         self.applicable_numbers.extend(applicable_ends.map(|end| end.number));
@@ -156,4 +156,47 @@ fn convert_last_chunk(end: &EndReport, clock: Option<ClockReport>) -> Option<u32
         false => clock.stream_time + (signed_time - end.stream_time) - end.age?,
     };
     (time <= clock.stream_time + MAX_CLOCK_LAG).then(|| get_chunk_at(time))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StreamClock;
+    use crate::stream::Timeline;
+
+    #[test]
+    fn new_viewer_accepts_an_end_that_precedes_the_arrival_of_its_delayed_ping() {
+        let get_instant = |ms| Instant::ZERO + Duration::from_millis(ms);
+        let start_time = Duration::from_secs(100);
+        let clock = StreamClock::start_timeline(Instant::ZERO, Timeline(1), start_time);
+        let mut viewer_end = ViewerEnd::new(Instant::ZERO);
+        let mut handle_pong = |sent_ms, received_ms, ends| {
+            let (now, clock) =
+                (get_instant(received_ms), clock.get_report(get_instant(received_ms)));
+            let pong = Pong {
+                ping_sent_at: Duration::from_millis(sent_ms),
+                clock,
+                unix_time: None,
+                is_feed_stalled: true,
+                has_ended: false,
+                ends,
+                signer: None,
+                playlist: None,
+                other_feeds: Vec::new(),
+                newest_chunk: 0,
+                keyframe_mask: 0,
+            };
+            viewer_end.handle_pong(now, &pong, clock).last_chunk
+        };
+        assert_eq!(handle_pong(50, 70, Vec::new()), None);
+        let end = EndReport {
+            number: 1,
+            timeline: Some(Timeline(1)),
+            stream_time: start_time + Duration::from_millis(800),
+            last_chunk: 490,
+            age: Some(Duration::from_millis(3_100)),
+            ..EndReport::default()
+        };
+        assert_eq!(handle_pong(900, 3_900, vec![(end, true)]), Some(Some(490)));
+    }
 }
