@@ -60,3 +60,18 @@ tollbridge evaluate --first-seed 201 --count 3 --viewers 300 --no-origin-floor -
 | `first_picture_p95_s` | 2.3 | 10.5 | 4.3 |
 
 The origins' event loops are the first limit, and SCTP's congestion window is the second.
+
+## Real browsers
+
+`benches.browser_audience` at `4e7ab45`, on an overloaded host.
+
+| Viewers that break | Seed 1 | Seed 2 | Seed 3, on 16 cores |
+|---|---|---|---|
+| Promise 1 or 2 | 0 | 0 | 0 |
+| Promise 3, of the 3 browsers with 400 kbit/s; their longest gap | **3**; 9 s | **3**; 15 s | **3**; 6 s |
+| Promise 3, of the other 21 browsers | **4** | **5** | 0 |
+| Promise 3, of the 8 native viewers | 0 | 0 | **1**, with 400 kbit/s |
+| Promise 4, of the browsers and of the native viewers | **15**, 0 | **18**, **2** | **5**, **1** |
+
+The browsers with 400 kbit/s skip 2 to 41 % of their chunks. The other browsers that break promise 3 had no base gap over 3 s. All are Chromium, whose Worker reported
+stalls while no core was idle, so the machine is the likely cause.

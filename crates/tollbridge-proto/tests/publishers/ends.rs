@@ -1,6 +1,6 @@
 //! The end of a broadcast, under the faults that could undo it.
 
-use tollbridge_proto::{Bitrate, Duration, Phase, RequestError};
+use tollbridge_proto::{Bitrate, Duration, Phase, RequestError, SkipReason};
 
 use crate::network::{
     Network, ORIGINS, PLAYOUT_DELAY_S, PRIMARY, STANDBY, Shaper, Topology, VIEWERS,
@@ -965,6 +965,25 @@ fn viewers_end_if_every_origin_is_killed_right_after_the_confirmation() {
     for viewer in VIEWERS {
         assert!(network.nodes[&viewer].has_ended, "viewer {viewer} still waits for an origin");
     }
+}
+
+/// Known issue: the viewer's clock omits the pause, so it takes the missed chunks for a gap of the feed.
+#[test]
+#[should_panic(expected = "the feed is blamed")]
+fn viewer_whose_host_pauses_does_not_blame_the_feed() {
+    let mut network = crate::start_broadcast();
+    pause_origins(&mut network, &[VIEWERS.start], |network| {
+        network.run_for(10.0);
+        network.nodes.remove(&PRIMARY);
+        network.run_for(2.0);
+        network.start_origins();
+        network.run_for(3.0);
+    });
+    network.run_for(8.0);
+    let lines = &network.nodes[&VIEWERS.start].lines;
+    // The first 25 skipped chunks were published while the feed ran.
+    let reasons: Vec<_> = lines.iter().filter_map(|line| line.skip_reason).take(25).collect();
+    assert!(!reasons.contains(&SkipReason::NoFeed), "the feed is blamed: {reasons:?}");
 }
 
 #[test]

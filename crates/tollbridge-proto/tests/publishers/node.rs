@@ -7,7 +7,8 @@ use tollbridge_proto::stream::{
     get_chunk_at,
 };
 use tollbridge_proto::{
-    Duration, EndState, Instant, Peer, RequestError, SigningPermission, SourceState, Suite,
+    Duration, EndState, Instant, Peer, RequestError, SigningPermission, SkipReason, SourceState,
+    Suite,
 };
 
 pub const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
@@ -45,6 +46,7 @@ pub struct Line {
     pub signed_chunk: Option<u32>,
     /// The publisher and the number of layers, or `None` for a skip.
     pub played: Option<(usize, usize)>,
+    pub skip_reason: Option<SkipReason>,
     pub epoch: Option<Epoch>,
 }
 
