@@ -18,7 +18,7 @@ All were rejected by reasoning, not by measurement.
 | **An interval of a timeline** | Chosen. Every node already shares the stream clock, an origin that missed the end still has the right time, and a file needs no clock. |
 
 The age remains for a process that never met the timeline: one that reached no origin before the end, or was on another
-side of a split. After a reboot, one slow wall clock would stop the next match, so [two estimates](bug-unconnected-standby-outlives-end.md) must agree.
+side of a split. After a reboot, one slow wall clock would stop the next match, so [two estimates](bugs/unconnected-standby-outlives-end.md) must agree.
 
 One latest end would need an order between timelines, and each candidate (ages, counters, wall clocks) fails under one of the
 faults above. Nodes therefore keep the latest end of each timeline. Its number only decides which timeline is forgotten first.
@@ -56,6 +56,6 @@ Origins and viewers now have correct wall clocks in these schedules, since the a
 | 30,000 from 400,000 | 5 | A sole origin raised the age by a publisher's fast wall clock, and viewers never evaluated the end again. | A disputed age is withheld. |
 | | 1 | A publisher with a fast wall clock had connected 0.5 s before the end. | Its first contact lasts one round trip. |
 | | 1 | Simultaneous ends of two timelines replaced each other by their noisy ages, and one was never confirmed (inferred from the trace). | Within 1.5 s, both count. |
-| 60,000 from 430,000 | 2 | A publisher with a fast wall clock signed on another timeline. | [Open](bug-unconnected-standby-outlives-end.md). |
+| 60,000 from 430,000 | 2 | A publisher with a fast wall clock signed on another timeline. | [Open](bugs/unconnected-standby-outlives-end.md). |
 | | 1 | A viewer renumbered after a publisher and an origin restarted in a split. | Open, as above, and not traced. |
 | 40,000 from 500,000 | 0 | | |

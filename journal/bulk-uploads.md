@@ -1,6 +1,6 @@
 # An uplink that another flow shares
 
-These changes are commit `1d0470f`, which the next one took out. [A later fix](bug-parent-crash-during-upload.md) restored the second subscription and the credit in another form. Figures are from the simulator unless stated. P3 counts the violators of promise 3, and skips are per million chunks.
+These changes are commit `1d0470f`, which the next one took out. [A later fix](bugs/parent-crash-during-upload.md) restored the second subscription and the credit in another form. Figures are from the simulator unless stated. P3 counts the violators of promise 3, and skips are per million chunks.
 
 ## Problem
 

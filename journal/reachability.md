@@ -26,7 +26,7 @@ peer's latest datagram. Two generations of at most 65,000 entries bound the memo
 entry with each datagram.
 
 A remembered source harms a laptop whose route changes. Entries therefore last 1 to 2 s on an ephemeral port, and 60
-to 120 s on a fixed one, where an origin may write first to a quiet viewer ([since revised](bug-fixed-port-keeps-dead-source-address.md)). If the address has left the host,
+to 120 s on a fixed one, where an origin may write first to a quiet viewer ([since revised](bugs/fixed-port-keeps-dead-source-address.md)). If the address has left the host,
 the send fails and is repeated without it. For IPv6 that error is `EINVAL`, which `quinn-udp` 0.6 takes for a
 driver without segmentation offload, so the socket state is created again.
 

@@ -59,4 +59,4 @@ Adaptation stays the default.
 
 ## Left open
 In a still picture, the encoder sometimes discards an enhancement layer until the next keyframe, before and after this change.
-[A later fix](bug-still-picture-drops-layer.md) encodes such a frame again.
+[A later fix](bugs/still-picture-drops-layer.md) encodes such a frame again.

@@ -34,7 +34,7 @@ Each row is from two cores, with busy loops at the tests' priority. The cells ar
 
 | Test | Passes with | Fails with | Cause |
 |---|---|---|---|
-| Unpaced RTMP | 0 to 24 loops, four runs | 12 or 24 loops, before the fix | [A bug in the publisher](bug-decoder-restarts-hide-unpaced-sender.md). |
+| Unpaced RTMP | 0 to 24 loops, four runs | 12 or 24 loops, before the fix | [A bug in the publisher](bugs/decoder-restarts-hide-unpaced-sender.md). |
 | `hls.test.js` | 4 loops | | |
 | The page's HLS fallback | 2 loops | 4 loops | The page was not live in 60 s. The encoders of the renditions [need about one core](hls.md#what-failed). |
 | Layer rates | No loop | 4 loops | The layers reach 80 % of their rates, so they fit the downlinks before the change, which then gains nothing. |

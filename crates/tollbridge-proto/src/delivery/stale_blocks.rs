@@ -2,7 +2,7 @@
 //!
 //! The estimator misses such a queue: the baselines of the paths absorb it, a link below its least
 //! busy rate counts as idle, and the gaps of a fading link resemble another flow. The stream clock
-//! has none of these errors. See `journal/bug-download-behind-deep-buffer.md`.
+//! has none of these errors. See `journal/bugs/download-behind-deep-buffer.md`.
 
 use crate::{Duration, Instant};
 
