@@ -34,6 +34,7 @@ pub struct PeerSetup {
 
 pub struct Broadcast {
     seed: u64,
+    replicate: u16,
     mechanisms: Mechanisms,
     origin_cpu: Option<OriginCpu>,
     read_timing: ReadTiming,
@@ -53,7 +54,7 @@ pub struct Broadcast {
 #[derive(Clone, Copy)]
 enum Secret {
     SessionKey,
-    RandomSeed,
+    RandomSeed { replicate: u16 },
     SigningKey,
 }
 
@@ -83,6 +84,7 @@ impl Broadcast {
         let size_factors = scenario.chunk_sizes.as_ref().map(ChunkSizes::get_factors);
         Ok(Self {
             seed,
+            replicate: options.replicate,
             mechanisms: options.mechanisms,
             origin_cpu: (options.origin_costs).map(|costs| OriginCpu {
                 costs,
@@ -220,7 +222,11 @@ impl Broadcast {
         };
         PeerSetup {
             config,
-            seed: derive_secret(self.seed, Secret::RandomSeed, peer_number),
+            seed: derive_secret(
+                self.seed,
+                Secret::RandomSeed { replicate: self.replicate },
+                peer_number,
+            ),
             clock_seed: derive_seed(self.seed, SeedPurpose::Clock, peer_number.into()),
             runtime: match (role, self.origin_cpu) {
                 (Role::Origin, Some(cpu)) => RuntimeSetup::EventLoop(cpu),
@@ -241,7 +247,12 @@ pub fn compute_digest(payload: &[u8]) -> LayerDigest {
 }
 
 fn derive_secret(seed: u64, secret: Secret, number: u32) -> [u8; 32] {
-    let index = (secret as u64) << 32 | u64::from(number);
+    let domain = match secret {
+        Secret::SessionKey => 0,
+        Secret::RandomSeed { replicate } => 1 | u64::from(replicate) << 8,
+        Secret::SigningKey => 2,
+    };
+    let index = domain << 32 | u64::from(number);
     let mut bytes = [0; 32];
     Rng::with_seed(derive_seed(seed, SeedPurpose::Peer, index)).fill(&mut bytes);
     bytes

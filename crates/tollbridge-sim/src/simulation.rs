@@ -37,6 +37,9 @@ pub struct Options {
     pub origin_costs: Option<CpuCosts>,
     /// How the viewers read their sockets.
     pub read_timing: ReadTiming,
+    /// Salts the peers' random generators, and nothing else: links, faults and keys follow the
+    /// scenario's seed alone.
+    pub replicate: u16,
 }
 
 impl Default for Options {
@@ -47,6 +50,7 @@ impl Default for Options {
             adapt_layer_rates: false,
             origin_costs: Some(CpuCosts::default()),
             read_timing: ReadTiming::default(),
+            replicate: 0,
         }
     }
 }

@@ -27,6 +27,9 @@ pub struct ProtocolArguments {
     /// Give viewers the time of the read in place of each datagram's arrival timestamp
     #[arg(long, requires = "read_interval_ms")]
     no_timestamps: bool,
+    /// Repeat the same links and faults with other random choices of the peers
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    replicate: u16,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -56,6 +59,7 @@ impl ProtocolArguments {
                 timestamp_noise: Duration::from_millis(self.timestamp_noise_ms),
                 lacks_timestamps: self.no_timestamps,
             },
+            replicate: self.replicate,
         }
     }
 }

@@ -17,6 +17,7 @@ use tollbridge_sim::search::{
 };
 use tollbridge_testbed::check::check_run;
 
+use super::simulation_options::ProtocolArguments;
 use failure::{Failure, describe_verdict};
 
 const EXAMPLES: &str = "\
@@ -44,6 +45,8 @@ pub struct Arguments {
     /// Add a fault that cuts links to 400 kbit/s down and 200 kbit/s up during another fault
     #[arg(long)]
     minimum_links: bool,
+    #[command(flatten)]
+    protocol: ProtocolArguments,
     /// Number of schedules to run at once [default: all cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -76,7 +79,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// range of links. Returns `None` for a schedule that passes.
 fn run_schedule(seed: u64, arguments: &Arguments) -> anyhow::Result<Option<bool>> {
     let text = generate_schedule(seed, arguments.minimum_links);
-    let failures = std::panic::catch_unwind(|| list_failures(&text))
+    let options = arguments.protocol.build_options(1);
+    let failures = std::panic::catch_unwind(|| list_failures(&text, options))
         .unwrap_or_else(|_| Ok(vec![Failure::new("the run panicked".to_owned())]))
         .with_context(|| format!("cannot run schedule {seed}"))?;
     if failures.is_empty() {
@@ -89,8 +93,7 @@ fn run_schedule(seed: u64, arguments: &Arguments) -> anyhow::Result<Option<bool>
     Ok(Some(failures.iter().any(|failure| failure.is_within_range)))
 }
 
-fn list_failures(text: &str) -> anyhow::Result<Vec<Failure>> {
-    let options = Options { thread_count: 1, ..Options::default() };
+fn list_failures(text: &str, options: Options) -> anyhow::Result<Vec<Failure>> {
     let (records, breaches) = run_with_invariants(&Scenario::parse_text(text)?, options)?;
     let mut failures = Vec::new();
     if let Some(first) = breaches.first() {
