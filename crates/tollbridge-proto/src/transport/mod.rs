@@ -12,6 +12,7 @@
 //! - It reports its send buffers to [`Peer::set_buffered_bytes`](crate::Peer::set_buffered_bytes).
 
 mod address_policy;
+mod carrier;
 mod locator;
 mod properties;
 mod reachability;
@@ -21,6 +22,7 @@ mod ticket;
 
 pub(crate) use address_policy::AddressPolicy;
 pub use address_policy::{get_client_network, is_in_scope};
+pub use carrier::{Carrier, CarrierSelector, SendPlan};
 pub use locator::Locator;
 pub use properties::{TransportId, TransportProperties, TransportSet};
 pub use reachability::Reachability;

@@ -1,3 +1,4 @@
+mod carrier;
 mod locator;
 mod reachability;
 
