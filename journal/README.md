@@ -1,11 +1,15 @@
 # Journal
 
 Each entry records a design decision: the problem, the options with their numbers, and the choice. Its
-figures are those of the time of the decision. [docs/](../docs) describes the present system. Each `bug-*.md` records one bug:
-who found it, its cause, the fix and the test.
+figures are those of the time of the decision. [docs/](../docs) describes the present system. Each file in [bugs/](bugs)
+records one bug: who found it, its cause, the fix and the test.
+
+## Current decisions
 
 | Entry | Question |
 |---|---|
+| [Where the time goes](where-time-goes.md) | What do 40,000 real processes wait for, and why are the last ones last? |
+| [The test gate](test-gate.md) | How does a simulated test tell a regression from chance? |
 | [Push and pull](push-pull.md) | How do prices, subscriptions and requests hold on audiences with NATs? Supersedes "Allocation", "Base protection" and "Failover". |
 | [Six prototypes](prototypes.md) | What does each fix for long paths, link collapse, cellular links and scarce uplink gain alone? Revises "Push and pull". |
 | [Cross traffic](cross-traffic.md) | How does a viewer distinguish another flow's queue from its own? |
@@ -24,11 +28,9 @@ who found it, its cause, the fix and the test.
 | [The viewer's components](viewer-components.md) | How is the viewer's policy separated from its role? |
 | [The transport boundary](transport-boundary.md) | What does the core ask of a transport, and what do smaller blocks cost? |
 | [Rule ablation](rule-ablation.md) | What does each of fifty rules gain, and how large is the core? |
-| [Allocation](allocation.md) | How do bids, prices and damping divide scarce uplink? |
 | [Layer rates](layer-rates.md) | How does the publisher choose the three middle rates? |
 | [Real video in scenarios](recorded-chunk-sizes.md) | What do real chunk sizes and rate adaptation cost or gain? Revises "Layer rates". |
 | [Link measurement](link-measurement.md) | How does a peer estimate its links from media timing? |
-| [Base protection](base-protection.md) | Standby parents, neighbour repair, or two base stripes? |
 | [Base recovery](base-recovery.md) | How does the base layer return behind a collapsed link, and at a full origin? |
 | [Dropped layers](dropped-layers.md) | Why does a viewer on a narrow downlink give up a layer that it would have played, and does pacing its keyframes help? |
 | [Collapsed relays](collapsed-relays.md) | What keeps a large relay's downlink full after a collapse, and why did one viewer find no parent? |
@@ -38,11 +40,9 @@ who found it, its cause, the fix and the test.
 | [False queue evidence](false-queue-evidence.md) | Why did a viewer keep its layers behind a full queue, and why did one at 400 kbit/s add a layer? |
 | [Slow convergence](slow-convergence.md) | What do the poorest audiences lose, and what would faster moves gain and cost? |
 | [Base holes](base-holes.md) | Why did viewers skip one base segment while later ones arrived? |
-| [Failover](failover.md) | Which rare failures broke the promises, and what removed them? |
 | [The browser model](browser-model.md) | What do browser peers lose, in the simulator and on real browsers, and which fixes gain? Revises "The transport boundary". |
 | [Sessions](sessions.md) | Which handshake and transport? |
 | [Segment verification](segment-verification.md) | Verify each block, or each segment? |
-| [Publisher state](publisher-state.md) | How is a chunk number never signed twice? |
 | [Several publishers](several-publishers.md) | How can a standby take over without two contents for one chunk? Supersedes "Publisher state". |
 | [Publisher handover](publisher-handover.md) | Which clock, which end and which publisher win after faults? Revises "Several publishers". |
 | [The publisher's uplink](publisher-uplink.md) | How does a publisher notice a slow uplink, and what does it send then? |
@@ -67,22 +67,47 @@ who found it, its cause, the fix and the test.
 | [Real links](real-links.md) | How are cellular links, deep buffers and cross traffic modelled, and what breaks on them? |
 | [Delay variation](delay-variation.md) | How are episodes of delay told from a queue, and what limits a cellular relay? |
 | [Evaluation](evaluation.md) | On which audiences is the protocol measured, and against which optimum? |
-| [Tests with margin](tests-with-margin.md) | How does a fault test get a verdict that an unrelated change does not flip? |
 | [Swarm emulator](swarm-emulator.md) | How do thousands of real processes get emulated links? |
 | [The watchdog and the standby](host-watchdog.md) | How does a swarm record frozen hosts, and run a publisher takeover? |
 | [Test time](test-time.md) | How do the tests use all cores? |
 | [Varying and shared uplinks](varying-uplinks.md) | Why is cellular uplink idle, and how can a relay yield behind a short queue? |
 | [Promise evidence](promise-evidence.md) | How do small records show that every played byte was right? |
 | [Promise audit](promise-audit.md) | Do the promises hold when checked from outside? |
-| [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? |
-| [Benchmarks of the second core](second-core-benchmarks.md) | What did release `d4570e1` measure? |
-| [Scale](scale.md) | What happens with the full audience? |
 | [The browser peer](browser-peer.md) | How does a page start within 1.5 s and 500 kB, and what may a WebSocket viewer take? |
 | [HLS](hls.md) | Where is H.264 encoded, and what does it cost the overlay? |
 | [One device per token](single-use-tokens.md) | How do origins without a database admit one viewer per ticket? |
-| [The full-size run](full-size-run.md) | What happens with the full audience on real processes? |
 | [Side by side with mesh-pull](side-by-side-mesh-pull.md) | How does a tuned pull scheduler compare on the same links? |
 | [Side by side with p2p-media-loader](side-by-side-p2p-media-loader.md) | How does peer-assisted HLS compare? |
 | [Browser transports](browser-transports.md) | How does a page reach origins that share no state? |
 | [Broadcast identity](broadcast-identity.md) | Which processes does an end stop? |
 | [Restored tests](restored-tests.md) | What do weakened tests show at their earlier strictness? |
+
+## Studies of `767cf0d`
+
+Their prototypes are in `journal/studies/code` of commit `1ea4c2f`.
+
+| Study | Question | Result |
+|---|---|---|
+| [Limits](studies/limits.md) | Where do scale, rushes and hostile audiences break the system? | Eight cliffs, seven of them at the origins. |
+| [Browser transport](studies/browser-transport.md) | What can carry datagrams in a browser without a congestion window? | RTP audio payloads. WebTransport and video tracks are rejected. |
+| [Browser audiences](studies/browser-audience.md) | What does each limit cost an audience of browsers? | The origins' CPU time, the browsers' window and bytes per packet matter; connection churn does not. |
+| [Quality accounting](studies/quality-accounting.md) | Where do quality and time go? | Chunk masks and a faster join gain. Undamped moves are rejected, and no oracle reaches 0.97. |
+| [Coded delivery](studies/coded-delivery.md) | Do erasure coding, cut-through or a shorter delay pay? | Rejected. Two base stripes and one XOR block gain, with more violators. |
+| [Layer structure](studies/layer-structure.md) | How little can H.264 layers cost? | A penalty of 1.07 in place of 1.55, with x264's private headers. |
+| [Structure review](studies/structure-review.md) | What obstructs changes to the core? | The seed-based tests, and the many detectors and limiters of the receive path. |
+
+## Superseded decisions
+
+| Entry | Question | Superseded by |
+|---|---|---|
+| [Allocation](allocation.md) | How do bids, prices and damping divide scarce uplink? | [Push and pull](push-pull.md) |
+| [Base protection](base-protection.md) | Standby parents, neighbour repair, or two base stripes? | [Push and pull](push-pull.md) |
+| [Failover](failover.md) | Which rare failures broke the promises, and what removed them? | [Push and pull](push-pull.md) |
+| [Publisher state](publisher-state.md) | How is a chunk number never signed twice? | [Several publishers](several-publishers.md) |
+| [Tests with margin](tests-with-margin.md) | How does a fault test get a verdict that an unrelated change does not flip? | [The test gate](test-gate.md) |
+| [Benchmarks of the first core](first-core-benchmarks.md) | What did release `e71ec7e` measure? | [Where the time goes](where-time-goes.md) |
+| [Benchmarks of the second core](second-core-benchmarks.md) | What did release `d4570e1` measure? | [Where the time goes](where-time-goes.md) |
+| [Scale](scale.md) | What happens with the full audience? | [Limits](studies/limits.md) |
+| [The full-size run](full-size-run.md) | What happens with the full audience on real processes? | [Where the time goes](where-time-goes.md) |
+| [Benchmarks of the third core](third-core-benchmarks.md) | What did `d20312e` measure? | [Where the time goes](where-time-goes.md) |
+| [Single-seed failures](single-seed-failures.md) | Which tests flipped with a new core, and did their failures become more frequent? | [The test gate](test-gate.md) |
