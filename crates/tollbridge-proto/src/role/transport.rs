@@ -4,7 +4,10 @@ use std::net::SocketAddr;
 
 use super::{Peer, RoleState};
 use crate::session::Contact;
-use crate::transport::{AddressPolicy, Locator, Signal, SignalError, TransportProperties};
+use crate::transport::{
+    AddressPolicy, ConnectionProperties, Locator, Reachability, Signal, SignalError,
+    TransportProperties,
+};
 use crate::{Bitrate, Instant, Suite};
 
 impl<S: Suite> Peer<S> {
@@ -13,10 +16,29 @@ impl<S: Suite> Peer<S> {
         self.endpoint.set_transports(transports);
     }
 
-    /// Records the bytes that wait in the transport's connection to `destination`. Call it after
-    /// each change and soon after each datagram, which counts as buffered until then, and with 0
-    /// when that connection closes or does not exist. While too many wait, only the base layer and
-    /// control messages are added.
+    /// Describes the connection to `locator`. Call it when the connection opens, when a carrier
+    /// changes, and with `None` when it closes. If another connection takes over the locator, call
+    /// it before any further datagram is passed to or polled from the peer.
+    pub fn set_connection_properties(
+        &mut self,
+        locator: Locator,
+        properties: Option<ConnectionProperties>,
+    ) {
+        self.endpoint.set_connection_properties(locator, properties);
+    }
+
+    /// Sets what a viewer without a UDP socket advertises of its NAT: the result of its
+    /// [`IceNatTest`](crate::transport::IceNatTest).
+    pub fn set_reachability(&mut self, reachability: Reachability) {
+        if let RoleState::Viewer(viewer) = &mut self.role {
+            viewer.membership.set_reachability(reachability);
+        }
+    }
+
+    /// Records the bytes that wait in the transport's connection to `destination`. With a congestion
+    /// window, call it after each change and soon after each datagram, which counts as buffered until
+    /// then, and with 0 when that connection closes or does not exist.
+    /// While too many wait, only the base layer and control messages are added.
     pub fn set_buffered_bytes(&mut self, destination: Locator, buffered_bytes: usize) {
         self.endpoint.set_buffered_bytes(destination, buffered_bytes);
     }

@@ -9,10 +9,16 @@
 //! - It opens a connection when the peer first sends to a locator, and holds or drops the datagrams
 //!   until then.
 //! - It exchanges what the two ends need for that as [`Signal`]s, which it repeats if they are lost.
-//! - It reports its send buffers to [`Peer::set_buffered_bytes`](crate::Peer::set_buffered_bytes).
+//! - It reports what carries each direction of an open connection to
+//!   [`Peer::set_connection_properties`](crate::Peer::set_connection_properties), unless the
+//!   transport's properties apply.
+//! - It reports the send buffer of each connection with a congestion window to
+//!   [`Peer::set_buffered_bytes`](crate::Peer::set_buffered_bytes).
 
 mod address_policy;
 mod carrier;
+mod connection_properties;
+mod ice_nat_test;
 mod locator;
 mod properties;
 mod reachability;
@@ -23,6 +29,8 @@ mod ticket;
 pub(crate) use address_policy::AddressPolicy;
 pub use address_policy::{get_client_network, is_in_scope};
 pub use carrier::{Carrier, CarrierSelector, SendPlan};
+pub use connection_properties::{CarrierProperties, ConnectionProperties, Fingerprints};
+pub use ice_nat_test::IceNatTest;
 pub use locator::Locator;
 pub use properties::{TransportId, TransportProperties, TransportSet};
 pub use reachability::Reachability;

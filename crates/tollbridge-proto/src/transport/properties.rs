@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::CarrierProperties;
 use crate::Duration;
 
 /// The number of a transport on the wire. Two peers use the lowest one that they share.
@@ -58,7 +59,7 @@ impl FromIterator<TransportId> for TransportSet {
     }
 }
 
-/// The costs and limits of one transport.
+/// The costs and limits of one transport. A connection may report [`CarrierProperties`] of its own.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct TransportProperties {
     /// The transport.
@@ -91,13 +92,12 @@ impl TransportProperties {
         connects_viewers: true,
         is_cpu_intensive: false,
     };
-    /// A data channel. A DTLS 1.3 record adds 22 bytes, and SCTP 28. The tickets, ICE, DTLS and SCTP
-    /// take about seven round trips. SCTP acknowledges every second packet. Its congestion window
-    /// holds about one segment on a lossy path, so a second one would only wait there.
+    /// A data channel. The tickets, ICE, DTLS and SCTP take about seven round trips. SCTP's congestion
+    /// window holds about one segment on a lossy path, so a second one would only wait there.
     pub const WEBRTC: Self = Self {
         id: TransportId::WEBRTC,
-        overhead_bytes: 50,
-        acknowledgement_bytes: 44,
+        overhead_bytes: CarrierProperties::BROWSER_CHANNEL.overhead_bytes,
+        acknowledgement_bytes: CarrierProperties::BROWSER_CHANNEL.acknowledgement_bytes,
         max_buffered_bytes: 1_200,
         setup_time: Duration::from_millis(700),
         is_cpu_intensive: true,
@@ -113,4 +113,13 @@ impl TransportProperties {
         connects_viewers: false,
         ..Self::UDP
     };
+
+    /// Returns the carrier of a connection that has reported none.
+    pub(super) fn get_carrier(&self) -> CarrierProperties {
+        CarrierProperties {
+            overhead_bytes: self.overhead_bytes,
+            acknowledgement_bytes: self.acknowledgement_bytes,
+            has_window: self.id != TransportId::UDP,
+        }
+    }
 }

@@ -53,6 +53,8 @@ pub struct ReachabilityTester {
     failed_connection_count: u32,
     /// Whether a neighbour has seen this peer over a transport other than UDP.
     has_signalled_observer: bool,
+    /// The result of a transport's own test, for a peer without a UDP socket.
+    reported_result: Option<Reachability>,
 }
 
 #[derive(Debug, Default)]
@@ -66,6 +68,9 @@ impl ReachabilityTester {
     /// Returns the result for IPv4, which is the more restrictive one, or for IPv6 if no neighbour
     /// has seen this peer over IPv4.
     pub fn get_reachability(&self, now: Instant) -> Reachability {
+        if let Some(reachability) = self.reported_result {
+            return reachability;
+        }
         let FamilyResult { observations, open_until } =
             &self.families[self.get_advertised_family()];
         // A symmetric NAT shows each neighbour another port, so one false report, which
@@ -111,6 +116,11 @@ impl ReachabilityTester {
             observations.pop_front();
         }
         observations.push_back((observer, address));
+    }
+
+    /// Replaces this tester's result by that of a transport.
+    pub fn set_reported_result(&mut self, reachability: Reachability) {
+        self.reported_result = Some(reachability);
     }
 
     pub fn record_failed_connection(&mut self) {

@@ -1,10 +1,10 @@
 //! The transports of one peer, and the bytes that wait in them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use smallvec::SmallVec;
 
-use super::{Locator, TransportProperties, TransportSet};
+use super::{CarrierProperties, ConnectionProperties, Locator, TransportProperties, TransportSet};
 use crate::Duration;
 
 /// The bytes that a connection has reported, and those that it has been given since.
@@ -25,13 +25,43 @@ impl<Id> Default for SendBuffer<Id> {
 #[derive(Debug)]
 pub struct TransportTable<Id> {
     transports: SmallVec<[TransportProperties; 1]>,
+    /// It is never iterated, so hashing affects no output.
+    connections: HashMap<Locator, ConnectionProperties>,
     buffers: BTreeMap<Locator, SendBuffer<Id>>,
     drained_ids: Vec<Id>,
 }
 
 impl<Id> TransportTable<Id> {
     pub fn new(transports: &[TransportProperties]) -> Self {
-        Self { transports: transports.into(), buffers: BTreeMap::new(), drained_ids: Vec::new() }
+        Self {
+            transports: transports.into(),
+            connections: HashMap::new(),
+            buffers: BTreeMap::new(),
+            drained_ids: Vec::new(),
+        }
+    }
+
+    /// Replaces the transport's defaults for the connection to `locator`, or restores them.
+    pub fn set_connection(&mut self, locator: Locator, properties: Option<ConnectionProperties>) {
+        match properties {
+            Some(properties) => self.connections.insert(locator, properties),
+            None => self.connections.remove(&locator),
+        };
+        if properties.is_none_or(|own| !own.outbound.has_window) {
+            self.set_buffered_bytes(locator, 0);
+        }
+    }
+
+    /// Returns the carrier of the datagrams to `locator`.
+    pub fn get_outbound_carrier(&self, locator: Locator) -> CarrierProperties {
+        self.find_connection(locator)
+            .map_or_else(|| self.get_properties(locator).get_carrier(), |own| own.outbound)
+    }
+
+    /// Returns the carrier of the datagrams from `locator`.
+    pub fn get_inbound_carrier(&self, locator: Locator) -> CarrierProperties {
+        self.find_connection(locator)
+            .map_or_else(|| self.get_properties(locator).get_carrier(), |own| own.inbound)
     }
 
     /// Returns the transports over which the peer connects to viewers.
@@ -44,9 +74,9 @@ impl<Id> TransportTable<Id> {
         self.transports.iter().map(|own| own.timestamp_precision).max().unwrap_or_default()
     }
 
-    /// Returns the bytes that a datagram to or from `locator` takes on the link beyond its size.
+    /// Returns the bytes that a datagram to `locator` takes on the link beyond its size.
     pub fn get_overhead_bytes(&self, locator: Locator) -> usize {
-        locator.get_header_bytes() + self.get_properties(locator).overhead_bytes
+        locator.get_header_bytes() + self.get_outbound_carrier(locator).overhead_bytes
     }
 
     /// Returns the set-up time of a connection to `locator`, or `None` without its transport.
@@ -61,7 +91,7 @@ impl<Id> TransportTable<Id> {
 
     pub fn set_buffered_bytes(&mut self, locator: Locator, buffered_bytes: usize) {
         let mut buffer = self.buffers.remove(&locator).unwrap_or_default();
-        if buffered_bytes <= self.get_properties(locator).max_buffered_bytes {
+        if buffered_bytes <= self.get_max_buffered_bytes(locator) {
             self.drained_ids.extend(buffer.waiter.take());
         }
         if buffered_bytes > 0 {
@@ -69,9 +99,9 @@ impl<Id> TransportTable<Id> {
         }
     }
 
-    /// Counts a datagram as buffered until its connection next reports. UDP has no connections.
+    /// Counts a datagram as buffered until its connection next reports, if that has a window.
     pub fn record_datagram(&mut self, locator: Locator, datagram_bytes: usize) {
-        if locator.needs_signalling() {
+        if self.get_outbound_carrier(locator).has_window {
             self.buffers.entry(locator).or_default().byte_count += datagram_bytes;
         }
     }
@@ -79,13 +109,27 @@ impl<Id> TransportTable<Id> {
     /// Returns whether the connection to `locator` buffers too much. If it does,
     /// [`Self::poll_drained_session`] returns `id` once it no longer does.
     pub fn defer_session(&mut self, locator: Locator, id: Id) -> bool {
-        let max_bytes = self.get_properties(locator).max_buffered_bytes;
+        if !self.buffers.contains_key(&locator) {
+            return false;
+        }
+        let max_bytes = self.get_max_buffered_bytes(locator);
         let buffer = self.buffers.get_mut(&locator).filter(|own| own.byte_count > max_bytes);
         buffer.map(|buffer| buffer.waiter = Some(id)).is_some()
     }
 
     pub fn poll_drained_session(&mut self) -> Option<Id> {
         self.drained_ids.pop()
+    }
+
+    fn get_max_buffered_bytes(&self, locator: Locator) -> usize {
+        match self.get_outbound_carrier(locator).has_window {
+            true => self.get_properties(locator).max_buffered_bytes,
+            false => TransportProperties::UDP.max_buffered_bytes,
+        }
+    }
+
+    fn find_connection(&self, locator: Locator) -> Option<&ConnectionProperties> {
+        locator.needs_signalling().then(|| self.connections.get(&locator)).flatten()
     }
 
     fn find_transport(&self, locator: Locator) -> Option<&TransportProperties> {

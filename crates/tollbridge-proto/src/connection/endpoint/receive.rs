@@ -25,8 +25,9 @@ impl<S: Suite> Endpoint<S> {
         source: Locator,
         datagram: &'a mut [u8],
     ) -> Option<Packet<'a>> {
-        let packet_bytes = datagram.len() + self.transports.get_overhead_bytes(source);
-        if let reply_bytes @ 1.. = self.transports.get_properties(source).acknowledgement_bytes {
+        let carrier = self.transports.get_inbound_carrier(source);
+        let packet_bytes = datagram.len() + source.get_header_bytes() + carrier.overhead_bytes;
+        if let reply_bytes @ 1.. = carrier.acknowledgement_bytes {
             self.link.handle_unstamped_packet(now, reply_bytes);
         }
         let result = self.sessions.handle_datagram(now, source, datagram);

@@ -1,4 +1,5 @@
 mod carrier;
+mod ice_nat_test;
 mod locator;
 mod reachability;
 

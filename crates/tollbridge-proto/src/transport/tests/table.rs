@@ -1,7 +1,9 @@
 use super::{CHANNEL, parse_locator};
 use crate::Duration;
 use crate::session::SessionId;
-use crate::transport::{TransportProperties, TransportSet, TransportTable};
+use crate::transport::{
+    CarrierProperties, ConnectionProperties, TransportProperties, TransportSet, TransportTable,
+};
 
 const SERVER_CHANNEL: TransportProperties = TransportProperties {
     id: CHANNEL,
@@ -59,4 +61,28 @@ fn datagram_counts_as_buffered_until_its_connection_reports() {
     assert_eq!(locators.map(|locator| table.defer_session(locator, id)), [false, true]);
     table.set_buffered_bytes(locators[1], 0);
     assert!(!table.defer_session(locators[1], id));
+}
+
+#[test]
+fn connection_replaces_the_defaults_of_its_transport_in_each_direction_until_it_closes() {
+    let mut table = TransportTable::<SessionId>::new(&[TransportProperties::WEBRTC]);
+    let [locator, other] =
+        ["192.0.2.1:1", "192.0.2.1:2"].map(|own| parse_locator(own).convert_to(CHANNEL).unwrap());
+    let (outbound, inbound) = (CarrierProperties::RTP_HMAC, CarrierProperties::NATIVE_CHANNEL);
+    let id = SessionId::from_index(0);
+    table.record_datagram(locator, 20_000);
+    assert!(table.defer_session(locator, id));
+
+    table.set_connection(
+        locator,
+        Some(ConnectionProperties { outbound, inbound, fingerprints: None }),
+    );
+    assert_eq!(table.poll_drained_session(), Some(id));
+    table.record_datagram(locator, 20_000);
+    assert!(!table.defer_session(locator, id));
+    assert_eq!([locator, other].map(|own| table.get_overhead_bytes(own)), [50, 78]);
+    assert_eq!(table.get_inbound_carrier(locator), inbound);
+
+    table.set_connection(locator, None);
+    assert_eq!(table.get_outbound_carrier(locator), CarrierProperties::BROWSER_CHANNEL);
 }

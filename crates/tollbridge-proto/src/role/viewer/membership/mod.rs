@@ -66,6 +66,11 @@ impl Membership {
         self.tester.get_reachability(now)
     }
 
+    /// Replaces the result of the NAT test by that of a transport.
+    pub fn set_reachability(&mut self, reachability: Reachability) {
+        self.tester.set_reported_result(reachability);
+    }
+
     pub fn is_unauthorized(&self) -> bool {
         self.origins.is_unauthorized()
     }
