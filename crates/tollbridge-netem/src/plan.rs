@@ -7,7 +7,7 @@ use tollbridge_proto::{Bitrate, Duration, Instant};
 use crate::address::LinkId;
 use crate::link::{LinkSettings, UNLIMITED_RATE};
 use crate::records::NatKind;
-use crate::scenario::{Direction, Range, Scenario};
+use crate::scenario::{Client, Direction, Range, Scenario};
 use crate::trace::{Trace, TraceCursor, TracePair};
 
 const ORIGIN_QUEUE_TIME: Duration = Duration::from_millis(50);
@@ -59,8 +59,10 @@ pub struct LinkProfile {
     pub nat_kind: NatKind,
     /// Whether the peer relays.
     pub relay: bool,
-    /// Whether the peer runs in a browser.
-    pub is_browser: bool,
+    /// The program that the peer runs.
+    pub client: Client,
+    /// Whether the peer's user declines to share, so that it connects only to origins.
+    pub is_declining: bool,
     /// The direction from the peer.
     pub uplink: LinkSettings,
     /// The direction to the peer.
@@ -104,11 +106,16 @@ impl LinkProfile {
         let nominal_rate = draw_rate(&mut rng, Direction::Down, class.downlink_kbps);
         let nat_shares = [class.nat.open, class.nat.cone, class.nat.symmetric];
         let nat_index = find_share_index(nat_shares.into_iter(), rng.f64());
+        let client = class.client.find_client(rng.f64());
+        let has_firewall = rng.f64() >= class.open_browser_share && client.is_browser();
+        let is_declining = rng.f64() < class.declining_share && client.is_browser();
+        let open_kind = if has_firewall { NatKind::Cone } else { NatKind::Open };
         Self {
             class_index: Some(class_index),
-            nat_kind: [NatKind::Open, NatKind::Cone, NatKind::Symmetric][nat_index],
-            relay: class.relay,
-            is_browser: rng.f64() < class.client.browser,
+            nat_kind: [open_kind, NatKind::Cone, NatKind::Symmetric][nat_index],
+            relay: class.relay && !is_declining,
+            client,
+            is_declining,
             uplink,
             downlink: LinkSettings { nominal_rate, ..uplink },
         }
@@ -130,7 +137,15 @@ impl LinkProfile {
         };
         let downlink = LinkSettings { nominal_rate: UNLIMITED_RATE, ..uplink };
         let nat_kind = NatKind::Open;
-        Self { class_index: None, nat_kind, relay: true, is_browser: false, uplink, downlink }
+        Self {
+            class_index: None,
+            nat_kind,
+            relay: true,
+            client: Client::Native,
+            is_declining: false,
+            uplink,
+            downlink,
+        }
     }
 }
 

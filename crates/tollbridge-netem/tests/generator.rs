@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tollbridge_netem::generator::{Variants, generate_scenario};
-use tollbridge_netem::records::{PeerRole, Runner, convert_to_payload_kbps};
-use tollbridge_netem::scenario::{Amount, Event, EventKind, LinkClass, Operation};
-use tollbridge_netem::{Driver, Host, LinkProfile, Scenario, convert_seconds};
+use tollbridge_netem::generator::{Variants, WebAudience, generate_scenario};
+use tollbridge_netem::records::{NatKind, PeerRole, Runner, convert_to_payload_kbps};
+use tollbridge_netem::scenario::{Amount, Client, Event, EventKind, LinkClass, Operation};
+use tollbridge_netem::{Driver, Host, LinkId, LinkProfile, Scenario, convert_seconds};
 use tollbridge_proto::Instant;
 
 const SAMPLE_COUNT: u32 = 4000;
@@ -17,6 +17,7 @@ const STANDARD: Variants = Variants {
     has_near_base_scarcity: false,
     has_real_links: false,
     has_match_faults: false,
+    web_audience: None,
 };
 const ALL_VARIANTS: Variants = Variants {
     has_distant_viewers: true,
@@ -24,6 +25,7 @@ const ALL_VARIANTS: Variants = Variants {
     has_near_base_scarcity: true,
     has_real_links: false,
     has_match_faults: false,
+    web_audience: None,
 };
 
 fn generate_samples(variants: Variants) -> Vec<Scenario> {
@@ -191,4 +193,62 @@ fn match_variant_keeps_the_audience_and_has_each_fault_before_the_steady_period(
 
     scenario.events.push(Event { at_s: 95.0, kind: EventKind::CrashPublisher });
     assert!(scenario.validate_values().unwrap_err().to_string().contains("occurs 2 times"));
+}
+
+fn list_profiles(scenario: &Scenario) -> Vec<LinkProfile> {
+    let links = (0..scenario.viewers).map(|index| LinkId(scenario.origins.count + index));
+    links.map(|link| LinkProfile::derive_for_link(scenario, link)).collect()
+}
+
+#[track_caller]
+fn assert_ratio(count: usize, total_count: usize, expected: f64) {
+    let ratio = count as f64 / total_count as f64;
+    assert!((ratio - expected).abs() < 0.02, "{count} of {total_count}, expected {expected}");
+}
+
+#[test]
+fn web_variant_changes_only_the_programs_their_nats_and_the_cellular_relays() {
+    let standard = generate_scenario(13, STANDARD);
+    let web =
+        generate_scenario(13, Variants { web_audience: Some(WebAudience::STANDARD), ..STANDARD });
+    assert_eq!(Scenario::parse_text(&web.format_text().unwrap()).unwrap(), web);
+    assert_eq!((&web.events, &web.origins), (&standard.events, &standard.origins));
+    let pairs: Vec<_> = list_profiles(&standard).into_iter().zip(list_profiles(&web)).collect();
+    for &(before, after) in &pairs {
+        let is_cellular = web.classes[after.class_index.unwrap()].name == "4g";
+        let may_have_firewall = before.nat_kind == NatKind::Open && after.client.is_browser();
+        let nat_kind = if may_have_firewall && after.nat_kind == NatKind::Cone {
+            NatKind::Cone
+        } else {
+            before.nat_kind
+        };
+        let relay = before.relay && !is_cellular;
+        assert_eq!(after, LinkProfile { client: after.client, nat_kind, relay, ..before });
+    }
+    for (client, expected) in
+        [(Client::Native, 0.1), (Client::Browser, 0.63), (Client::BrowserSctp, 0.27)]
+    {
+        let count = pairs.iter().filter(|(_, after)| after.client == client).count();
+        assert_ratio(count, pairs.len(), expected);
+    }
+    let candidates = pairs
+        .iter()
+        .filter(|(before, after)| before.nat_kind == NatKind::Open && after.client.is_browser());
+    let open_count =
+        candidates.clone().filter(|(_, after)| after.nat_kind == NatKind::Open).count();
+    assert_ratio(open_count, candidates.count(), 0.2);
+}
+
+#[test]
+fn declining_browsers_do_not_relay_and_get_more_origins() {
+    let audience = WebAudience { sctp_share: 0.7, declining_share: 0.1 };
+    let scenario = generate_scenario(13, Variants { web_audience: Some(audience), ..STANDARD });
+    assert_eq!(Scenario::parse_text(&scenario.format_text().unwrap()).unwrap(), scenario);
+    assert!((12..=28).contains(&scenario.origins.count), "{:?}", scenario.origins);
+    let profiles = list_profiles(&scenario);
+    let declining = profiles.iter().filter(|profile| profile.is_declining);
+    assert!(declining.clone().all(|profile| profile.client.is_browser() && !profile.relay));
+    assert_ratio(declining.count(), profiles.len(), 0.09);
+    let sctp_count = profiles.iter().filter(|own| own.client == Client::BrowserSctp).count();
+    assert_ratio(sctp_count, profiles.len(), 0.63);
 }

@@ -132,19 +132,23 @@ fn errors_name_the_key() {
 #[test]
 fn client_selects_the_browsers_and_changes_no_link() {
     let native = Scenario::parse_text(AUDIENCE).unwrap();
-    for (client, expected_count) in
-        [("'native'", 0), ("'browser'", 750), ("{ native = 0.2, browser = 0.8 }", 600)]
-    {
+    for (client, expected_count) in [
+        ("'native'", 0),
+        ("'browser'", 750),
+        ("{ native = 0.2, browser = 0.8 }", 600),
+        ("'browser-sctp'", 750),
+        ("{ native = 0.2, browser = 0.4, browser-sctp = 0.4 }", 600),
+    ] {
         let text = AUDIENCE.replace("loss = 0.002", &format!("loss = 0.002\nclient = {client}"));
         let scenario = Scenario::parse_text(&text).unwrap();
         assert_eq!(Scenario::parse_text(&scenario.format_text().unwrap()).unwrap(), scenario);
         let mut browser_count = 0u32;
         for link in (0..1010).map(LinkId) {
             let profile = LinkProfile::derive_for_link(&scenario, link);
-            assert!(!profile.is_browser || profile.class_index == Some(1));
-            browser_count += u32::from(profile.is_browser);
+            assert!(!profile.client.is_browser() || profile.class_index == Some(1));
+            browser_count += u32::from(profile.client.is_browser());
             let expected = LinkProfile::derive_for_link(&native, link);
-            assert_eq!(LinkProfile { is_browser: false, ..profile }, expected);
+            assert_eq!(LinkProfile { client: expected.client, ..profile }, expected);
         }
         assert!(
             browser_count.abs_diff(expected_count) <= expected_count / 20,

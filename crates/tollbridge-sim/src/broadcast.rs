@@ -117,13 +117,13 @@ impl Broadcast {
         let derive_peer_seed = |purpose| derive_seed(self.seed, purpose, action.state.peer.into());
         setup.webrtc = self.origin_endpoint.map(|origin_kind| {
             let kind = match role {
-                Role::Viewer if profile.is_browser => EndpointKind::Browser,
+                Role::Viewer if profile.client.is_browser() => EndpointKind::Browser,
                 Role::Viewer => EndpointKind::NativeViewer,
                 _ => origin_kind,
             };
             (kind, derive_peer_seed(SeedPurpose::Connections))
         });
-        if profile.is_browser {
+        if profile.client.is_browser() {
             for Contact { locator, .. } in &mut setup.config.descriptor.origins {
                 *locator = Locator::new(TransportId::WEBRTC, locator.get_address());
             }

@@ -143,6 +143,8 @@ impl Technology {
             nat: NatShares { open, cone: round_decimals(1.0 - open - symmetric, 2), symmetric },
             relay: true,
             client: ClientShares::default(),
+            open_browser_share: 1.0,
+            declining_share: 0.0,
         }
     }
 }

@@ -10,6 +10,7 @@ mod random;
 mod real_links;
 mod traces;
 mod variants;
+mod web_audience;
 
 use tollbridge_proto::LAYER_COUNT;
 use tollbridge_proto::session::MAX_WORKER_COUNT;
@@ -19,6 +20,7 @@ use crate::scenario::Origins;
 use random::{Random, round_decimals};
 pub use traces::generate_traces;
 pub use variants::Variants;
+pub use web_audience::WebAudience;
 
 const VIEWER_COUNT: u32 = 40_000;
 const ORIGINS: Origins = Origins {

@@ -5,6 +5,7 @@ use super::events::{LAST_CHANGE_S, build_selector};
 use super::match_faults::replace_faults;
 use super::random::{Random, round_decimals};
 use super::real_links::add_real_links;
+use super::web_audience::WebAudience;
 use crate::records::convert_to_payload_kbps;
 use crate::scenario::{
     Amount, Event, EventKind, LinkClass, MISBEHAVIOUR_MODES, Operation, Range, Select,
@@ -24,7 +25,7 @@ const MIN_UPLINK_KBPS: f64 = 200.0;
 const UPLINK_STEP_FACTOR: f64 = 0.98;
 
 /// Conditions that the standard distribution lacks. Each draws from its own generator.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Variants {
     /// Adds a class with a one-way delay of 100 to 160 ms.
     pub has_distant_viewers: bool,
@@ -36,12 +37,17 @@ pub struct Variants {
     pub has_real_links: bool,
     /// Replaces the join and the three faults by a rush and the five faults of a match.
     pub has_match_faults: bool,
+    /// Makes most viewers browsers.
+    pub web_audience: Option<WebAudience>,
 }
 
 impl Variants {
     pub(super) fn apply_to(self, scenario: &mut Scenario, seed: u32) {
         if self.has_match_faults {
             replace_faults(scenario);
+        }
+        if let Some(audience) = self.web_audience {
+            audience.add_browsers(scenario);
         }
         if self.has_distant_viewers {
             add_distant_class(scenario, &mut Random::new(&[seed, 1]));
@@ -51,6 +57,9 @@ impl Variants {
         }
         if self.has_near_base_scarcity {
             reduce_supply(scenario, &mut Random::new(&[seed, 3]));
+        }
+        if let Some(audience) = self.web_audience {
+            audience.add_origins(scenario);
         }
         if self.has_real_links {
             add_real_links(scenario, &mut Random::new(&[seed, 4]));
@@ -118,7 +127,7 @@ fn reduce_supply(scenario: &mut Scenario, random: &mut Random) {
 }
 
 /// Returns the expected payload rate that the origins and relays can send, per viewer.
-fn compute_mean_supply_kbps(scenario: &Scenario) -> f64 {
+pub(super) fn compute_mean_supply_kbps(scenario: &Scenario) -> f64 {
     let relay_supplies = scenario.classes.iter().filter(|class| class.relay).map(|class| {
         let Range { minimum, maximum } = class.uplink_kbps;
         let mean_kbps = match maximum - minimum {

@@ -59,6 +59,12 @@ pub struct LinkClass {
     /// The programs that the viewers run. Only the simulator runs browsers.
     #[serde(default, deserialize_with = "deserialize_client", skip_serializing_if = "is_default")]
     pub client: ClientShares,
+    /// Of the browsers that `nat` makes open, the share that is. The others are behind a cone NAT.
+    #[serde(default = "get_one", skip_serializing_if = "is_one")]
+    pub open_browser_share: f64,
+    /// The share of the browsers whose users decline to share. They connect only to origins.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub declining_share: f64,
 }
 
 /// The shares of the NAT types in a class.
@@ -161,6 +167,8 @@ impl LinkClass {
             factor.check_bounds("change_factor", FACTOR_BOUNDS.0, FACTOR_BOUNDS.1)?;
         }
         self.client.validate_values()?;
+        check_between("open_browser_share", self.open_browser_share, 0.0, 1.0)?;
+        check_between("declining_share", self.declining_share, 0.0, 1.0)?;
         let NatShares { open, cone, symmetric } = self.nat;
         check_between("nat.open", open, 0.0, 1.0)?;
         check_between("nat.cone", cone, 0.0, 1.0)?;
@@ -173,7 +181,7 @@ fn get_open_shares() -> NatShares {
     NatShares { open: 1.0, ..NatShares::default() }
 }
 
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+pub(super) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 

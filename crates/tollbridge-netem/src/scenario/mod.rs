@@ -21,7 +21,7 @@ use tollbridge_proto::{Instant, LAYER_COUNT};
 use crate::chunk_sizes::ChunkSizes;
 
 pub use class::{LinkClass, NatShares, Range};
-pub use client::ClientShares;
+pub use client::{Client, ClientShares};
 pub use delay_episode::{DelayEpisode, EpisodeScope};
 pub use event::{
     Amount, Direction, Event, EventKind, MISBEHAVIOUR_MODES, Operation, Select, Selector,
@@ -187,17 +187,19 @@ impl Scenario {
         toml::to_string(self)
     }
 
-    /// Makes `share` of each class browsers. Every viewer keeps its link.
+    /// Makes `share` of each class browsers. Every viewer keeps its link, and a class with browsers
+    /// keeps their mix.
     pub fn set_browser_share(&mut self, share: f64) -> Result<(), KeyError> {
-        let client = ClientShares::with_browser_share(share);
-        client.validate_values()?;
-        self.classes.iter_mut().for_each(|class| class.client = client);
+        ClientShares::with_browser_share(share, 0.0).validate_values()?;
+        for LinkClass { client, .. } in &mut self.classes {
+            *client = ClientShares::with_browser_share(share, client.get_sctp_share());
+        }
         Ok(())
     }
 
     /// Returns the first class that has browsers.
     pub fn find_browser_class(&self) -> Option<&LinkClass> {
-        self.classes.iter().find(|class| class.client.browser > 0.0)
+        self.classes.iter().find(|class| class.client.get_browser_share() > 0.0)
     }
 
     /// Changes the audience to `viewer_count`, with event counts and origin uplinks in proportion.

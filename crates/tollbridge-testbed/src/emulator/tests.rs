@@ -50,7 +50,8 @@ impl Network {
                     class_index: None,
                     nat_kind,
                     relay: true,
-                    is_browser: false,
+                    client: tollbridge_netem::scenario::Client::Native,
+                    is_declining: false,
                     uplink,
                     downlink,
                 };

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use tollbridge_netem::Scenario;
-use tollbridge_netem::generator::{Variants, generate_scenario};
+use tollbridge_netem::generator::{Variants, WebAudience, generate_scenario};
 
 use super::simulate::ScenarioOverrides;
 use crate::output::write_output;
@@ -44,6 +44,19 @@ pub struct VariantArguments {
     /// hosts, a partition, the loss of an origin and a publisher takeover
     #[arg(long)]
     match_faults: bool,
+    /// Make 90 % of each class browsers, a fifth as often open as native viewers, and let no 4G
+    /// viewer relay
+    #[arg(long)]
+    web_audience: bool,
+    /// The share of those browsers, from 0 to 1, that use only the data channel
+    #[arg(long, value_name = "SHARE", requires = "web_audience", value_parser = parse_share,
+        default_value_t = WebAudience::STANDARD.sctp_share)]
+    sctp_share: f64,
+    /// The share of those browsers, from 0 to 1, whose users decline to share; adds the origins that
+    /// they need
+    #[arg(long, value_name = "SHARE", requires = "web_audience", value_parser = parse_share,
+        default_value_t = WebAudience::STANDARD.declining_share)]
+    declining_share: f64,
 }
 
 impl VariantArguments {
@@ -55,9 +68,18 @@ impl VariantArguments {
             has_near_base_scarcity: self.near_base,
             has_real_links: self.real_links,
             has_match_faults: self.match_faults,
+            web_audience: self.web_audience.then_some(WebAudience {
+                sctp_share: self.sctp_share,
+                declining_share: self.declining_share,
+            }),
         };
         generate_scenario(seed, variants)
     }
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("expected a number from 0 to 1")
 }
 
 /// Prints the scenario file.
