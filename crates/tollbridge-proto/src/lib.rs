@@ -17,6 +17,7 @@ pub mod link;
 mod manifest;
 mod membership;
 mod parameters;
+mod receive;
 mod role;
 mod round_trip;
 pub mod session;

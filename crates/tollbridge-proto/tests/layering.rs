@@ -1,11 +1,11 @@
-//! The modules of the crate import each other without a cycle.
+//! The modules of the crate import each other without a cycle, and its components exchange values.
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 use std::fs;
 use std::path::Path;
 
 /// Each module may import only those before it. Items at the crate's root are not checked.
-const MODULES: [&str; 19] = [
+const MODULES: [&str; 20] = [
     "round_trip",
     "token_bucket",
     "transport",
@@ -22,6 +22,7 @@ const MODULES: [&str; 19] = [
     "connection",
     "allocation",
     "delivery",
+    "receive",
     "membership",
     "status",
     "role",
@@ -49,4 +50,28 @@ fn module_imports_no_later_one() {
             assert!(!source.contains(&format!("use crate::{later}::")), "{module} imports {later}");
         }
     }
+}
+
+/// The modules whose components take and return values.
+const VALUE_MODULES: [&str; 3] = ["allocation", "delivery", "receive"];
+/// It writes each block of the upload queue straight into the endpoint's packet.
+const ENDPOINT_ADAPTER: &str = "delivery/transmitter.rs";
+
+#[test]
+fn component_never_names_the_endpoint() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let adapter = read_source(&directory.join(ENDPOINT_ADAPTER));
+    for module in VALUE_MODULES {
+        let source = read_source(&directory.join(module)).replace(&adapter, "");
+        let line = source.lines().find(|line| line.contains("Endpoint"));
+        assert_eq!(line, None, "{module} names the endpoint");
+    }
+}
+
+#[test]
+fn receiver_knows_no_connection_and_no_estimator() {
+    let source = read_source(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src/receive"));
+    assert!(!source.contains("crate::connection"), "receive imports connection");
+    let mut words = source.split(|character: char| !character.is_alphanumeric());
+    assert!(words.all(|word| word != "Link"), "receive names the link, and not its estimate");
 }

@@ -171,7 +171,7 @@ impl SimulatedPeer for MeshPeer {
             played_layer_count: self.playout.get_decodable_layer_count(),
             target_layer_count: self.adaptation.get_target_count(),
             uplink_estimate_kbps: link.get_uplink_capacity().as_kbps(),
-            downlink_estimate_kbps: link.get_downlink_capacity().as_kbps(),
+            downlink_estimate_kbps: link.get_downlink_estimate(now).capacity.as_kbps(),
             uplink_queue_ms: link.get_uplink_queue_delay().as_millis(),
             budget_kbps: link.get_uplink_capacity().as_kbps(),
             granted_kbps: self.upload.sent_rate.as_kbps(),
@@ -304,7 +304,12 @@ impl MeshPeer {
     }
 
     fn adapt_layers(&mut self, now: Instant, layout: Layout) {
-        let limit = self.transport.link.get_downlink_limit().scale_by(self.tuning.downlink_factor);
+        let limit = self
+            .transport
+            .link
+            .get_downlink_estimate(now)
+            .upgrade_limit
+            .scale_by(self.tuning.downlink_factor);
         self.downlink_layer_count =
             (1..=LAYER_COUNT).rfind(|&count| get_wire_rate(&layout, count) <= limit).unwrap_or(1);
         self.adaptation.update_target(now, self.downlink_layer_count, &self.store, self.tuning);

@@ -43,11 +43,11 @@ impl MeshPeer {
         let mut candidates = self.list_candidates(now, &layout);
         candidates.sort_unstable_by(|left, right| left.order.total_cmp(&right.order));
 
-        let link = &self.transport.link;
+        let downlink = self.transport.link.get_downlink_estimate(now);
         let target_rate = get_wire_rate(&layout, self.adaptation.get_target_count().max(2));
-        let request_rate = (link.get_downlink_capacity().max(target_rate.scale_by(1.1)))
+        let request_rate = (downlink.capacity.max(target_rate.scale_by(1.1)))
             .min(target_rate.scale_by(self.tuning.request_rate_factor));
-        let is_congested = link.get_downlink_queue_delay(now) > MAX_DOWNLINK_DELAY;
+        let is_congested = downlink.queue_delay > MAX_DOWNLINK_DELAY;
         let uplink_kbps = self.get_uplink_kbps();
         for candidate in candidates.iter().filter(|c| c.layer == 0 || !is_congested) {
             let Candidate { segment, layer, age, .. } = *candidate;

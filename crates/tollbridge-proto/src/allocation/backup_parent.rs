@@ -18,6 +18,7 @@ const MIN_IDLE_SHARE: f64 = 0.4;
 #[derive(Debug, Clone, Copy)]
 pub struct BackupParent {
     pub id: SessionId,
+    pub is_origin: bool,
     /// The chunk that the supplier pushes when the bid arrives.
     first_chunk: u32,
     value: u16,
@@ -36,7 +37,6 @@ impl BackupParent {
         context: &SchedulingContext<'_>,
         need: &Need,
         suppliers: impl Iterator<Item = &'a Supplier<'a>>,
-        is_origin: impl Fn(SessionId) -> bool,
     ) -> Option<Self> {
         let value = compute_value(context);
         let need = Need { value, expected_subtree_size: 1.0, ..*need };
@@ -51,10 +51,11 @@ impl BackupParent {
             .filter_map(|supplier| Some((supplier, supplier.get_ask(&need)?)));
         let (supplier, _) = asks.max_by_key(|&(supplier, ask)| {
             let budget_kbps = sufficient_kbps.min(supplier.advertisement.budget_kbps.into());
-            (is_origin(supplier.id), budget_kbps, Reverse(ask))
+            (supplier.is_origin, budget_kbps, Reverse(ask))
         })?;
         Some(Self {
             id: supplier.id,
+            is_origin: supplier.is_origin,
             value,
             first_chunk: context.predict_bid_arrival_chunk(),
             expires_at: context.now + context.uplink_delay.max(MAX_HORIZON) + Self::TIMEOUT,

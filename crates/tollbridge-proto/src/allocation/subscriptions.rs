@@ -6,7 +6,7 @@ use super::backup_parent::BackupParent;
 use super::chunk_evaluator::ChunkEvaluator;
 use super::pull_selector::PullSelector;
 use super::stripe_selector::StripeSelector;
-use super::{LayerController, Need, ParentSelector, SchedulingContext};
+use super::{LayerController, Need, ParentSelector, SchedulingContext, Supplier};
 use crate::parameters::{Deadlines, count_fitting_layers, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::{Layout, SegmentStore, StreamCrypto};
@@ -138,23 +138,19 @@ impl Subscriptions {
 
     /// Starts, replaces or ends the second subscription to the base layer. It moves to an origin
     /// when one has room.
-    pub fn update_backup(
-        &mut self,
-        context: &SchedulingContext<'_>,
-        is_needed: bool,
-        is_origin: impl Fn(SessionId) -> bool,
-    ) {
+    pub fn update_backup(&mut self, context: &SchedulingContext<'_>, is_needed: bool) {
         let need = self.stripes.get_needs().first().filter(|_| is_needed);
         let backup = need.and_then(|need| {
             let is_eligible = |id| !self.parents.is_supplier(0, id);
             let current = (self.backup)
                 .filter(|backup| is_eligible(backup.id) && !backup.is_expired(context.now))
                 .map(|backup| backup.update_value(context));
-            let is_better =
-                |id| current.is_none_or(|backup| is_origin(id) && !is_origin(backup.id));
+            let is_better = |other: &Supplier<'_>| {
+                current.is_none_or(|backup| other.is_origin && !backup.is_origin)
+            };
             let others = (context.suppliers.iter())
-                .filter(|other| is_eligible(other.id) && is_better(other.id));
-            BackupParent::select_supplier(context, need, others, &is_origin).or(current)
+                .filter(|other| is_eligible(other.id) && is_better(other));
+            BackupParent::select_supplier(context, need, others).or(current)
         });
         let ids = [std::mem::replace(&mut self.backup, backup), backup].map(|b| b.map(|b| b.id));
         if ids[0] != ids[1] {

@@ -32,7 +32,7 @@ impl FeedbackMonitor {
         self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
     }
 
-    /// Sets the result of [`Link::get_delay_tolerance`].
+    /// Sets the [`delay_tolerance`](crate::link::DownlinkEstimate::delay_tolerance) of the downlink.
     pub fn set_delay_tolerance(&mut self, delay_tolerance: Duration) {
         self.delay_tolerance = delay_tolerance;
     }

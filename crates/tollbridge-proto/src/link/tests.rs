@@ -169,7 +169,7 @@ fn estimate_downlink_during_slow_train(is_downlink_intact: bool) -> Bitrate {
             link.update(get_time(now_ms), &load);
         }
     }
-    link.get_downlink_capacity()
+    link.get_downlink_estimate(get_time(TRAIN_START_MS + 350)).capacity
 }
 
 #[test]

@@ -5,8 +5,8 @@
 
 use smallvec::SmallVec;
 
-use super::HEARTBEAT_INTERVAL;
 use crate::link::Link;
+use crate::parameters::HEARTBEAT_INTERVAL;
 use crate::session::SessionId;
 use crate::{Duration, Instant, Locator};
 

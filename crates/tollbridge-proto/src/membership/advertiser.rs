@@ -2,13 +2,11 @@
 
 use crate::connection::{ConnectionTable, DueSessions, SessionTimers};
 use crate::delivery::Availability;
-use crate::parameters::{BASE_MISS_TIMEOUT, Deadlines};
+use crate::parameters::{BASE_MISS_TIMEOUT, Deadlines, HEARTBEAT_INTERVAL};
 use crate::session::SessionId;
 use crate::wire::{Advertisement, StripeSet};
 use crate::{CHUNK_DURATION, Duration, Instant};
 
-/// A child that has been sent nothing for this long gets an advertisement, as a sign of life.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 /// A stripe takes no further child when its lag exceeds this share of the horizon.
 const MAX_LAG_SHARE: f64 = 0.55;
 

@@ -13,7 +13,7 @@ mod origin_selector;
 mod signalling;
 
 pub use address_monitor::AddressMonitor;
-pub use advertiser::{Advertiser, HEARTBEAT_INTERVAL};
+pub use advertiser::Advertiser;
 pub use discovery::{Discovery, Urgency};
 pub use feed_dialer::FeedDialer;
 pub use idle_origins::IdleOrigins;

@@ -339,7 +339,7 @@ impl<S: Suite> Peer<S> {
     /// Returns a snapshot of the peer.
     pub fn get_status(&self, now: Instant) -> Status {
         let mut status = Status::default();
-        self.endpoint.complete_status(&mut status);
+        self.endpoint.complete_status(now, &mut status);
         self.stream.complete_status(now, &mut status);
         status.quota_used_bytes =
             self.limits.get_quota_used_bytes(status.counters.sent.get_total());

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use crate::allocation::{Need, Supplier};
 use crate::connection::{Endpoint, PeerKind};
-use crate::delivery::{Availability, DownloadScheduler, StreamState, StripePlan};
+use crate::delivery::{Availability, StreamState, StripePlan};
 use crate::feed::{
     AudienceClock, EndLedger, FeedStatus, MeshReport, OutageDetector, PlaylistReport,
     PublisherSelector,
 };
 use crate::parameters::get_stripe_wire_rate;
+use crate::receive::DownloadScheduler;
 use crate::session::{PublicKey, SessionId};
 use crate::stream::{InsertOutcome, Segment};
 use crate::wire::{Advertisement, Block, Message, Pong};
@@ -370,8 +371,8 @@ impl OriginFeed {
             supplier.as_mut_slice(),
             Some(u64::MAX),
         );
-        for (id, request) in &schedule.requests {
-            endpoint.send_message(now, *id, request);
+        for request in schedule.requests {
+            endpoint.send_message(now, request.id, &request.to_message());
         }
     }
 }

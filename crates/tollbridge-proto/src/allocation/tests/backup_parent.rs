@@ -12,10 +12,11 @@ const ORIGIN: SessionId = SessionId::from_index(2);
 /// Updates the backup, and returns the indices of the sessions that have a bid for the base layer.
 fn update_backup(
     subscriptions: &mut Subscriptions,
-    context: &SchedulingContext<'_>,
+    context: &mut SchedulingContext<'_>,
     is_needed: bool,
 ) -> Vec<usize> {
-    subscriptions.update_backup(context, is_needed, |id| id == ORIGIN);
+    context.suppliers.iter_mut().for_each(|other| other.is_origin = other.id == ORIGIN);
+    subscriptions.update_backup(context, is_needed);
     let ids = (0..3).map(SessionId::from_index);
     ids.filter(|&id| subscriptions.build_bids(id).iter().any(|bid| bid.demand.stripe == 0))
         .map(SessionId::get_index)
@@ -27,10 +28,10 @@ fn backup_moves_to_an_origin_and_ends_with_the_need() {
     let advertisements = PRICES.map(Advertisement::for_idle_uplink);
     let mut context = create_context(1, &Subtree(1), &advertisements[..2]);
     let mut subscriptions = run_upgrades(&mut context);
-    assert_eq!(update_backup(&mut subscriptions, &context, true), [0, 1]);
-    let context = create_context(1, &Subtree(1), &advertisements);
-    assert_eq!(update_backup(&mut subscriptions, &context, true), [0, 2]);
-    assert_eq!(update_backup(&mut subscriptions, &context, false), [0]);
+    assert_eq!(update_backup(&mut subscriptions, &mut context, true), [0, 1]);
+    let mut context = create_context(1, &Subtree(1), &advertisements);
+    assert_eq!(update_backup(&mut subscriptions, &mut context, true), [0, 2]);
+    assert_eq!(update_backup(&mut subscriptions, &mut context, false), [0]);
 }
 
 #[test]
@@ -39,11 +40,11 @@ fn backup_that_sends_no_block_is_replaced() {
     for (block_ms, expected) in [(9_000, [0, 2]), (7_000, [0, 1])] {
         let mut context = create_context(1, &Subtree(1), &advertisements);
         let mut subscriptions = run_upgrades(&mut context);
-        update_backup(&mut subscriptions, &context, true);
+        update_backup(&mut subscriptions, &mut context, true);
         subscriptions.record_block(Instant::from_test_millis(block_ms), 0, ORIGIN);
         context.now = Instant::from_test_millis(10_000);
         context.suppliers.pop();
-        assert_eq!(update_backup(&mut subscriptions, &context, true), expected);
+        assert_eq!(update_backup(&mut subscriptions, &mut context, true), expected);
     }
 }
 
@@ -54,7 +55,7 @@ fn backup_replaces_the_top_layer_of_a_full_downlink() {
     let mut subscriptions = run_upgrades(&mut context);
     assert_eq!(subscriptions.layers.get_layer_count(), 3);
     context.uplink_delay = Duration::from_secs(2);
-    update_backup(&mut subscriptions, &context, true);
+    update_backup(&mut subscriptions, &mut context, true);
     assert_eq!(subscriptions.layers.get_layer_count(), 2);
 }
 
@@ -79,6 +80,6 @@ fn backup_takes_the_last_spare_uplink_only_behind_an_uplink_delay() {
         let mut context = create_context(1, &Subtree(1), &advertisements);
         let mut subscriptions = run_upgrades(&mut context);
         context.uplink_delay = Duration::from_secs(uplink_delay_s);
-        assert_eq!(update_backup(&mut subscriptions, &context, true), expected);
+        assert_eq!(update_backup(&mut subscriptions, &mut context, true), expected);
     }
 }

@@ -102,8 +102,11 @@ impl<S: Suite> Endpoint<S> {
     /// Returns whether the answers of several neighbours are overdue for longer than the downlink's
     /// queue or an episode explains. Only essential control packets leave then, so that the uplink drains.
     fn is_uplink_stalled(&self, now: Instant) -> bool {
-        self.answer_clock.is_stalled(now - self.link.get_delay_tolerance(now))
-            && self.answer_clock.is_stalled(now - self.link.get_downlink_queue_delay(now))
+        // This runs for every block, and the first test rarely holds.
+        self.answer_clock.is_stalled(now) && {
+            let downlink = self.get_downlink_estimate(now);
+            self.answer_clock.is_stalled(now - downlink.delay_tolerance.max(downlink.queue_delay))
+        }
     }
 
     fn write_control_packet(
@@ -120,8 +123,8 @@ impl<S: Suite> Endpoint<S> {
             self.connections[id].drop_outbox(now);
             return None;
         }
-        if !self.link.is_downlink_congested(now)
-            && self.connections.postpone_flush(now, id, self.link.get_downlink_queue_delay(now))
+        let downlink = self.get_downlink_estimate(now);
+        if !downlink.is_congested && self.connections.postpone_flush(now, id, downlink.queue_delay)
         {
             return None;
         }

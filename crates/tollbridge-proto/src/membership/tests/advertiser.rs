@@ -3,8 +3,8 @@ use proptest::prelude::*;
 
 use crate::connection::{ConnectionTable, PeerKind};
 use crate::delivery::Availability;
-use crate::membership::{Advertiser, HEARTBEAT_INTERVAL};
-use crate::parameters::Deadlines;
+use crate::membership::Advertiser;
+use crate::parameters::{Deadlines, HEARTBEAT_INTERVAL};
 use crate::session::SessionId;
 use crate::stream::get_chunk_time;
 use crate::wire::StripeSet;

@@ -21,8 +21,8 @@ use crate::delivery::{
     Transmitter, UploadScheduler,
 };
 use crate::link::LinkLoad;
-pub use crate::membership::HEARTBEAT_INTERVAL;
 use crate::membership::{Advertiser, Introducer, Neighbours};
+pub use crate::parameters::HEARTBEAT_INTERVAL;
 use crate::parameters::{Deadlines, NEIGHBOUR_SAMPLE_COUNT, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::Segment;
@@ -221,7 +221,7 @@ impl Relay {
     ) {
         let Some(deadlines) = stream.get_deadlines(now) else { return };
         self.feedback.set_queue_delay(supply.queue_delay);
-        self.feedback.set_delay_tolerance(endpoint.get_link().get_delay_tolerance(now));
+        self.feedback.set_delay_tolerance(endpoint.get_downlink_estimate(now).delay_tolerance);
         for id in self.feedback.take_due_receivers(now) {
             self.check_receiver(endpoint, stream, now, id);
         }

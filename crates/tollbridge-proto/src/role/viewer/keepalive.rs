@@ -3,6 +3,7 @@
 use super::Viewer;
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::StreamState;
+use crate::receive::Commands;
 use crate::role::relay::{
     ACKNOWLEDGEMENT_INTERVAL, ADVERTISEMENT_INTERVAL, HEARTBEAT_INTERVAL, PIGGYBACK_DELAY,
 };
@@ -15,8 +16,8 @@ impl Viewer {
     /// Probes a base parent that has missed a heartbeat, so that the answer clock stops before its
     /// silence counts.
     pub(super) fn probe_base_parent<S: Suite>(&self, endpoint: &mut Endpoint<S>, now: Instant) {
-        let parent = self.reception.subscriptions.parents.get_parent(0);
-        if let Some(parent) = parent.and_then(|parent| endpoint.get_connections().get(parent.id))
+        let parent = self.receiver.get_parent(0);
+        if let Some(parent) = parent.and_then(|id| endpoint.get_connections().get(id))
             && parent.get_feedback_age(now) > HEARTBEAT_INTERVAL
         {
             endpoint.send_probe(now, parent.get_id());
@@ -31,13 +32,14 @@ impl Viewer {
         stream: &StreamState<S>,
         now: Instant,
     ) {
-        let (deadline, parents) =
-            (now + PIGGYBACK_DELAY, self.reception.subscriptions.list_parents());
+        let (deadline, parents) = (now + PIGGYBACK_DELAY, self.receiver.list_parents());
         let mut receivers = self.relay.neighbours.take_due_neighbours(now);
         receivers.extend_from_slice(&parents);
         receivers.sort_unstable();
         receivers.dedup();
-        let queue_delay = self.reception.window.get_queue_delay();
+        let queue_delay = self.receiver.get_state().queue_delay;
+        let (capacity, commands) =
+            (endpoint.get_downlink_estimate(now).capacity, &mut Commands::new());
         for id in receivers {
             let is_parent = parents.contains(&id);
             let Some(connection) = endpoint.get_connections().get(id).filter(|other| {
@@ -56,7 +58,8 @@ impl Viewer {
             let interval = if is_live_parent { RENEWAL_INTERVAL } else { ADVERTISEMENT_INTERVAL };
             if self.relay.neighbours.take_advertisement_turn(now, id, interval) {
                 if is_parent || self.membership.is_standby(id) {
-                    self.reception.send_bids(endpoint, deadline, id);
+                    self.receiver.send_bids(deadline, id, capacity, commands);
+                    self.execute_commands(endpoint, now, commands);
                 }
                 self.relay.send_advertisement(endpoint, stream, deadline, id);
             }

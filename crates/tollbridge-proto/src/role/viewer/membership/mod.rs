@@ -10,8 +10,8 @@ use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
 use crate::delivery::{BaseLayer, StreamState};
 use crate::membership::{AddressMonitor, Discovery, OriginSelector, Signalling, Urgency};
 use crate::parameters::count_fitting_layers;
+use crate::receive::{Receiver, ReceiverState};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
-use crate::role::viewer::reception::Reception;
 use crate::session::{InboundPolicy, PublicKey, SessionId};
 use crate::transport::ReachabilityTester;
 use crate::wire::{Demand, Message, Pong, Query, Reachability};
@@ -112,7 +112,7 @@ impl Membership {
         endpoint: &mut Endpoint<S>,
         stream: &StreamState<S>,
         relay: &Relay,
-        reception: &Reception,
+        receiver: &Receiver,
         now: Instant,
         random: &mut fastrand::Rng,
     ) {
@@ -121,36 +121,36 @@ impl Membership {
                 other.get_kind() == PeerKind::Viewer && other.get_silence(now) > max_silence
             });
         }
-        self.maintain_origins(endpoint, stream, relay, reception, now);
+        self.maintain_origins(endpoint, stream, relay, receiver, now);
         self.claim_alternate_address(endpoint, now, random);
         if self.origins.is_feed_stalled() {
             // No neighbour has anything to offer, and all of them will be needed again.
             self.stalled_at = Some(now);
             return;
         }
-        let Reception { subscriptions, recovery, window, .. } = reception;
-        let (base, is_base_only) = (stream.get_base_layer(now), recovery.is_base_only());
+        let ReceiverState { unmet_need, is_base_only, is_refused, is_window_closed, .. } =
+            receiver.get_state();
+        let base = stream.get_base_layer(now);
         let mut suppliers = relay.neighbours.list_suppliers(now, endpoint.get_connections());
         suppliers.retain(|other| other.advertisement.budget_kbps > 0);
         let standby_count = if is_base_only { STANDBY_COUNT / 2 } else { STANDBY_COUNT };
-        let urgency = match subscriptions.get_unmet_need() {
-            Some(_) if recovery.is_refused() => Urgency::None,
+        let urgency = match unmet_need {
+            Some(_) if is_refused => Urgency::None,
             Some(need) if need.stripe == 0 => Urgency::Base,
             None if suppliers.len() > standby_count => Urgency::None,
             Some(_) | None => Urgency::Enhancement,
         };
         // An origin may know no relay that a viewer behind a symmetric NAT can reach.
-        let lacks_suppliers =
-            subscriptions.get_unmet_need().is_some() && suppliers.len() <= standby_count / 2;
-        let max_duration = recovery.get_max_origin_duration(now, base, stream.get_horizon());
+        let lacks_suppliers = unmet_need.is_some() && suppliers.len() <= standby_count / 2;
+        let max_duration = receiver.get_max_origin_duration(now, stream);
         if let Some(duration) = max_duration.or(lacks_suppliers.then(|| stream.get_horizon())) {
             self.origins.limit_primary_duration(now, duration);
         }
-        if lacks_several_layers(endpoint, stream, reception) {
+        if lacks_several_layers(endpoint, stream, receiver, now) {
             self.origins.limit_primary_duration(now, SHORTAGE_PRIMARY_DURATION);
         }
         if !dialing::has_pending_setups(endpoint, now)
-            && !window.is_closed()
+            && !is_window_closed
             && (!is_base_only || urgency != Urgency::None)
         {
             let mut recent = suppliers.clone();
@@ -158,11 +158,11 @@ impl Membership {
             let get_price =
                 |id| relay.neighbours.get_advertisement(id).map_or(0, |other| other.price);
             let prefers_open = self.get_reachability(now) == Reachability::Open
-                && subscriptions.get_unmet_need().is_some_and(|need| need.stripe > 0);
+                && unmet_need.is_some_and(|need| need.stripe > 0);
             let state = (urgency, prefers_open);
             if let Some(id) =
                 self.discovery.poll_query(now, state, self.origins.get_primary(), &recent)
-                && let Some(need) = subscriptions.select_query_need(get_price, random)
+                && let Some(need) = receiver.select_query_need(get_price, random)
             {
                 self.send_query(
                     endpoint,
@@ -176,7 +176,7 @@ impl Membership {
         }
         self.select_standbys(endpoint, suppliers, standby_count);
         if is_base_only {
-            self.close_unneeded_sessions(endpoint, reception, now, stream.get_horizon(), urgency);
+            self.close_unneeded_sessions(endpoint, receiver, now, stream.get_horizon(), urgency);
         }
         let policy = if is_base_only { InboundPolicy::Refuse } else { InboundPolicy::Accept };
         endpoint.set_inbound_policy(policy);
@@ -249,7 +249,7 @@ impl Membership {
     fn close_unneeded_sessions<S: Suite>(
         &self,
         endpoint: &mut Endpoint<S>,
-        reception: &Reception,
+        receiver: &Receiver,
         now: Instant,
         horizon: Duration,
         urgency: Urgency,
@@ -259,11 +259,11 @@ impl Membership {
         } else {
             now - ADVERTISEMENT_INTERVAL * 2
         };
-        let sources = reception.list_sources();
+        let sources = receiver.list_sources();
         endpoint.close_connections(now, |other| {
             let id = other.get_id();
             let is_needed = self.is_standby(id)
-                || reception.subscriptions.is_supplier(id)
+                || receiver.is_supplier(id)
                 || sources.contains(&id)
                 || other.has_recent_block(now, horizon);
             other.get_kind() == PeerKind::Viewer
@@ -299,10 +299,10 @@ impl Membership {
 fn lacks_several_layers<S: Suite>(
     endpoint: &Endpoint<S>,
     stream: &StreamState<S>,
-    Reception { subscriptions, .. }: &Reception,
+    receiver: &Receiver,
+    now: Instant,
 ) -> bool {
-    let capacity = endpoint.get_link().get_downlink_capacity();
-    subscriptions.get_unmet_need().is_some()
-        && subscriptions.layers.get_layer_count() + 2
-            <= count_fitting_layers(&stream.get_layout(), capacity)
+    let (state, capacity) = (receiver.get_state(), endpoint.get_downlink_estimate(now).capacity);
+    state.unmet_need.is_some()
+        && state.layer_count + 2 <= count_fitting_layers(&stream.get_layout(), capacity)
 }

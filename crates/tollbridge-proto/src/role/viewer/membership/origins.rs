@@ -6,8 +6,8 @@ use crate::connection::Endpoint;
 use crate::delivery::{RecoveryState, StreamState};
 use crate::membership::{Attempt, Urgency};
 use crate::parameters::BASE_SILENCE_TIMEOUT;
+use crate::receive::Receiver;
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
-use crate::role::viewer::reception::Reception;
 use crate::session::{ProbeAnswer, PublicKey, SessionId};
 use crate::wire::{Demand, Message};
 use crate::{Duration, Instant, Suite};
@@ -18,12 +18,12 @@ impl Membership {
         endpoint: &mut Endpoint<S>,
         stream: &StreamState<S>,
         relay: &Relay,
-        reception: &Reception,
+        receiver: &Receiver,
         now: Instant,
     ) {
         let state = stream.get_base_layer(now).state;
         // If an origin with the feed has no uplink for the viewer, frequent pings add nothing.
-        let is_shortage = reception.recovery.is_refused()
+        let is_shortage = receiver.get_state().is_refused
             && self.origins.get_primary().is_some()
             && !self.origins.is_feed_stalled();
         // A queue in the viewer's own link still delivers packets; a partition may deliver none.
@@ -38,15 +38,15 @@ impl Membership {
         let timeout =
             primary.map_or(Duration::from_secs(1), |origin| origin.get_round_trip().get_timeout());
         let answer_lag = if is_receiving { endpoint.get_answer_lag(now) } else { Duration::ZERO };
-        if let Some(id) = self.origins.poll_ping(
-            now,
-            is_base_silent,
-            timeout + reception.get_queue_delay(endpoint).max(answer_lag),
-        ) {
+        let queue_delay =
+            receiver.get_state().queue_delay + endpoint.get_link().get_uplink_queue_delay();
+        if let Some(id) =
+            self.origins.poll_ping(now, is_base_silent, timeout + queue_delay.max(answer_lag))
+        {
             send_ping(endpoint, stream, relay, now, id);
         }
         // Behind a full downlink, the primary origin's silence says nothing, and answers add to it.
-        if reception.window.is_closed() {
+        if receiver.get_state().is_window_closed {
             return;
         }
         if let Some(id) = self.candidate.take().and_then(|key| endpoint.find_connection(&key)) {

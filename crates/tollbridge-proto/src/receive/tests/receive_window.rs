@@ -1,7 +1,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::delivery::ReceiveWindow;
+use crate::delivery::tests::base_layer::create_base_layer;
+use crate::receive::flow::receive_window::{ReceiveWindow, compute_base_window_bytes};
 use crate::{Bitrate, Duration};
 
 const HEADROOM: Bitrate = Bitrate::from_kbps(10_000);
@@ -63,4 +64,17 @@ proptest! {
         }
         prop_assert!(run_round(&mut window, 0, 0) >= initial);
     }
+}
+
+#[test]
+fn base_window_grows_with_the_gap_or_the_answer_lag_until_the_layer_has_stopped() {
+    let compute_bytes = |age_ms, lag_ms, is_closed| {
+        let (rate, answer_lag) = (Bitrate::from_kbps(320), Duration::from_millis(lag_ms));
+        compute_base_window_bytes(create_base_layer(age_ms), rate, answer_lag, is_closed)
+    };
+    assert_eq!([false, true].map(|is_closed| compute_bytes(100, 0, is_closed)), [10_000, 0]);
+    assert_eq!(compute_bytes(100, 1_000, true), 12_000);
+    assert_eq!(compute_bytes(1_400, 500, true), 12_000);
+    assert_eq!(compute_bytes(1_400, 0, false), 22_000);
+    assert_eq!(compute_bytes(60_000, 0, false), 10_000);
 }

@@ -3,13 +3,13 @@ use std::sync::Arc;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use super::{PLAYOUT_DELAY, SIGNING_KEY, create_deadlines, get_segment};
 use crate::allocation::{Need, Supplier};
-use crate::delivery::download_scheduler::{Answer, Schedule};
-use crate::delivery::{DownloadScheduler, LinkState, StripePlan};
+use crate::delivery::StripePlan;
+use crate::delivery::tests::{PLAYOUT_DELAY, SIGNING_KEY, create_deadlines, get_segment};
+use crate::receive::requests::{Answer, DownloadScheduler, LinkState, Request, Schedule};
 use crate::session::SessionId;
 use crate::stream::{SegmentStore, StreamCrypto};
-use crate::wire::{Advertisement, Message};
+use crate::wire::Advertisement;
 use crate::{CHUNK_DURATION, Duration, Instant, StandardSuite};
 
 const START: Instant = Instant::from_test_millis(0);
@@ -75,12 +75,9 @@ impl Viewer {
 
     /// Returns the receiver and the block mask of a request for the base layer of chunk 0.
     fn poll_request(&mut self, elapsed_ms: u64) -> Option<(SessionId, u64)> {
-        self.schedule_after(elapsed_ms).requests.iter().find_map(|(id, message)| match message {
-            Message::Request { demand, chunk: 0, blocks } if demand.stripe == 0 => {
-                Some((*id, *blocks))
-            }
-            _ => None,
-        })
+        let mut requests = self.schedule_after(elapsed_ms).requests.into_iter();
+        let request = requests.find(|request| (request.chunk, request.demand.stripe) == (0, 0))?;
+        Some((request.id, request.blocks))
     }
 
     /// Receives block `index` of the base layer of chunk 0.
@@ -130,11 +127,7 @@ fn sequence_gap_makes_a_push_overdue_only_if_the_plan_detects_it() {
 
 /// Returns the chunk and the stripe of each request.
 fn list_segments(schedule: &Schedule) -> Vec<(u32, u8)> {
-    let get_key = |(_, message): &(SessionId, Message<'_>)| match message {
-        Message::Request { demand, chunk, .. } => (*chunk, demand.stripe),
-        other => panic!("{other:?} is not a request"),
-    };
-    schedule.requests.iter().map(get_key).collect()
+    schedule.requests.iter().map(|request| (request.chunk, request.demand.stripe)).collect()
 }
 
 #[test]
@@ -343,7 +336,7 @@ fn decline_timeout_and_removal_each_move_the_request_to_another_holder() {
             _ => viewer.now = viewer.scheduler.poll_timeout(),
         }
         let schedule = viewer.schedule_after(0);
-        assert_ne!(schedule.requests[0].0, source, "{failure}");
+        assert_ne!(schedule.requests[0].id, source, "{failure}");
         assert_eq!(list_segments(&schedule)[0], (0, 0), "{failure}");
         assert_eq!(schedule.timeouts.contains(&(source, START)), failure == "timeout");
     }
@@ -423,7 +416,7 @@ proptest! {
             let deadlines = create_deadlines(viewer.now - START);
             prop_assert!(viewer.scheduler.poll_timeout() > viewer.now);
             unanswered.retain(|&(id, sent_at, chunk)| !schedule.timeouts.contains(&(id, sent_at)) && chunk >= deadlines.get_first_useful_chunk());
-            for (&(id, _), (chunk, _)) in schedule.requests.iter().zip(list_segments(&schedule)) {
+            for (&Request { id, .. }, (chunk, _)) in schedule.requests.iter().zip(list_segments(&schedule)) {
                 prop_assert!(deadlines.get_slack(chunk) > Duration::ZERO && chunk <= deadlines.get_live_chunk());
                 prop_assert!(viewer.advertisements[id.get_index()].get_lag(0).unwrap() <= deadlines.get_age(chunk));
                 prop_assert!(unanswered.iter().all(|&(_, _, other)| other != chunk));

@@ -1,15 +1,20 @@
 //! Bounds the bytes that are in flight toward a viewer.
 
+use crate::delivery::BaseLayer;
+use crate::parameters::BASE_MISS_TIMEOUT;
 use crate::{Bitrate, Duration};
 
 /// The window grows while the downlink's queue is below half of this, and shrinks above it.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Two segments, which keep the slowest link busy.
-pub const MIN_WINDOW_BYTES: u64 = 10_000;
+const MIN_WINDOW_BYTES: u64 = 10_000;
 /// The time that the answers to a full window may spend in queues, at the holder or in the downlink.
 const MAX_ANSWER_QUEUE_DELAY: Duration = Duration::from_millis(75);
 /// The updates for which an overload closes the window.
 const OVERLOAD_UPDATE_COUNT: u8 = 6;
+/// The share of its rate at which the base layer is requested while no answer arrives. More would
+/// refill a collapsed downlink with segments out of order.
+const RETRY_RATE_SHARE: f64 = 0.3;
 
 /// Limits requests by the queue that the viewer causes in the downlink. Yielding to another flow's
 /// queue would not shorten it, so that one only lengthens the round trip.
@@ -93,4 +98,20 @@ impl ReceiveWindow {
         (!self.is_closed())
             .then_some((min_bytes + self.extra_bytes).min(self.max_bytes.unwrap_or(u64::MAX)))
     }
+}
+
+/// Returns the bytes of a `base` layer of `rate` that may be requested and unanswered while
+/// nobody pushes it.
+///
+/// The limit grows with the gap and with `answer_lag`. A full queue drops answers, and shows
+/// that only when it has drained, so further requests must not wait for the earlier ones.
+pub fn compute_base_window_bytes(
+    base: BaseLayer,
+    rate: Bitrate,
+    answer_lag: Duration,
+    is_window_closed: bool,
+) -> u64 {
+    let gap = if base.is_recovering() { base.age - BASE_MISS_TIMEOUT } else { Duration::ZERO };
+    let min_bytes = if is_window_closed { 0 } else { MIN_WINDOW_BYTES };
+    min_bytes + rate.scale_by(RETRY_RATE_SHARE).get_transfer_bytes(gap.max(answer_lag))
 }

@@ -2,14 +2,14 @@
 
 use smallvec::SmallVec;
 
-use super::StripePlan;
 use super::base_pull::{self, BasePull};
 use super::request_backoff::RequestBackoff;
 use crate::allocation::{Supplier, value};
+use crate::delivery::StripePlan;
 use crate::parameters::Deadlines;
 use crate::session::SessionId;
 use crate::stream::{MAX_BLOCK_BYTES, SegmentStore, StreamCrypto};
-use crate::wire::Message;
+use crate::wire::{Demand, Message};
 use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
 
 /// The longest gap between two blocks of a transfer: several blocks on the slowest uplink.
@@ -67,10 +67,26 @@ pub struct Answer {
     pub is_parent_late: bool,
 }
 
+/// A request to the neighbour `id` for the segment of `demand` in `chunk`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Request {
+    pub id: SessionId,
+    pub demand: Demand,
+    pub chunk: u32,
+    /// The mask of the missing blocks, or 0 for the whole segment.
+    pub blocks: u64,
+}
+
+impl Request {
+    pub fn to_message(self) -> Message<'static> {
+        Message::Request { demand: self.demand, chunk: self.chunk, blocks: self.blocks }
+    }
+}
+
 /// The result of one round of scheduling.
 #[derive(Debug, Default)]
 pub struct Schedule {
-    pub requests: SmallVec<[(SessionId, Message<'static>); 4]>,
+    pub requests: SmallVec<[Request; 4]>,
     /// The neighbours that did not answer, each with the time of the request.
     pub timeouts: SmallVec<[(SessionId, Instant); 2]>,
     /// The lowest stripe that waits for the receive window.
@@ -353,7 +369,7 @@ impl DownloadScheduler {
             }
             let (demand, blocks) =
                 (plan.need.get_demand(), missing.map_or(0, |missing| missing.mask));
-            schedule.requests.push((supplier.id, Message::Request { demand, chunk, blocks }));
+            schedule.requests.push(Request { id: supplier.id, demand, chunk, blocks });
         }
         (self.schedule_at, self.is_window_full) =
             (Instant::NEVER, schedule.blocked_stripe.is_some());

@@ -1,7 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::delivery::request_backoff::RequestBackoff;
+use crate::receive::requests::request_backoff::RequestBackoff;
 use crate::session::SessionId;
 use crate::{Duration, Instant};
 

@@ -1,7 +1,7 @@
 //! Decides which layers the parents may push.
 
-use super::RecoveryState;
 use crate::allocation::Credit;
+use crate::delivery::RecoveryState;
 use crate::parameters::count_fitting_layers;
 use crate::stream::Layout;
 use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, LAYER_COUNT};

@@ -1,4 +1,5 @@
-use crate::delivery::{CreditController, CreditInput, RecoveryState};
+use crate::delivery::RecoveryState;
+use crate::receive::flow::credit::{CreditController, CreditInput};
 use crate::{Instant, LAYER_COUNT};
 
 const IDLE_INPUT: CreditInput = CreditInput {
