@@ -43,6 +43,7 @@ pub use manifest::{ManifestOrigin, StreamManifest};
 pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer};
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};
+pub use token_bucket::TokenBucket;
 pub use transport::Locator;
 pub use units::{Bitrate, Duration, Instant};
 

@@ -11,6 +11,7 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
+    /// Creates a full bucket.
     pub const fn new(interval: Duration) -> Self {
         Self { interval, full_at: Instant::ZERO }
     }

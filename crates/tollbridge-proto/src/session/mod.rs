@@ -38,6 +38,7 @@ pub use key_exchange::{KeyExchange, KeyExchangeResult, MAX_INITIATION_AGE};
 pub use keys::{Contact, PublicKey, SecretKey};
 pub use packet::{MTU_ANSWER, MTU_PROBE};
 pub use probe::ProbeAnswer;
+pub use replay::ReplayWindow;
 pub use sessions::{Sender, Sessions};
 pub use table::SessionId;
 pub(crate) use token::verify_statement;

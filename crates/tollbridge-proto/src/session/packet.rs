@@ -23,8 +23,9 @@ const PROBE_PADDING: [u8; 2] = [0; 2];
 /// Set in the first byte of a probe answer's retry time if the sender has the feed.
 const FEED_FLAG: u8 = 1 << 7;
 
-/// Set in every receiver index, and so in the first byte of every transport packet.
-pub(super) const TRANSPORT_FLAG: u32 = 1 << 31;
+/// Set in every receiver index, and so in the first byte of every transport packet. The second bit
+/// keeps that byte out of the range of RTP, which shares the socket (RFC 7983, section 7).
+pub(super) const TRANSPORT_FLAG: u32 = 0b11 << 30;
 /// Set in the counter field of a transport packet that carries a [`Control`] message.
 pub(super) const CONTROL_FLAG: u32 = 1 << 31;
 
@@ -120,7 +121,7 @@ impl<'a> Packet<'a> {
     #[inline]
     pub fn parse(datagram: &'a mut [u8], payload_bytes: usize) -> Result<Self, DropReason> {
         let packet = match datagram.first() {
-            Some(0x80..) => Transport::parse(datagram).map(Self::Transport),
+            Some(0xc0..) => Transport::parse(datagram).map(Self::Transport),
             _ => Self::parse_unencrypted(datagram, payload_bytes),
         };
         packet.ok_or(DropReason::Malformed)
@@ -246,7 +247,11 @@ pub(super) fn encode_probe_prefix(version: u8, nonce: u64) -> Vec<u8> {
 
 /// Returns the receiver index of `datagram`, if it is a transport packet.
 pub(super) fn peek_receiver_index(datagram: &[u8]) -> Option<u32> {
-    Some(u32::from_be_bytes(*datagram.first_chunk()?)).filter(|index| index & TRANSPORT_FLAG != 0)
+    Some(u32::from_be_bytes(*datagram.first_chunk()?)).filter(|&index| has_transport_flag(index))
+}
+
+fn has_transport_flag(index: u32) -> bool {
+    index & TRANSPORT_FLAG == TRANSPORT_FLAG
 }
 
 /// Encodes `delay` in 15 bits of milliseconds.
@@ -311,7 +316,7 @@ impl Parameters {
             sequence: u32::from_be_bytes(take_array(&mut payload)?),
             reset_token: u64::from_be_bytes(take_array(&mut payload)?),
         };
-        (parameters.index & TRANSPORT_FLAG != 0).then_some((parameters, payload))
+        has_transport_flag(parameters.index).then_some((parameters, payload))
     }
 }
 

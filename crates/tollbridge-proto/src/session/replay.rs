@@ -7,7 +7,7 @@ const WINDOW_SIZE: u32 = (WORD_COUNT - 1) * WORD_BITS;
 
 /// The packet counters that one key has accepted.
 #[derive(Default)]
-pub(super) struct ReplayWindow {
+pub struct ReplayWindow {
     highest_counter: u32,
     words: [u64; WORD_COUNT as usize],
 }
