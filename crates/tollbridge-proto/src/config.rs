@@ -56,6 +56,9 @@ pub struct PeerConfig {
 pub struct ViewerLimits {
     /// Whether the peer relays media at all.
     pub relay: bool,
+    /// Whether a viewer exchanges packets only with the operator's servers, which then give its
+    /// address to no other viewer. It relays nothing.
+    pub is_servers_only: bool,
     /// The highest rate to send at.
     pub max_upload: Option<Bitrate>,
     /// The number of layers to receive at most, from 1 to [`LAYER_COUNT`].
@@ -76,7 +79,9 @@ impl ViewerLimits {
     /// Returns whether the limits let the peer relay, after `sent_bytes` since the start.
     pub fn is_relaying_allowed(&self, sent_bytes: u64) -> bool {
         let used_bytes = self.get_quota_used_bytes(sent_bytes);
-        self.relay && self.upload_quota_bytes.is_none_or(|quota| used_bytes < quota)
+        self.relay
+            && !self.is_servers_only
+            && self.upload_quota_bytes.is_none_or(|quota| used_bytes < quota)
     }
 }
 
@@ -84,6 +89,7 @@ impl Default for ViewerLimits {
     fn default() -> Self {
         Self {
             relay: true,
+            is_servers_only: false,
             max_upload: None,
             max_layer_count: LAYER_COUNT,
             upload_quota_bytes: None,

@@ -52,7 +52,8 @@ impl LimitsController {
             changes.patch = Some(changes.patch.unwrap_or_default().append_patch(patch));
             changes.last_quota_bytes = limits.upload_quota_bytes.or(changes.last_quota_bytes);
             let patched = LimitSet::from(*limits).apply_patch(patch).into();
-            *limits = ViewerLimits { quota_offset_bytes: limits.quota_offset_bytes, ..patched };
+            let ViewerLimits { is_servers_only, quota_offset_bytes, .. } = *limits;
+            *limits = ViewerLimits { is_servers_only, quota_offset_bytes, ..patched };
         })
         .await
     }

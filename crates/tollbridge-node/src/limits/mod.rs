@@ -115,7 +115,7 @@ impl From<LimitSet> for ViewerLimits {
             max_upload: limits.max_upload_kbps.map(Bitrate::from_kbps),
             max_layer_count: limits.max_layer.map_or(LAYER_COUNT, |layer| layer + 1),
             upload_quota_bytes: limits.upload_quota_bytes,
-            quota_offset_bytes: 0,
+            ..Self::default()
         }
     }
 }

@@ -268,7 +268,7 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Replaces the user's limits. A lower upload limit applies at once, or at a peer with children
-    /// after their handover.
+    /// after their handover. `is_servers_only` always applies at once.
     pub fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
         self.limits = limits;
         let has_children = dispatch!(&self.role, role => role.has_receivers());
@@ -277,8 +277,17 @@ impl<S: Suite> Peer<S> {
         match &mut self.role {
             RoleState::Publisher(_) => {}
             RoleState::Origin(origin) => origin.set_limits(limits),
-            RoleState::Viewer(viewer) => viewer.set_limits(limits),
+            RoleState::Viewer(viewer) => {
+                viewer.set_limits(limits);
+                viewer.set_servers_only(
+                    &mut self.endpoint,
+                    &self.stream,
+                    now,
+                    limits.is_servers_only,
+                );
+            }
         }
+        self.process_connection_events(now);
     }
 
     /// Replaces the origins of the descriptor. A handshake with a removed address is abandoned; an

@@ -37,6 +37,9 @@ impl TransportId {
 pub struct TransportSet(u8);
 
 impl TransportSet {
+    /// The set of a viewer that connects to no other viewer.
+    pub const EMPTY: Self = Self(0);
+
     pub(crate) fn contains(self, id: TransportId) -> bool {
         self.0 & id.get_mask() != 0
     }

@@ -3,6 +3,7 @@
 
 mod channel;
 mod network;
+mod servers_only;
 
 use std::collections::BTreeSet;
 
@@ -10,7 +11,7 @@ use tollbridge_proto::transport::{SignalError, TransportProperties};
 use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT, Locator, Role, ViewerLimits};
 
 use self::channel::CHANNEL;
-use self::network::{Network, ORIGIN, get_address, get_index};
+use self::network::{Network, ORIGIN, STEP, get_address, get_index};
 
 const UDP: TransportProperties = TransportProperties::UDP;
 const SETTLING_DURATION: Duration = Duration::from_secs(40);

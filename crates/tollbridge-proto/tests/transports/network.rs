@@ -1,5 +1,6 @@
 //! A publisher, an origin and viewers, each with its own transports, on a lossless network.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use tollbridge_proto::session::{Contact, PublicKey, SecretKey, SessionCrypto};
@@ -15,7 +16,7 @@ use tollbridge_proto::{
 use crate::channel::{CHANNEL, Channels, create_ticket};
 
 /// The one-way delay, which is also the step of time.
-const STEP: Duration = Duration::from_millis(10);
+pub const STEP: Duration = Duration::from_millis(10);
 const PUBLISHER: usize = 0;
 pub const ORIGIN: usize = 1;
 const IP_HEADER_BYTES: usize = 28;
@@ -27,6 +28,8 @@ pub struct Node {
     /// The number of layers of each reported chunk, or 0 for a skip.
     pub layer_counts: Vec<usize>,
     pub sent_signal_count: usize,
+    /// The indices of the destinations of the peer's datagrams.
+    pub addressed: BTreeSet<usize>,
 
     transports: Vec<TransportId>,
 }
@@ -84,6 +87,7 @@ impl Network {
             channels: Channels::default(),
             layer_counts: Vec::new(),
             sent_signal_count: 0,
+            addressed: BTreeSet::new(),
 
             transports: transports.iter().map(|transport| transport.id).collect(),
         });
@@ -147,6 +151,7 @@ impl Network {
         while let Some(transmit) = node.peer.poll_transmit(now, &mut buffer) {
             let (destination, datagram) = (transmit.destination, std::mem::take(&mut buffer));
             assert!(node.transports.contains(&destination.get_transport()));
+            node.addressed.insert(get_index(destination.get_address()));
             assert!(datagram.len() <= MAX_DATAGRAM_BYTES);
             let overhead_bytes = transmit.wire_bytes - datagram.len() - IP_HEADER_BYTES;
             if destination.get_transport() == TransportId::UDP {

@@ -166,6 +166,10 @@ impl<S: Suite> Endpoint<S> {
 
     fn establish_connection(&mut self, now: Instant, id: SessionId, is_initiator: bool) {
         let Some(contact) = self.sessions.get_contact(id) else { return };
+        // The handshake may have been answered before the limits changed.
+        if !self.is_key_allowed(&contact.key) {
+            return self.remove_connection(id);
+        }
         self.insert_connection(now, id, contact.key);
         if is_initiator {
             self.answer_clock.record_answer(self.connections[id].get_opened_at());

@@ -24,7 +24,7 @@ impl<S: Suite> Endpoint<S> {
             return None;
         }
         let start = buffer.get_bytes().len();
-        if let Some(destination) = self.sessions.poll_transmit(now, buffer.get_bytes()) {
+        if let Some(destination) = self.poll_session_transmit(now, buffer.get_bytes()) {
             let wire_bytes =
                 buffer.get_bytes().len() - start + self.transports.get_overhead_bytes(destination);
             self.link.handle_unstamped_packet(now, wire_bytes);

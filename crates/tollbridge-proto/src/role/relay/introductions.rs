@@ -41,46 +41,53 @@ impl Relay {
             endpoint.send_message(now, id, &Message::Offer { contact, advertisement });
         }
     }
-}
 
-/// Passes the `signal` of `id` to the neighbour `key`.
-pub(super) fn forward_introduction<S: Suite>(
-    endpoint: &mut Endpoint<S>,
-    now: Instant,
-    id: SessionId,
-    key: &PublicKey,
-    transport: TransportId,
-    signal: &[u8],
-) {
-    if let Some(target) = endpoint.find_connection(key)
-        && let Some((sender, _)) = select_contacts(endpoint, now, id, target)
-        && let Some(locator) = sender.locator.convert_to(transport)
-    {
-        let contact = Contact { locator, ..sender };
-        endpoint.send_message(now, target, &Message::Introduction { contact, signal });
+    /// Passes the `signal` of `id` to the neighbour `key`.
+    pub(super) fn forward_introduction<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        key: &PublicKey,
+        transport: TransportId,
+        signal: &[u8],
+    ) {
+        if let Some(target) = endpoint.find_connection(key)
+            && !self.neighbours.is_servers_only(id)
+            && !self.neighbours.is_servers_only(target)
+            && let Some((sender, _)) = select_contacts(endpoint, now, id, target)
+            && let Some(locator) = sender.locator.convert_to(transport)
+        {
+            let contact = Contact { locator, ..sender };
+            endpoint.send_message(now, target, &Message::Introduction { contact, signal });
+        }
     }
-}
 
-/// Has random viewers connect to `id`. They get through only if its NAT has no filter.
-pub fn request_dial_backs<S: Suite>(
-    endpoint: &mut Endpoint<S>,
-    now: Instant,
-    id: SessionId,
-    random: &mut fastrand::Rng,
-) {
-    let contact = endpoint.get_contact(id).filter(|own| !own.locator.needs_signalling());
-    let Some(mut contact) = contact else { return };
-    // A viewer advertises the result for IPv4.
-    let alternate = endpoint.get_sessions().get_alternate_locator(now, id);
-    contact.locator =
-        alternate.filter(|own| own.get_address().is_ipv4()).unwrap_or(contact.locator);
-    let strangers: Vec<_> = (endpoint.get_connections().sample(random, 4 * DIAL_BACK_COUNT))
-        .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != id)
-        .map(|other| other.get_id())
-        .take(DIAL_BACK_COUNT)
-        .collect();
-    for stranger in strangers {
-        endpoint.send_message(now, stranger, &Message::DialBack(contact));
+    /// Has random viewers connect to `id`. They get through only if its NAT has no filter.
+    pub fn request_dial_backs<S: Suite>(
+        &self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        id: SessionId,
+        random: &mut fastrand::Rng,
+    ) {
+        let contact = endpoint.get_contact(id).filter(|own| !own.locator.needs_signalling());
+        let Some(mut contact) = contact.filter(|_| !self.neighbours.is_servers_only(id)) else {
+            return;
+        };
+        // A viewer advertises the result for IPv4.
+        let alternate = endpoint.get_sessions().get_alternate_locator(now, id);
+        contact.locator =
+            alternate.filter(|own| own.get_address().is_ipv4()).unwrap_or(contact.locator);
+        let strangers: Vec<_> = (endpoint.get_connections().sample(random, 4 * DIAL_BACK_COUNT))
+            .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != id)
+            .map(|other| other.get_id())
+            .filter(|&other| !self.neighbours.is_servers_only(other))
+            .take(DIAL_BACK_COUNT)
+            .collect();
+        for stranger in strangers {
+            endpoint.send_message(now, stranger, &Message::DialBack(contact));
+        }
     }
 }
 

@@ -8,7 +8,6 @@ mod requests;
 
 use std::sync::Arc;
 
-pub use self::introductions::request_dial_backs;
 use crate::allocation::{
     BaseLoad, BudgetController, BudgetInput, CpuLimit, CpuLoad, Price, UplinkAllocator,
     estimate_capacity, value,
@@ -336,7 +335,9 @@ impl Relay {
         get_path: impl Fn(&Bid) -> Option<TreePath>,
     ) {
         if self.is_origin {
-            self.allocator.set_fallback(id, endpoint.is_fallback_session(id));
+            let is_fallback =
+                endpoint.is_fallback_session(id) || self.neighbours.is_servers_only(id);
+            self.allocator.set_fallback(id, is_fallback);
         }
         match message {
             Message::Bids(bids) => self.handle_bids(endpoint, stream, now, id, &bids, get_path),
@@ -352,7 +353,7 @@ impl Relay {
             }
             Message::Query(query) => self.handle_query(endpoint, stream, now, id, &query),
             Message::Introduce { key, transport, signal } => {
-                introductions::forward_introduction(endpoint, now, id, &key, transport, signal)
+                self.forward_introduction(endpoint, now, id, &key, transport, signal)
             }
             Message::Advertisement(advertisement) => {
                 return self.neighbours.set_advertisement(now, id, advertisement);

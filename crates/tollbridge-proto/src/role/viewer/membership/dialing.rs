@@ -85,7 +85,10 @@ impl Membership {
     }
 
     pub(super) fn test_reachability<S: Suite>(&mut self, endpoint: &mut Endpoint<S>, now: Instant) {
-        if let Some(primary) = self.origins.get_primary().filter(|_| self.tester.poll_test(now)) {
+        // The test gives the viewer's address to the viewers that dial it back.
+        if !endpoint.is_servers_only()
+            && let Some(primary) = self.origins.get_primary().filter(|_| self.tester.poll_test(now))
+        {
             for connection in endpoint.get_connections().iter() {
                 if let Some(contact) = endpoint.get_contact(connection.get_id()) {
                     self.tester.record_contact(now, contact.locator);

@@ -5,8 +5,9 @@ mod origins;
 
 use smallvec::SmallVec;
 
+use super::Viewer;
 use crate::allocation::Supplier;
-use crate::connection::{ConnectionEvent, Endpoint, PeerKind};
+use crate::connection::{Connection, ConnectionEvent, Endpoint, PeerKind};
 use crate::delivery::{BaseLayer, StreamState};
 use crate::membership::{AddressMonitor, Discovery, OriginSelector, Signalling, Urgency};
 use crate::parameters::count_fitting_layers;
@@ -36,6 +37,28 @@ pub struct Membership {
     standbys: SmallVec<[SessionId; STANDBY_COUNT]>,
     /// When the primary origin last lacked the feed.
     stalled_at: Option<Instant>,
+}
+
+impl Viewer {
+    /// Applies [`ViewerLimits::is_servers_only`](crate::ViewerLimits::is_servers_only), and tells
+    /// the origins of a change at once, because they offer the viewer by its advertisement.
+    pub fn set_servers_only<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &StreamState<S>,
+        now: Instant,
+        is_servers_only: bool,
+    ) {
+        if is_servers_only == endpoint.is_servers_only() {
+            return;
+        }
+        endpoint.set_servers_only(now, is_servers_only);
+        self.membership.signalling = Signalling::default();
+        let servers = endpoint.get_connections().iter().filter(|other| other.is_established());
+        for id in servers.map(Connection::get_id).collect::<Vec<_>>() {
+            self.relay.send_advertisement(endpoint, stream, now, id);
+        }
+    }
 }
 
 impl Membership {
@@ -141,7 +164,9 @@ impl Membership {
             Some(_) | None => Urgency::Enhancement,
         };
         // An origin may know no relay that a viewer behind a symmetric NAT can reach.
-        let lacks_suppliers = unmet_need.is_some() && suppliers.len() <= standby_count / 2;
+        let lacks_suppliers = !endpoint.is_servers_only()
+            && unmet_need.is_some()
+            && suppliers.len() <= standby_count / 2;
         let max_duration = receiver.get_max_origin_duration(now, stream);
         if let Some(duration) = max_duration.or(lacks_suppliers.then(|| stream.get_horizon())) {
             self.origins.limit_primary_duration(now, duration);
@@ -281,6 +306,9 @@ impl Membership {
         urgency: Urgency,
         base: BaseLayer,
     ) {
+        if endpoint.is_servers_only() {
+            return;
+        }
         let offer_count = self.discovery.record_query(now, id, urgency);
         let query = Query {
             demand,
