@@ -1,7 +1,11 @@
 // The messages between the page and the Worker.
 
 /**
- * @typedef {{ isSharingEnabled: boolean, isMetered: boolean }} Preferences
+ * @typedef {object} Preferences See `transport_selector.rs`.
+ * @property {boolean} isSharingEnabled
+ * @property {boolean} isMetered
+ * @property {number | null} [uploadQuotaBytes]
+ * @property {number | null} [maxLayerCount]
  *
  * @typedef {object} StartMessage
  * @property {"start"} type

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_skip_line};
-use tollbridge_proto::transport::TransportId;
 use tollbridge_proto::{Duration, Event, Instant, SkipReason, Status};
 use wasm_bindgen::prelude::*;
 
@@ -222,14 +221,13 @@ impl BrowserViewer {
     /// Returns the status as JSON.
     #[wasm_bindgen(js_name = getStatus)]
     pub fn get_status(&self) -> Result<String, JsError> {
-        let sharing = self.driver.selector.get_sharing();
-        let is_webrtc = sharing.get_transport().id == TransportId::WEBRTC;
+        let selector = &self.driver.selector;
         Ok(serde_json::to_string(&StatusBody {
             playout_delay_ms: self.playout_delay_ms,
             ingest_delay_ms: self.media.get_ingest_delay_ms(),
             skip_reason: self.skip_reason,
-            sharing,
-            transport: if is_webrtc { "webrtc" } else { "websocket" },
+            sharing: selector.get_sharing(),
+            transport: if selector.needs_websocket() { "websocket" } else { "webrtc" },
             connections: self.driver.connections.count_connections(),
             status: self.driver.peer.get_status(read_clock()),
         })?)

@@ -12,7 +12,7 @@ use crate::connection_table::{ConnectionTable, Route};
 use crate::host::{ConnectionId, Host};
 use crate::origin_directory::{Listener, OriginDirectory};
 use crate::sdp::parse_offer;
-use crate::transport_selector::{Preferences, Sharing, TransportSelector};
+use crate::transport_selector::{Preferences, TransportSelector};
 
 /// A Worker reads its clock when a message's task runs, and not when the packet arrives.
 const TIMESTAMP_PRECISION: Duration = Duration::from_millis(2);
@@ -46,8 +46,9 @@ pub struct Driver<H> {
     pub connections: ConnectionTable<H>,
     pub selector: TransportSelector,
     directory: OriginDirectory,
-    /// The selector's result that the peer runs with.
-    sharing: Option<Sharing>,
+    /// The selector's results that the peer runs with.
+    limits: ViewerLimits,
+    transport: Option<TransportId>,
     buffer: Vec<u8>,
 }
 
@@ -57,20 +58,22 @@ impl<H: Host> Driver<H> {
             return Err(StartError::UnsupportedVersion(options.listener.manifest.version));
         }
         let directory = OriginDirectory::new(now, &options.listener, &options.origin_urls);
+        let selector = TransportSelector::new(options.preferences);
         let config = PeerConfig {
             role: Role::Viewer,
             descriptor: directory.build_descriptor(TransportId::WEBRTC),
             secret_key: SecretKey(options.secret_key),
             token: options.token.as_deref().map(str::parse).transpose()?,
-            limits: ViewerLimits::default(),
+            limits: selector.get_limits(),
             mechanisms: Mechanisms::default(),
         };
         let mut driver = Self {
             peer: Peer::new(config, options.seed, now),
             connections: ConnectionTable::new(host, options.ufrag_seed),
-            selector: TransportSelector::new(options.preferences),
+            limits: selector.get_limits(),
+            selector,
             directory,
-            sharing: None,
+            transport: None,
             buffer: Vec::new(),
         };
         driver.apply_selection(now);
@@ -86,7 +89,7 @@ impl<H: Host> Driver<H> {
     pub fn poll_due_listeners(&mut self, now: Instant) -> Vec<String> {
         match self.peer.is_drained() {
             true => Vec::new(),
-            false => self.directory.poll_due_listeners(now, self.selector.get_sharing()),
+            false => self.directory.poll_due_listeners(now, self.selector.needs_websocket()),
         }
     }
 
@@ -116,10 +119,8 @@ impl<H: Host> Driver<H> {
         }
         self.peer.handle_datagram(now, source, datagram);
         while let Some(signal) = self.peer.poll_signal() {
-            // An introducer's route outlasts the sharing, and an answer would reveal the address.
-            let connects_viewers = self.selector.get_sharing().get_transport().connects_viewers;
             let is_viewer = matches!(self.directory.find_route(signal.source), Some(Route::Viewer));
-            let ticket = Ticket::decode(&signal.payload).filter(|_| connects_viewers && is_viewer);
+            let ticket = Ticket::decode(&signal.payload).filter(|_| is_viewer);
             let Some(mut ticket) = ticket else { continue };
             if ticket.is_ice_lite && ticket.candidates.is_empty() {
                 ticket.candidates.push(signal.source.get_address());
@@ -147,7 +148,7 @@ impl<H: Host> Driver<H> {
             }
         }
         let mut addresses = self.directory.get_recent_addresses().to_vec();
-        if !(is_active && self.selector.get_sharing().get_transport().connects_viewers) {
+        if !(is_active && self.selector.needs_stun()) {
             addresses.clear();
         }
         self.connections.set_stun_addresses(addresses);
@@ -229,29 +230,35 @@ impl<H: Host> Driver<H> {
     }
 
     fn apply_selection(&mut self, now: Instant) {
-        let sharing = self.selector.get_sharing();
-        if self.sharing.replace(sharing) == Some(sharing) {
-            return;
+        let limits = self.selector.get_limits();
+        if std::mem::replace(&mut self.limits, limits) != limits {
+            self.peer.set_limits(now, limits);
+            // An open connection would go on sending ICE checks.
+            if limits.is_servers_only {
+                let closed = self.connections.close_connections(|_, own| !own.is_to_origin);
+                self.end_sessions(now, &closed);
+            }
         }
-        let limits = ViewerLimits { relay: sharing == Sharing::On, ..ViewerLimits::default() };
-        self.peer.set_limits(now, limits);
         let transport = TransportProperties {
             timestamp_precision: TIMESTAMP_PRECISION,
-            ..sharing.get_transport()
+            ..self.selector.get_transport()
         };
+        if self.transport.replace(transport.id) == Some(transport.id) {
+            return;
+        }
         self.peer.set_transports(&[transport]);
         self.update_origins(now);
         let is_obsolete = |locator: Locator| locator.get_transport() != transport.id;
         self.peer.remove_sessions(now, is_obsolete);
         // After a timeout, the pending WebRTC connections remain as the first test of UDP.
-        if sharing != Sharing::Unavailable {
+        if !self.selector.needs_websocket() {
             let closed = self.connections.close_connections(|locator, _| is_obsolete(locator));
             self.end_sessions(now, &closed);
         }
     }
 
     fn update_origins(&mut self, now: Instant) {
-        let transport = self.selector.get_sharing().get_transport();
+        let transport = self.selector.get_transport();
         self.peer.set_origins(now, self.directory.build_descriptor(transport.id).origins);
     }
 }

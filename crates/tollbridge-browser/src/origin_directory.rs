@@ -10,7 +10,6 @@ use tollbridge_proto::{
 };
 
 use crate::connection_table::Route;
-use crate::transport_selector::Sharing;
 
 /// The manifests may be out of date if no origin has sent a datagram this long after a dial.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -93,17 +92,16 @@ impl OriginDirectory {
     }
 
     /// Returns the listeners whose manifest is to be requested now.
-    pub fn poll_due_listeners(&mut self, now: Instant, sharing: Sharing) -> Vec<String> {
+    pub fn poll_due_listeners(&mut self, now: Instant, is_websocket: bool) -> Vec<String> {
         let is_unanswered =
             self.unanswered_since.is_some_and(|since| now - since >= ANSWER_TIMEOUT);
         let age = now - self.refreshed_at;
         let is_refresh_due = (is_unanswered && age >= UNANSWERED_FETCH_INTERVAL)
-            || (sharing == Sharing::Unavailable && age >= FALLBACK_FETCH_INTERVAL);
+            || (is_websocket && age >= FALLBACK_FETCH_INTERVAL);
         // Only the WebSocket depends on the key behind a listener.
-        let needs_keys = sharing.get_transport().id == TransportId::WEBSOCKET;
         if is_refresh_due {
             self.refreshed_at = now;
-        } else if !needs_keys || now - self.fetched_at < UNKNOWN_FETCH_INTERVAL {
+        } else if !is_websocket || now - self.fetched_at < UNKNOWN_FETCH_INTERVAL {
             return Vec::new();
         }
         self.fetched_at = now;

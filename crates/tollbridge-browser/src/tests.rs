@@ -17,6 +17,7 @@ use crate::transport_selector::{Preferences, Sharing, TransportSelector};
 #[derive(Default)]
 struct RecordingHost {
     unclosed: RefCell<BTreeSet<ConnectionId>>,
+    websocket_ids: RefCell<Vec<ConnectionId>>,
     answers: RefCell<Vec<(ConnectionId, String)>>,
     sent: RefCell<Vec<Vec<u8>>>,
 }
@@ -32,6 +33,7 @@ impl Host for &RecordingHost {
 
     fn open_websocket(&self, id: ConnectionId, _url: &str) {
         self.create_peer_connection(id, &[]);
+        self.websocket_ids.borrow_mut().push(id);
     }
 
     fn close_connection(&self, id: ConnectionId) {
@@ -129,7 +131,7 @@ fn unanswered_connection_to_an_origin_races_a_new_one() {
 #[test]
 fn page_that_receives_chunks_stays_on_webrtc_without_an_origin() {
     let mut selector =
-        TransportSelector::new(Preferences { is_sharing_enabled: true, is_metered: false });
+        TransportSelector::new(Preferences { is_sharing_enabled: true, ..Preferences::default() });
     selector.record_arrival(get_time(0), TransportId::WEBRTC);
     selector.record_dial(get_time(0));
     for step in 0..200 {
@@ -143,8 +145,10 @@ fn page_that_receives_chunks_stays_on_webrtc_without_an_origin() {
 #[test]
 fn unanswered_dial_selects_the_websocket_sooner_if_udp_has_never_worked() {
     for (has_udp_worked, timeout_ms) in [(false, 800), (true, 5_000)] {
-        let mut selector =
-            TransportSelector::new(Preferences { is_sharing_enabled: true, is_metered: false });
+        let mut selector = TransportSelector::new(Preferences {
+            is_sharing_enabled: true,
+            ..Preferences::default()
+        });
         if has_udp_worked {
             selector.record_stun_answer();
         }
@@ -159,10 +163,14 @@ fn unanswered_dial_selects_the_websocket_sooner_if_udp_has_never_worked() {
 }
 
 #[test]
-fn viewer_that_does_not_share_never_tests_udp() {
-    let mut selector =
-        TransportSelector::new(Preferences { is_sharing_enabled: false, is_metered: false });
+fn viewer_that_does_not_share_uses_webrtc_unless_udp_is_blocked() {
+    let mut selector = TransportSelector::new(Preferences::default());
     selector.record_dial(get_time(0));
-    assert!(!selector.poll_udp_test(get_time(60_000)));
-    assert_eq!(selector.get_sharing().get_transport().id, TransportId::WEBSOCKET);
+    assert_eq!(selector.get_transport().id, TransportId::WEBRTC);
+    assert!(selector.poll_udp_test(get_time(800)));
+    assert_eq!(selector.get_transport().id, TransportId::WEBSOCKET);
+    selector.record_arrival(get_time(900), TransportId::WEBRTC);
+    assert_eq!(selector.get_transport().id, TransportId::WEBRTC);
+    assert_eq!(selector.get_sharing(), Sharing::Off);
+    assert!(selector.get_limits().is_servers_only && !selector.needs_stun());
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tollbridge_proto::transport::{TransportId, TransportProperties};
-use tollbridge_proto::{Duration, Instant};
+use tollbridge_proto::{Duration, Instant, LAYER_COUNT, ViewerLimits};
 
 use crate::mtu_prober::MtuProber;
 
@@ -16,11 +16,15 @@ const TEST_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_WEBSOCKET_SILENCE: Duration = Duration::from_secs(3);
 
 /// What the user and the browser allow.
-#[derive(Debug, Clone, Copy, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Preferences {
+    /// Without it, the viewer talks only to the operator's servers.
     pub is_sharing_enabled: bool,
     pub is_metered: bool,
+    /// The viewer stops relaying once it has sent this many bytes since its start.
+    pub upload_quota_bytes: Option<u64>,
+    pub max_layer_count: Option<usize>,
 }
 
 /// Whether the viewer relays, or why it does not.
@@ -31,15 +35,6 @@ pub enum Sharing {
     Off,
     Metered,
     Unavailable,
-}
-
-impl Sharing {
-    pub fn get_transport(self) -> TransportProperties {
-        match self {
-            Self::On | Self::Metered => TransportProperties::WEBRTC,
-            Self::Off | Self::Unavailable => TransportProperties::WEBSOCKET,
-        }
-    }
 }
 
 #[derive(Debug)]
@@ -71,19 +66,44 @@ impl TransportSelector {
     }
 
     pub fn set_preferences(&mut self, preferences: Preferences) {
-        if preferences.is_sharing_enabled != self.preferences.is_sharing_enabled {
-            (self.is_udp_blocked, self.unanswered_since) = (false, None);
-        }
         self.preferences = preferences;
     }
 
     pub fn get_sharing(&self) -> Sharing {
         match self.preferences {
             Preferences { is_sharing_enabled: false, .. } => Sharing::Off,
-            _ if self.is_udp_blocked || self.mtu_prober.is_path_too_small() => Sharing::Unavailable,
+            _ if self.needs_websocket() => Sharing::Unavailable,
             Preferences { is_metered: true, .. } => Sharing::Metered,
             _ => Sharing::On,
         }
+    }
+
+    pub fn get_limits(&self) -> ViewerLimits {
+        let sharing = self.get_sharing();
+        let max_layer_count = self.preferences.max_layer_count.unwrap_or(LAYER_COUNT);
+        ViewerLimits {
+            relay: sharing == Sharing::On,
+            is_servers_only: sharing == Sharing::Off,
+            upload_quota_bytes: self.preferences.upload_quota_bytes,
+            max_layer_count: max_layer_count.clamp(1, LAYER_COUNT),
+            ..ViewerLimits::default()
+        }
+    }
+
+    pub fn get_transport(&self) -> TransportProperties {
+        match self.needs_websocket() {
+            true => TransportProperties::WEBSOCKET,
+            false => TransportProperties::WEBRTC,
+        }
+    }
+
+    pub fn needs_websocket(&self) -> bool {
+        self.is_udp_blocked || self.mtu_prober.is_path_too_small()
+    }
+
+    /// Returns whether to send STUN requests: for the tickets to viewers, and as the first UDP test.
+    pub fn needs_stun(&self) -> bool {
+        !self.needs_websocket() && (self.preferences.is_sharing_enabled || !self.has_udp_worked)
     }
 
     /// Records that a WebRTC connection to an origin is being opened.
@@ -122,8 +142,8 @@ impl TransportSelector {
             .is_some_and(|since| now - since.max(self.newest_chunk.1) >= timeout);
         let is_delivering =
             self.websocket_received_at.is_some_and(|time| now - time < MAX_WEBSOCKET_SILENCE);
-        let is_due = self.get_sharing() == Sharing::Unavailable
-            && (!is_delivering || now - self.tested_at >= TEST_INTERVAL);
+        let is_due =
+            self.needs_websocket() && (!is_delivering || now - self.tested_at >= TEST_INTERVAL);
         if is_due {
             self.tested_at = now;
         }

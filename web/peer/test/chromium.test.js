@@ -56,10 +56,11 @@ test(
     );
 
     await page.getByRole("switch").dispatchEvent("click");
-    const status = await waitForTransport(page, "websocket");
+    await waitForStatus(page, (status) => status.sharing === "off");
+    const status = await waitForTransport(page, "webrtc");
     assert.deepEqual([status.sharing, status.connections.open], ["off", 1]);
     await page.getByRole("switch", { includeHidden: true }).dispatchEvent("click");
-    await waitForTransport(page, "webrtc");
+    await waitForStatus(page, (status) => status.sharing === "on");
     await assertPlaying(lines);
     assert.deepEqual(errors, []);
 

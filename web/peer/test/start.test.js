@@ -39,8 +39,11 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     /** @type {Route[]} */
     const heldRoutes = [];
     await loadingPage.route("**/stream.json", (route) => heldRoutes.push(route), { times: 1 });
-    await loadingPage.addInitScript(`window.RTCPeerConnection = class extends RTCPeerConnection {
-      constructor(options) { super(options); window.hasUsedWebrtc = true; }
+    await loadingPage.addInitScript(`window.Worker = class extends Worker {
+      postMessage(message, transfer) {
+        window.hasShared ||= message.preferences?.isSharingEnabled;
+        super.postMessage(message, transfer);
+      }
     };`);
     await loadingPage.goto(url);
     await waitUntil(() => heldRoutes.length, Boolean);
@@ -48,7 +51,7 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     await waitUntil(() => loadingPage.evaluate(`localStorage["tollbridge-sharing"]`), Boolean);
     await heldRoutes[0].continue();
     assert.equal((await waitForLiveStatus(loadingPage)).sharing, "off");
-    assert.equal(await loadingPage.evaluate("window.hasUsedWebrtc"), undefined);
+    assert.equal(await loadingPage.evaluate("!!window.hasShared"), false);
   });
 
   for (const path of [
@@ -185,7 +188,7 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     const [policy] = /default-src[^`]+/.exec(manual) ?? assert.fail("the manual has no policy");
     const header = policy.replaceAll("s://origin.example", `://${new URL(url).host}`);
     const site = await startReportingSite(context, publicUrl, header.replaceAll("\n", " "));
-    await page.addInitScript(`localStorage["tollbridge-sharing"] = "off"`);
+    await page.addInitScript("delete window.RTCPeerConnection");
     await page.goto(site.url);
     assert.equal((await waitForLiveStatus(page)).transport, "websocket");
   });

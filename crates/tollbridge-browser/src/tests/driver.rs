@@ -32,19 +32,23 @@ fn create_listener(origins: &[(u8, &str)]) -> Listener {
 fn create_driver(
     host: &RecordingHost,
     listener: Listener,
-    is_sharing_enabled: bool,
+    has_udp: bool,
 ) -> Driver<&RecordingHost> {
     let options = StartOptions {
         listener,
         origin_urls: vec![URL.into()],
         token: None,
-        preferences: Preferences { is_sharing_enabled, is_metered: false },
+        preferences: Preferences { is_sharing_enabled: true, ..Preferences::default() },
         reports_chunks: false,
         secret_key: [3; 32],
         seed: [4; 32],
         ufrag_seed: [5; 8],
     };
-    Driver::new(host, &options, get_time(0)).unwrap()
+    let mut driver = Driver::new(host, &options, get_time(0)).unwrap();
+    if !has_udp {
+        driver.selector.record_dial(Instant::ZERO);
+    }
+    driver
 }
 
 /// Runs one timeout. `listener` is the answer to each request for the manifest.
@@ -76,9 +80,9 @@ fn page_without_an_answer_follows_a_moved_origin_and_a_proxy_that_has_failed_ove
     let (first, second) = ((1, "192.0.2.1:7400"), (2, "192.0.2.2:7400"));
     let cases: [(bool, &[_], &[_]); 2] =
         [(true, &[first], &[(1, "192.0.2.3:7400")]), (false, &[first, second], &[second, first])];
-    for (is_sharing_enabled, initial, current) in cases {
+    for (has_udp, initial, current) in cases {
         let host = RecordingHost::default();
-        let mut driver = create_driver(&host, create_listener(initial), is_sharing_enabled);
+        let mut driver = create_driver(&host, create_listener(initial), has_udp);
         for step in 0..40 {
             run_timeout(&mut driver, get_time(100 * step), &create_listener(current));
         }
@@ -86,6 +90,20 @@ fn page_without_an_answer_follows_a_moved_origin_and_a_proxy_that_has_failed_ove
         let actual: Vec<_> = origins.map(|own| (own.key.0[0], own.locator.get_address())).collect();
         assert_eq!(actual, [(current[0].0, current[0].1.parse().unwrap())]);
     }
+}
+
+#[test]
+fn withdrawal_closes_the_connections_to_viewers_and_keeps_the_one_to_the_origin() {
+    let (host, listener) = (RecordingHost::default(), create_listener(&[(1, "192.0.2.1:7400")]));
+    let mut driver = create_driver(&host, listener, true);
+    receive_datagrams(&mut driver, &host, 0, (1_090, false));
+    let now = get_time(20_000);
+    driver.connections.dial_locator(now, get_locator(2), Route::Viewer);
+    driver.handle_timeout(now);
+    assert_eq!(host.unclosed.borrow().len(), 2 + SPARE_COUNT);
+    driver.selector.set_preferences(Preferences::default());
+    driver.handle_timeout(now);
+    assert_eq!(*host.unclosed.borrow(), BTreeSet::from([1]));
 }
 
 #[test]
@@ -113,8 +131,7 @@ fn websocket_waits_for_a_manifest_during_a_long_outage() {
         }
         driver.handle_timeout(now);
         while driver.send_datagram(now) {}
-        let dialled_id = host.unclosed.borrow().first().copied();
-        if let Some(id) = dialled_id {
+        for id in host.websocket_ids.take() {
             driver.handle_close(now, id);
             dial_steps.push(step);
         }
