@@ -17,6 +17,7 @@ function startPlayer() {
   const player = document.createElement("tollbridge-player");
   const script = document.createElement("script");
   player.setAttribute("src", originUrl);
+  player.setAttribute("sharing-consent", "granted");
   Object.assign(script, { type: "module", src: `${originUrl}player/tollbridge-player.js` });
   document.body.append(player, script);
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use clap::builder::BoolishValueParser;
 use tollbridge_node::files::HostPort;
 use tollbridge_node::{ListenerUrl, Node, ProxyNetwork, PublicConfig, PublicListener, TlsFiles};
 
@@ -31,6 +32,10 @@ pub struct PublicOptions {
     #[arg(default_value_t = PublicConfig::DEFAULT_CONNECTION_COUNT as u32)]
     #[arg(value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     public_connections: u32,
+    /// You have the fans' consent to upload and to show their IP address to each other, so /watch
+    /// does not ask for it
+    #[arg(long, env = "TOLLBRIDGE_SHARING_CONSENT", value_parser = BoolishValueParser::new())]
+    sharing_consent: bool,
 }
 
 impl PublicOptions {
@@ -54,6 +59,7 @@ impl PublicOptions {
             listener_urls: self.public_url,
             proxies: self.public_proxy,
             max_connection_count: self.public_connections as usize,
+            has_sharing_consent: self.sharing_consent,
             ..PublicConfig::new(address)
         }))
     }

@@ -18,9 +18,10 @@ const WAIT_TIMEOUT_MS = 90_000;
  * @param {import("../../player/test/broadcast.js").Broadcast} broadcast
  * @param {string[]} options
  */
-export async function startPublicOrigin(broadcast, index = 0, options = []) {
+export async function startPublicOrigin(broadcast, index = 0, options = [], hasConsent = true) {
   const address = `127.0.0.1:${await reservePort()}`;
-  const origin = await broadcast.startOrigin(index, ["--public", address, ...options]);
+  const consent = hasConsent ? ["--sharing-consent"] : [];
+  const origin = await broadcast.startOrigin(index, ["--public", address, ...consent, ...options]);
   return { ...origin, publicUrl: `http://${address}/` };
 }
 

@@ -65,7 +65,7 @@ export async function startReportingSite(context, publicUrl, policy = "") {
     if (policy) response.setHeader("content-security-policy", policy);
     response.setHeader("content-type", "text/html").end(`<!doctype html>
       <script type="module" src="${publicUrl}player/tollbridge-player.js"></script>
-      <tollbridge-player src="${publicUrl}"></tollbridge-player>
+      <tollbridge-player src="${publicUrl}" sharing-consent="granted"></tollbridge-player>
       <script>${REPORT_SCRIPT}</script>`);
   }).listen(port, "127.0.0.1");
   context.after(() => server.close().closeAllConnections());

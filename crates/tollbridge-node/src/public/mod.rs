@@ -44,6 +44,8 @@ pub struct PublicConfig {
     pub max_connection_count: usize,
     /// With it, pages know only this origin, at this UDP address in place of the descriptor's.
     pub sole_origin_address: Option<SocketAddr>,
+    /// Whether the operator has the fans' consent to share, so that `/watch` does not ask for it.
+    pub has_sharing_consent: bool,
     /// Further routes, which get the same limits and response headers.
     pub routes: Router,
 }
@@ -61,6 +63,7 @@ impl PublicConfig {
             proxies: Vec::new(),
             max_connection_count: Self::DEFAULT_CONNECTION_COUNT,
             sole_origin_address: None,
+            has_sharing_consent: false,
             routes: Router::new(),
         }
     }
@@ -129,6 +132,6 @@ fn build_router<S: DatagramSocket>(
         .merge(websocket::build_router(node, admission.clone()))
         .merge(crate::hls::build_router(node.get_handle(), file_pacer.clone()))
         .merge(config.routes)
-        .merge(watch::build_router().with_state(file_pacer))
+        .merge(watch::build_router(config.has_sharing_consent).with_state(file_pacer))
         .layer(middleware::from_fn_with_state(admission, guard::guard_request))
 }

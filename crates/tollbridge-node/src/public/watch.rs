@@ -33,9 +33,10 @@ const HEAD_BYTES: usize = 800;
 #[exclude = "test/*"]
 struct PeerFiles;
 
-pub(super) fn build_router() -> Router<Arc<FilePacer>> {
+pub(super) fn build_router(has_sharing_consent: bool) -> Router<Arc<FilePacer>> {
     let page = match PeerFiles::get(MODULE_PATH).and(PeerFiles::get("watch.html")) {
-        Some(file) => serve_file(file),
+        Some(file) if has_sharing_consent => serve_file(grant_consent(file), "-granted"),
+        Some(file) => serve_file(file, ""),
         None => {
             tracing::warn!("{}", MISSING_MODULE_TEXT.trim_end());
             get((StatusCode::NOT_IMPLEMENTED, MISSING_MODULE_TEXT))
@@ -45,13 +46,20 @@ pub(super) fn build_router() -> Router<Arc<FilePacer>> {
     add_files::<PeerFiles>(add_files::<PlayerPage>(router, "player"), "peer")
 }
 
+/// The consent is part of the page, because a link or a frame of another site controls its URL.
+fn grant_consent(page: EmbeddedFile) -> EmbeddedFile {
+    let html = String::from_utf8_lossy(&page.data)
+        .replace("<tollbridge-player ", "<tollbridge-player sharing-consent=\"granted\" ");
+    EmbeddedFile { data: html.into_bytes().into(), ..page }
+}
+
 /// A browser remembers a failed module URL, so a page repeats its imports below `retry-N/`.
 fn add_files<Files: Embed>(
     mut router: Router<Arc<FilePacer>>,
     directory: &str,
 ) -> Router<Arc<FilePacer>> {
     let names = Files::iter().filter(|name| !name.ends_with(".html"));
-    for (route, name) in names.filter_map(|name| Some((serve_file(Files::get(&name)?), name))) {
+    for (route, name) in names.filter_map(|name| Some((serve_file(Files::get(&name)?, ""), name))) {
         router = router
             .route(&format!("/{directory}/{name}"), route.clone())
             .route(&format!("/{directory}/retry-{{count}}/{name}"), route);
@@ -59,13 +67,14 @@ fn add_files<Files: Embed>(
     router
 }
 
-/// Returns the route of `file`, which is compressed once, at its first request.
-fn serve_file(file: EmbeddedFile) -> MethodRouter<Arc<FilePacer>> {
+/// Returns the route of `file`, which is compressed once, at its first request. `tag_suffix`
+/// distinguishes the entity tag of a file that differs from the embedded one.
+fn serve_file(file: EmbeddedFile, tag_suffix: &str) -> MethodRouter<Arc<FilePacer>> {
     let content_type = match file.metadata.mimetype() {
         text if text.starts_with("text/") => format!("{text}; charset=utf-8"),
         other => other.to_owned(),
     };
-    let tag = format!("W/\"{}\"", hex::encode(&file.metadata.sha256_hash()[..16]));
+    let tag = format!("W/\"{}{tag_suffix}\"", hex::encode(&file.metadata.sha256_hash()[..16]));
     let headers = [
         (header::CONTENT_TYPE, content_type),
         (header::ETAG, tag.clone()),

@@ -107,6 +107,8 @@ pub(crate) fn create_public_origin(
 ) -> io::Result<(Node<EmulatedSocket>, SocketAddr)> {
     let public_config = PublicConfig {
         sole_origin_address: Some(socket.open_loopback()?),
+        // Every tab and every viewer is on this machine.
+        has_sharing_consent: true,
         ..PublicConfig::new((Ipv4Addr::LOCALHOST, 0).into())
     };
     let mut node = Node::new(config, socket)?;
