@@ -9,7 +9,7 @@ mod parent_selector;
 mod price;
 mod pull_selector;
 mod stripe_selector;
-mod subscriptions;
+pub mod subscriptions;
 mod supplier;
 mod supplier_history;
 mod uplink_allocator;

@@ -8,7 +8,7 @@ use crate::{Counters, Duration, Instant, StandardSuite, StreamClock};
 const START: Instant = Instant::from_test_millis(0);
 const SENDER: SessionId = SessionId::from_index(0);
 
-fn create_stream() -> StreamState<StandardSuite> {
+pub fn create_stream() -> StreamState<StandardSuite> {
     let mut stream =
         StreamState::new(StandardSuite::derive_verifying_key(&SIGNING_KEY), PLAYOUT_DELAY);
     *stream.get_clock_mut() =

@@ -55,3 +55,15 @@ proptest! {
         prop_assert!(!detector.lacks_capacity(now, create_base_layer(0), HORIZON));
     }
 }
+
+#[test]
+fn refusal_by_a_new_origin_prolongs_a_shortage_and_starts_none() {
+    let (mut detector, base) = (create_orphan(), create_base_layer(4_000));
+    let mut record_refusal = |now_ms, is_origin_new| {
+        let now = Instant::from_test_millis(now_ms);
+        detector.record_refusal(now, base, HORIZON, is_origin_new);
+        detector.lacks_capacity(now + HORIZON / 2, base, HORIZON)
+    };
+    let steps = [(4_000, true), (4_100, false), (7_000, true)];
+    assert_eq!(steps.map(|(now_ms, is_new)| record_refusal(now_ms, is_new)), [false, true, true]);
+}
