@@ -7,6 +7,30 @@
  */
 
 /**
+ * The Network Information API, which only Chromium has. It tells the type only on mobile devices.
+ * @typedef {EventTarget & { type?: string, saveData?: boolean, metered?: boolean }} Network
+ */
+
+/**
+ * @param {Browser} browser
+ * @returns {Network | undefined}
+ */
+export function getNetwork(browser = window) {
+  return Reflect.get(browser.navigator, "connection");
+}
+
+/**
+ * @param {Browser} browser
+ * @returns {import("../player/source.js").Link}
+ */
+export function classifyLink(browser = window) {
+  const network = getNetwork(browser);
+  if (network?.type === "cellular" || network?.saveData || network?.metered) return "metered";
+  const isLocalNetwork = network?.type === "wifi" || network?.type === "ethernet";
+  return isLocalNetwork || !isMobileDevice(browser) ? "unmetered" : "unknown";
+}
+
+/**
  * Returns whether the device is a phone or a tablet, even if its browser requests desktop sites.
  * @param {Browser} browser
  */

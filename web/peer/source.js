@@ -1,22 +1,17 @@
 // The player's source for a browser peer: starts the Worker, and passes on what it plays.
 
+import { classifyLink, getNetwork } from "./device.js";
 import { fetchListener } from "./listener.js";
 import { PeerConnections } from "./peer-connections.js";
 
 /** @import { MediaMessage, PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
-
-/**
- * The Network Information API, which only Chromium has.
- * @type {(EventTarget & { type?: string, saveData?: boolean, metered?: boolean }) | undefined}
- */
-const network = Reflect.get(navigator, "connection");
+/** @import { UploadLimits } from "../player/source.js" */
 
 /**
  * Rejects if the WebAssembly module or the Worker cannot be loaded, or if no origin answers.
- * `isSharingEnabled` is called after those downloads, since the choice can change during them.
- * @param {{ originUrls: URL[], token: string | null, isSharingEnabled: () => boolean }} options
+ * @param {{ originUrls: URL[], token: string | null }} options
  */
-export async function createPeerSource({ originUrls, token, isSharingEnabled }) {
+export async function createPeerSource({ originUrls, token }) {
   const source = new PeerSource();
   try {
     const urls = originUrls.map(String);
@@ -25,7 +20,7 @@ export async function createPeerSource({ originUrls, token, isSharingEnabled }) 
       Promise.any(urls.map(fetchListener)),
       source.waitForWorker(),
     ]);
-    source.startViewer({ module, listener, token, originUrls: urls }, isSharingEnabled());
+    source.startViewer({ module, listener, token, originUrls: urls });
     return source;
   } catch (error) {
     source.close();
@@ -55,6 +50,8 @@ class PeerSource {
   /** Aborts, with the cause, when the source is closed or has failed. */
   #lifetime = new AbortController();
   #isSharingEnabled = false;
+  /** @type {UploadLimits} */
+  #uploadLimits = { allowsMobileData: false, quotaBytes: null };
   /** @type {{ resolve: (status: any) => void, reject: (error: Error) => void }[]} */
   #statusRequests = [];
   #streamId = 0;
@@ -77,16 +74,14 @@ class PeerSource {
 
   /**
    * @param {Pick<StartMessage, "module" | "listener" | "token" | "originUrls">} options
-   * @param {boolean} isSharingEnabled
    */
-  startViewer(options, isSharingEnabled) {
+  startViewer(options) {
     this.#lifetime.signal.throwIfAborted();
-    this.#isSharingEnabled = isSharingEnabled;
     const reportsChunks = new URLSearchParams(location.search).has("chunks");
     const preferences = this.#getPreferences();
     this.#postMessage({ type: "start", ...options, preferences, reportsChunks });
     const { signal } = this.#lifetime;
-    network?.addEventListener("change", () => this.setSharing(this.#isSharingEnabled), { signal });
+    getNetwork()?.addEventListener("change", () => this.#postPreferences(), { signal });
   }
 
   fetchStatus() {
@@ -131,10 +126,13 @@ class PeerSource {
     });
   }
 
-  /** @param {boolean} isEnabled */
-  setSharing(isEnabled) {
-    this.#isSharingEnabled = isEnabled;
-    this.#postMessage({ type: "preferences", preferences: this.#getPreferences() });
+  /**
+   * @param {boolean} isEnabled
+   * @param {UploadLimits} limits
+   */
+  setSharing(isEnabled, limits = this.#uploadLimits) {
+    [this.#isSharingEnabled, this.#uploadLimits] = [isEnabled, limits];
+    this.#postPreferences();
   }
 
   close() {
@@ -142,8 +140,16 @@ class PeerSource {
   }
 
   #getPreferences() {
-    const isMetered = network?.type === "cellular" || !!network?.saveData || !!network?.metered;
-    return { isSharingEnabled: this.#isSharingEnabled, isMetered };
+    const [link, { allowsMobileData, quotaBytes }] = [classifyLink(), this.#uploadLimits];
+    return {
+      isSharingEnabled: this.#isSharingEnabled,
+      isMetered: link === "metered" || (link === "unknown" && !allowsMobileData),
+      uploadQuotaBytes: quotaBytes,
+    };
+  }
+
+  #postPreferences() {
+    this.#postMessage({ type: "preferences", preferences: this.#getPreferences() });
   }
 
   /** @param {string} cause */
@@ -169,7 +175,9 @@ class PeerSource {
       case "loaded":
         return;
       case "status":
-        return this.#statusRequests.shift()?.resolve(JSON.parse(message.json));
+        return this.#statusRequests
+          .shift()
+          ?.resolve({ ...JSON.parse(message.json), link: classifyLink() });
       case "chunk":
         return dispatchEvent(
           new CustomEvent("tollbridge-chunk", { detail: JSON.parse(message.json) }),

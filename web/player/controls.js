@@ -160,7 +160,7 @@ export class Controls {
       if (event.target === video && !isTouch) this.togglePause();
       this.revealControls();
       // After a pointer's click, Space and the arrow keys act on the picture again.
-      const selector = "#sharing-notice, #stage:not(.has-panel) #controls";
+      const selector = "#sharing-notice button, #stage:not(.has-panel) #controls";
       if (event.detail > 0 && event.target instanceof Element && event.target.closest(selector)) {
         stage.focus({ preventScroll: true });
       }

@@ -32,7 +32,9 @@ export function handleKey(event, root, controls) {
     target instanceof Element &&
     target.closest("input:not([type=range]), select, textarea, [contenteditable]");
   if (event.ctrlKey || event.metaKey || event.altKey) return;
-  if (isTyping && !BACK_KEYS.includes(event.key)) return;
+  // A remote leaves the list of upload limits sideways.
+  const isLeaving = target === root.getElementById("upload-limit") && ARROW_STEPS[event.key]?.[0];
+  if (isTyping && !isLeaving && !BACK_KEYS.includes(event.key)) return;
   const key = event.key.length === 1 ? event.key.toLowerCase() : event.key;
   const stage = getElement(root, "stage", HTMLElement);
   // A key does not act on a button that has faded out.
@@ -52,7 +54,7 @@ export function handleKey(event, root, controls) {
  * @param {Controls} controls
  */
 function handleNavigationKey(key, root, controls) {
-  const focused = root.activeElement?.closest("button, input");
+  const focused = root.activeElement?.closest("button, input, select, #sharing-question");
   const isPanelOpen = !getElement(root, "panel", HTMLElement).hidden;
   if (BACK_KEYS.includes(key)) {
     if (isPanelOpen) controls.togglePanel();
@@ -62,10 +64,13 @@ function handleNavigationKey(key, root, controls) {
   // The browser scrolls the panel and moves the volume slider.
   if (root.querySelector("#panel:focus-within")) return false;
   if (key === " " || key === "Enter") {
-    if (focused) return false;
+    if (focused) return focused.id === "sharing-question";
     const isSoundBlocked = !getElement(root, "sound-prompt", HTMLElement).hidden;
-    if (key === "Enter" && isSoundBlocked) controls.toggleMute();
-    else controls.togglePause();
+    if (key === "Enter" && isSoundBlocked) {
+      controls.toggleMute();
+      // Neither answer gets the focus, so that a repeated key gives none.
+      root.getElementById("sharing-question")?.focus();
+    } else controls.togglePause();
     return true;
   }
   const steps = ARROW_STEPS[key];
@@ -84,10 +89,16 @@ function handleNavigationKey(key, root, controls) {
  */
 function moveFocus(root, columnStep, rowStep) {
   const rows = [...root.querySelectorAll(".row")]
-    .map((row) => /** @type {HTMLElement[]} */ ([...row.querySelectorAll("button, #position")]))
+    .map(
+      (row) =>
+        /** @type {HTMLElement[]} */ ([...row.querySelectorAll("button, select, #position")]),
+    )
     .map((row) => row.filter((control) => control.offsetParent !== null))
     .filter((row) => row.length > 0);
   const focused = /** @type {HTMLElement} */ (root.activeElement);
+  if (focused?.id === "sharing-question") {
+    return getElement(root, columnStep > 0 ? "sharing-no" : "sharing-yes", HTMLElement).focus();
+  }
   const row = rows.find((row) => row.includes(focused));
   if (!row) return getElement(root, "pause", HTMLElement).focus();
   if (rowStep) rows[rows.indexOf(row) + rowStep]?.[0].focus();

@@ -6,7 +6,7 @@ import { getElement, setHidden, setText } from "./dom.js";
 import { handleKey } from "./keyboard.js";
 import { QuotaNotice } from "./quota-notice.js";
 import { Session } from "./session.js";
-import { isSharingEnabled } from "./sharing-choice.js";
+import { CONSENT_ATTRIBUTE, isValidSiteConsent } from "./sharing-choice.js";
 import { SharingNotice } from "./sharing-notice.js";
 import { createHlsSource, hasHlsPlayer, selectSource } from "./source-selection.js";
 import { getFailureState, getJoiningState } from "./state.js";
@@ -18,14 +18,14 @@ import { attachTemplate } from "./template.js";
 const DECODER_FAILURE_WINDOW_MS = 60_000;
 
 export class TollbridgePlayer extends HTMLElement {
-  static observedAttributes = ["src", "token", "mode", "hls-library"];
+  static observedAttributes = ["src", "token", "mode", "hls-library", CONSENT_ATTRIBUTE];
 
   #root = attachTemplate(this);
   #video = getElement(this.#root, "video", HTMLVideoElement);
   #controls = new Controls(this.#root, () => this.#session?.timeShift);
   #details = new DetailsPanel(this.#root);
   #quota = new QuotaNotice(this.#root);
-  #sharing = new SharingNotice(this.#root, (isEnabled) => this.source?.setSharing?.(isEnabled));
+  #sharing = new SharingNotice(this.#root);
   #state = getJoiningState("");
   /** @type {Session | null} */
   #session = null;
@@ -72,18 +72,22 @@ export class TollbridgePlayer extends HTMLElement {
   }
 
   /**
-   * @param {string} _name
+   * @param {string} name
    * @param {string | null} oldValue
    * @param {string | null} newValue
    */
-  attributeChangedCallback(_name, oldValue, newValue) {
-    if (oldValue !== newValue) this.#restartPlayer();
+  attributeChangedCallback(name, oldValue, newValue) {
+    if (oldValue === newValue) return;
+    const isConsent = name === CONSENT_ATTRIBUTE && [oldValue, newValue].every(isValidSiteConsent);
+    if (isConsent) this.#sharing.applyChoices();
+    else this.#restartPlayer();
   }
 
   async #restartPlayer() {
     this.#lifetime.abort();
     this.#session?.close();
     this.#session = null;
+    this.#sharing.setSource(null);
     const { signal } = (this.#lifetime = new AbortController());
     // Several changes in one task start one source.
     await Promise.resolve();
@@ -94,7 +98,6 @@ export class TollbridgePlayer extends HTMLElement {
       if (!signal.aborted) this.#showState(getFailureState(error));
     };
     try {
-      this.#assignedSource?.setSharing?.(isSharingEnabled());
       const source = this.#assignedSource ?? (await selectSource(this, signal, showFailure));
       if (signal.aborted) source.close();
       else this.#startSession(source);
@@ -113,12 +116,13 @@ export class TollbridgePlayer extends HTMLElement {
     this.#video.addEventListener("error", () => this.#handleDecoderFailure(), { signal });
     const reclaimButton = getElement(this.#root, "reclaim", HTMLElement);
     reclaimButton.addEventListener("click", () => this.#restartPlayer(), { signal });
-    this.#sharing.followChoice(signal);
+    this.#sharing.followChoices(signal);
   }
 
   /** @param {Source} source */
   #startSession(source) {
     this.#session?.close();
+    this.#sharing.setSource(source);
     const session = new Session(this.#video, source);
     this.#session = session;
     session.addEventListener("change", () => this.#showState(session.getState()));
@@ -128,7 +132,7 @@ export class TollbridgePlayer extends HTMLElement {
       const playback = { height: this.#video.videoHeight, delaySeconds: session.getDelaySeconds() };
       this.#details.showStatus(status, isPlaying ? playback : null);
       this.#quota.showStatus(status);
-      this.#sharing.showStatus(session.status, "setSharing" in source && !session.failure);
+      this.#sharing.showStatus(status);
     });
   }
 

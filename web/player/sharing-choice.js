@@ -1,50 +1,46 @@
-// The user's choice whether to share, which all players of a site have in common.
+// What the user and the site allow a browser peer. See `journal/sharing-consent.md`.
 
-/** The value is "on" or "off", and absent until the user has answered the notice. */
-const STORAGE_KEY = "tollbridge-sharing";
+import { isStoragePersistent, loadSetting, saveSetting } from "./site-storage.js";
 
-/** The `storage` event omits the document that has written the value. */
-const localChanges = new EventTarget();
-/** @type {boolean | null} It outlasts the removal of the saved value. */
-let choice = null;
-/** Whether `choice` is newer than the saved value, because saving has failed. */
-let isUnsaved = false;
+/**
+ * `sharing` covers the user's address and uploads. `mobile-data` covers the uploads of a mobile
+ * device whose link is unknown.
+ * @typedef {"sharing" | "mobile-data"} Topic
+ */
 
-/** Returns `null` until the user has chosen. */
-export function loadChoice() {
-  try {
-    const value = localStorage.getItem(STORAGE_KEY);
-    if (value !== null && !isUnsaved) choice = value === "on";
-  } catch {
-    // The browser blocks storage.
-  }
-  return choice;
-}
+export const CONSENT_ATTRIBUTE = "sharing-consent";
 
-export function isSharingEnabled() {
-  return loadChoice() ?? true;
-}
-
-/** @param {boolean} isEnabled */
-export function saveChoice(isEnabled) {
-  choice = isEnabled;
-  try {
-    localStorage.setItem(STORAGE_KEY, isEnabled ? "on" : "off");
-    isUnsaved = false;
-  } catch (error) {
-    isUnsaved = true;
-    console.warn("the sharing choice lasts only until the page closes:", error);
-  }
-  localChanges.dispatchEvent(new Event("change"));
+/** @param {string | null} value The attribute's value. An empty one equals its absence. */
+export function isValidSiteConsent(value) {
+  return !value || value === "granted" || value === "denied";
 }
 
 /**
- * Calls `listener` whenever the choice may have changed, until `signal` aborts.
- * @param {() => void} listener
- * @param {AbortSignal} signal
+ * Returns `null` until the user has answered. The saved value "on" is no answer: it records that a
+ * notice was closed while sharing was the default.
+ * @param {Topic} topic
  */
-export function addChoiceListener(listener, signal) {
-  localChanges.addEventListener("change", listener, { signal });
-  // A document in the back/forward cache receives no `storage` event.
-  for (const type of ["storage", "pageshow"]) window.addEventListener(type, listener, { signal });
+export function loadAnswer(topic) {
+  const value = loadSetting(`tollbridge-${topic}`, "granted");
+  return value === "granted" || value === "off" ? value === "granted" : null;
+}
+
+/**
+ * @param {Topic} topic
+ * @param {boolean} isGranted
+ */
+export function saveAnswer(topic, isGranted) {
+  saveSetting(`tollbridge-${topic}`, isGranted ? "granted" : "off");
+}
+
+/**
+ * Returns whether the player `element` may share, or `null` if the user must be asked. Either the
+ * site or the user can refuse.
+ * @param {Element} element
+ */
+export function getSharingConsent(element) {
+  const siteConsent = element.getAttribute(CONSENT_ATTRIBUTE);
+  if (siteConsent === "denied") return false;
+  // Without storage, the user may have refused before a reload.
+  return loadAnswer("sharing") ?? (siteConsent === "granted" && isStoragePersistent ? true : null);
 }

@@ -1,89 +1,138 @@
-// Tells the user of a browser peer what it shares, and remembers the switch that stops it.
+// Passes the user's sharing choices to a browser peer, and shows what it shares.
 
 import { getElement, setHidden, setText } from "./dom.js";
-import { addChoiceListener, isSharingEnabled, loadChoice, saveChoice } from "./sharing-choice.js";
+import { formatBytes } from "./format.js";
+import { CONSENT_ATTRIBUTE, getSharingConsent, loadAnswer, saveAnswer } from "./sharing-choice.js";
+import { SharingQuestion } from "./sharing-question.js";
+import { addSettingListener } from "./site-storage.js";
+import {
+  countUploadedBytes,
+  loadUploadLimit,
+  saveUploadLimit,
+  UploadMeter,
+} from "./upload-meter.js";
 
+/** @import { Source, Status } from "./source.js" */
+
+const RECEIVING_DETAIL = "Other viewers send you the stream and can see your IP address.";
 /** @satisfies {Record<string, [label: string, title: string, detail: string]>} */
 // prettier-ignore
 const TEXTS = {
-  on: ["Sharing", "You are sharing this stream.", "Your device uploads it to other viewers, and they can see your IP address. Switch off to stop both and keep watching."],
-  metered: ["Not uploading", "You are not uploading, because your connection is metered.", "Other viewers send you the stream and can see your IP address. Switch off to stop that and keep watching."],
+  on: ["Sharing", "You are sharing this stream.", "Your device uploads it to other viewers, and they can see your IP address."],
+  metered: ["Not uploading", "You are not uploading, because your connection is metered.", RECEIVING_DETAIL],
+  mobile: ["Not uploading", "You are not uploading, because that may use mobile data.", RECEIVING_DETAIL],
+  limited: ["Not uploading", "You have reached today’s upload limit.", RECEIVING_DETAIL],
   off: ["Not sharing", "You are not sharing this stream.", "It comes straight from the broadcaster, and other viewers are not given your IP address."],
   unavailable: ["Not sharing", "Your network does not allow sharing.", "Where it is possible, your device uploads the stream to other viewers, and they can see your IP address."],
 };
 
 export class SharingNotice {
-  /** The position of the switch. */
-  #isEnabled = isSharingEnabled();
-  #isOpen = loadChoice() === null;
-  #isAvailable = false;
-  /** @type {keyof TEXTS | undefined} What the source has last reported. */
-  #sourceState;
+  #isOpen = false;
+  /** @type {Source | null} */
+  #source = null;
+  /** @type {Status | null} The source's last status, or `null` while it cannot share. */
+  #status = null;
+  /** The JSON of the arguments that the source has last been given. */
+  #appliedJson = "";
+  #meter = new UploadMeter();
+  #question;
   #root;
-  #applyChoice;
 
-  /**
-   * @param {ShadowRoot} root
-   * @param {(isEnabled: boolean) => void} applyChoice
-   */
-  constructor(root, applyChoice) {
+  /** @param {ShadowRoot} root */
+  constructor(root) {
     this.#root = root;
-    this.#applyChoice = applyChoice;
-    getElement(root, "sharing-switch", HTMLElement).addEventListener("click", () => {
-      saveChoice(!this.#isEnabled);
-    });
-    for (const id of ["sharing-toggle", "sharing-close"]) {
-      getElement(root, id, HTMLElement).addEventListener("click", () => {
-        this.#isOpen = !this.#isOpen;
-        if (loadChoice() === null) saveChoice(true);
-        this.#renderNotice();
-      });
+    this.#question = new SharingQuestion(root);
+    const toggleNotice = () => {
+      this.#isOpen = !this.#isOpen;
+      this.#renderNotice();
+      if (this.#isOpen) getElement(root, "sharing-close", HTMLElement).focus();
+    };
+    const clickHandlers = {
+      "sharing-toggle": toggleNotice,
+      "sharing-close": toggleNotice,
+      "sharing-switch": () => saveAnswer("sharing", !getSharingConsent(root.host)),
+      "mobile-data-switch": () => saveAnswer("mobile-data", !loadAnswer("mobile-data")),
+    };
+    for (const [id, handleClick] of Object.entries(clickHandlers)) {
+      getElement(root, id, HTMLElement).addEventListener("click", handleClick);
     }
+    const limit = getElement(root, "upload-limit", HTMLSelectElement);
+    limit.addEventListener("change", () => saveUploadLimit(Number(limit.value)));
   }
 
   /**
-   * Applies the saved choice, now and whenever any player of the site changes it.
+   * Applies the choices whenever any player of the site changes them.
    * @param {AbortSignal} signal
    */
-  followChoice(signal) {
-    addChoiceListener(() => this.#setEnabled(isSharingEnabled()), signal);
-    this.#setEnabled(isSharingEnabled());
+  followChoices(signal) {
+    addSettingListener(() => this.applyChoices(), signal);
+  }
+
+  /** @param {Source | null} source It shares nothing before this call. */
+  setSource(source) {
+    [this.#source, this.#status, this.#appliedJson] = [source, null, ""];
+    this.#meter = new UploadMeter();
+    this.applyChoices();
+  }
+
+  /** @param {Status | null} status `null` while the source does not run. */
+  showStatus(status) {
+    if (!this.#source?.setSharing) return;
+    if (status) this.#meter.recordStatus(status);
+    const isFinal = ["ended", "displaced", "revoked", "unauthorized"].includes(status?.phase ?? "");
+    this.#status = isFinal ? null : status;
+    this.applyChoices();
+  }
+
+  applyChoices() {
+    if (this.#source?.setSharing) {
+      const isEnabled = getSharingConsent(this.#root.host) === true;
+      const allowsMobileData = loadAnswer("mobile-data") === true;
+      const limits = { allowsMobileData, quotaBytes: this.#meter.getQuotaBytes() };
+      const json = JSON.stringify([isEnabled, limits]);
+      if (json !== this.#appliedJson) this.#source.setSharing(isEnabled, limits);
+      this.#appliedJson = json;
+    }
+    this.#renderNotice();
   }
 
   /**
-   * @param {import("./source.js").Status} status
-   * @param {boolean} canShare Whether the source has a sharing switch.
+   * Returns "off" only once both the switch and the source are off.
+   * @param {Status} status
+   * @param {boolean} isEnabled
+   * @returns {keyof TEXTS}
    */
-  showStatus({ phase, sharing }, canShare) {
-    this.#isAvailable =
-      canShare && !["ended", "displaced", "revoked", "unauthorized"].includes(phase);
-    this.#sourceState = sharing;
-    this.#renderNotice();
-  }
-
-  /** @param {boolean} isEnabled */
-  #setEnabled(isEnabled) {
-    if (isEnabled === this.#isEnabled) return;
-    this.#isEnabled = isEnabled;
-    this.#applyChoice(isEnabled);
-    this.#renderNotice();
-  }
-
-  /** Returns "off" only once both the switch and the source are off. */
-  #getState() {
-    if (this.#sourceState && this.#sourceState !== "off") return this.#sourceState;
-    return this.#isEnabled ? "on" : "off";
+  #getState({ sharing = "off", link }, isEnabled) {
+    if (sharing === "metered" && link === "unknown") return "mobile";
+    if (sharing === "metered" || sharing === "unavailable") return sharing;
+    if (sharing === "off" && !isEnabled) return "off";
+    return this.#meter.getQuotaBytes() === 0 ? "limited" : "on";
   }
 
   #renderNotice() {
     const root = this.#root;
-    const [label, title, detail] = TEXTS[this.#getState()];
+    const status = root.host.getAttribute(CONSENT_ATTRIBUTE) === "denied" ? null : this.#status;
+    setHidden(root, "sharing-toggle", !status);
+    setHidden(root, "sharing-notice", !status || !this.#isOpen);
+    if (!status) return this.#question.showQuestion(null, "unmetered");
+
+    const [consent, mobileAnswer] = [getSharingConsent(root.host), loadAnswer("mobile-data")];
+    const mayUseMobileData = consent === true && status.link === "unknown";
+    const mobileTopic = mayUseMobileData && mobileAnswer === null ? "mobile-data" : null;
+    const topic = consent === null ? "sharing" : mobileTopic;
+    this.#question.showQuestion(this.#isOpen ? null : topic, status.link ?? "unmetered");
+
+    const [label, title, detail] = TEXTS[this.#getState(status, consent === true)];
     setText(root, "sharing-label", label);
     setText(root, "sharing-title", title);
     setText(root, "sharing-detail", detail);
-    setHidden(root, "sharing-toggle", !this.#isAvailable);
-    setHidden(root, "sharing-notice", !this.#isAvailable || !this.#isOpen);
-    root.getElementById("sharing-switch")?.setAttribute("aria-checked", String(this.#isEnabled));
+    setText(root, "uploaded", `Uploaded today: ${formatBytes(countUploadedBytes())}`);
+    setHidden(root, "mobile-data-switch", !mayUseMobileData);
+    root.getElementById("sharing-switch")?.setAttribute("aria-checked", String(!!consent));
+    root.getElementById("mobile-data-switch")?.setAttribute("aria-checked", String(!!mobileAnswer));
     root.getElementById("sharing-toggle")?.setAttribute("aria-expanded", String(this.#isOpen));
+    const limit = getElement(root, "upload-limit", HTMLSelectElement);
+    // An assignment would move the highlight of the open list.
+    if (Number(limit.value) !== loadUploadLimit()) limit.value = String(loadUploadLimit());
   }
 }

@@ -4,7 +4,7 @@ import { hasNativeHlsPlayer } from "./hls-playback.js";
 import { HlsSource } from "./hls-source.js";
 import { isWebmSupported } from "./media-buffer.js";
 import { importPeerModule } from "./module-import.js";
-import { isSharingEnabled } from "./sharing-choice.js";
+import { CONSENT_ATTRIBUTE, isValidSiteConsent } from "./sharing-choice.js";
 import { SourceError } from "./source.js";
 
 const SETUP_ERROR_TITLE = "The player is not set up correctly";
@@ -26,7 +26,7 @@ export async function selectSource(element, signal, showFailure) {
   for (let attempt = 0; ; attempt++) {
     try {
       const { createPeerSource } = await importPeerModule();
-      return await createPeerSource({ originUrls, token, isSharingEnabled });
+      return await createPeerSource({ originUrls, token });
     } catch (error) {
       console.warn("the peer did not start:", error);
       signal.throwIfAborted();
@@ -63,6 +63,11 @@ function parseAttributes(element) {
   const mode = element.getAttribute("mode") ?? "auto";
   if (mode !== "auto" && mode !== "hls") {
     throw new SourceError(SETUP_ERROR_TITLE, `mode is “${mode}”, and must be “auto” or “hls”.`);
+  }
+  const consent = element.getAttribute(CONSENT_ATTRIBUTE);
+  if (!isValidSiteConsent(consent)) {
+    const message = `${CONSENT_ATTRIBUTE} is “${consent}”, and must be “granted” or “denied”.`;
+    throw new SourceError(SETUP_ERROR_TITLE, message);
   }
   const originUrls = originTexts.map((text) => parseUrl("src", text));
   for (const url of originUrls) url.pathname = url.pathname.replace(/(\/watch)?\/?$/, "/");

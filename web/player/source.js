@@ -18,6 +18,14 @@
  * @property {number} skipped_chunk_count
  */
 
+/** @typedef {"unmetered" | "metered" | "unknown"} Link Only a mobile device's is unknown. */
+
+/**
+ * @typedef {object} UploadLimits
+ * @property {boolean} allowsMobileData Whether to relay while the link is unknown.
+ * @property {number | null} quotaBytes Relaying stops at this total of `counters.sent`.
+ */
+
 /**
  * The fields of a viewer's `/status` that the player reads. A source omits those that it lacks.
  * @typedef {object} Status
@@ -36,14 +44,15 @@
  * @property {number} [quota_used_bytes]
  * @property {Counters} [counters]
  * @property {"on" | "off" | "metered" | "unavailable"} [sharing] Only at a browser peer.
+ * @property {Link} [link] Only at a browser peer.
  * @property {"webrtc" | "websocket" | "hls"} [transport] Absent at a native viewer.
  */
 
 /**
  * @typedef {object} SourceControl
  * @property {() => Promise<Status>} fetchStatus Rejects while the source does not run.
- * @property {(isEnabled: boolean) => void} [setSharing] `false` stops relaying and closes the
- * connections to other viewers. The player shows its sharing notice if this method exists.
+ * @property {(isEnabled: boolean, limits: UploadLimits) => void} [setSharing] Until it is enabled,
+ * the source talks only to the operator's servers. The player asks the user if this method exists.
  * @property {() => void} close
  */
 

@@ -5,6 +5,16 @@ const RETRY_INTERVAL_MS = 2000;
 /** @param {string} paths */
 const buildIcon = (paths) => `<svg viewBox="0 0 24 24" aria-hidden="true">${paths}</svg>`;
 
+const LIMIT_OPTIONS = [
+  '<option value="Infinity">None</option>',
+  ...[100, 250, 500].map(
+    (megabytes) => `<option value="${megabytes * 1e6}">${megabytes} MB</option>`,
+  ),
+  ...[1, 2, 5, 10].map(
+    (gigabytes) => `<option value="${gigabytes * 1e9}">${gigabytes} GB</option>`,
+  ),
+].join("");
+
 /** Arrow keys move within an element of class `row`, and between such elements. */
 const MARKUP = `
 <div id="stage" tabindex="0" role="group" aria-label="Video player" hidden>
@@ -18,14 +28,24 @@ const MARKUP = `
   <span id="badge"></span>
 
   <div id="cards">
-    <div class="row"><button id="sound-prompt" class="filled" hidden>Turn sound on</button></div>
     <div id="quota-notice" class="card row" role="alert" hidden>
       <p><strong>Upload quota reached.</strong> <span id="quota-detail"></span></p>
       <button id="quota-close" class="filled">OK</button>
     </div>
+    <div id="sharing-question" class="card row" role="group" tabindex="-1" aria-labelledby="sharing-question-title" aria-describedby="sharing-question-detail" hidden>
+      <p role="alert"><strong id="sharing-question-title"></strong> <span id="sharing-question-detail"></span></p>
+      <button id="sharing-yes" class="filled"></button>
+      <button id="sharing-no" class="filled"></button>
+    </div>
+    <div class="row"><button id="sound-prompt" class="filled" hidden>Turn sound on</button></div>
     <div id="sharing-notice" class="card row" role="group" aria-label="Sharing" hidden>
       <p role="status"><strong id="sharing-title"></strong> <span id="sharing-detail"></span></p>
       <button id="sharing-switch" role="switch"><span class="track"></span>Share with other viewers</button>
+      <button id="mobile-data-switch" role="switch" hidden><span class="track"></span>Upload on mobile data</button>
+      <div id="upload-row">
+        <span id="uploaded"></span>
+        <label><span>Daily limit</span><select id="upload-limit">${LIMIT_OPTIONS}</select></label>
+      </div>
       <button id="sharing-close" class="filled">OK</button>
     </div>
   </div>

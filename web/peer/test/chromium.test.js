@@ -55,11 +55,11 @@ test(
       `${downloadBytes} bytes`,
     );
 
-    await page.getByRole("switch").dispatchEvent("click");
+    await page.locator("#sharing-switch").dispatchEvent("click");
     await waitForStatus(page, (status) => status.sharing === "off");
     const status = await waitForTransport(page, "webrtc");
     assert.deepEqual([status.sharing, status.connections.open], ["off", 1]);
-    await page.getByRole("switch", { includeHidden: true }).dispatchEvent("click");
+    await page.locator("#sharing-switch").dispatchEvent("click");
     await waitForStatus(page, (status) => status.sharing === "on");
     await assertPlaying(lines);
     assert.deepEqual(errors, []);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { isMobileDevice } from "../device.js";
+import { classifyLink, isMobileDevice } from "../device.js";
 
 const WEBKIT = "AppleWebKit/605.1.15 (KHTML, like Gecko) Version/17.5";
 const BLINK = "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/130.0.0.0";
@@ -34,3 +34,22 @@ for (const [name, userAgent, maxTouchPoints, pointer, isMobile] of DEVICES) {
     assert.equal(isMobileDevice({ navigator, matchMedia }), isMobile);
   });
 }
+
+test("a mobile device's link is unmetered only if the browser says so", () => {
+  /** @type {[connection: object | undefined, mobileLink: string, desktopLink: string][]} */
+  const cases = [
+    [undefined, "unknown", "unmetered"],
+    [{ effectiveType: "4g" }, "unknown", "unmetered"],
+    [{ type: "bluetooth" }, "unknown", "unmetered"],
+    [{ type: "wifi" }, "unmetered", "unmetered"],
+    [{ type: "wifi", saveData: true }, "metered", "metered"],
+    [{ type: "cellular" }, "metered", "metered"],
+  ];
+  for (const [connection, ...expectedLinks] of cases) {
+    const links = [5, 0].map((maxTouchPoints) => {
+      const navigator = { userAgent: MAC, maxTouchPoints, connection };
+      return classifyLink({ navigator, matchMedia: () => ({ matches: false }) });
+    });
+    assert.deepEqual(links, expectedLinks, JSON.stringify(connection));
+  }
+});

@@ -49,6 +49,8 @@ export async function startReportingSite(context, publicUrl, policy = "") {
   let command = "";
   const site = {
     url: `http://127.0.0.1:${port}/?chunks`,
+    /** The player's `sharing-consent`. */
+    consent: "granted",
     /** @type {import("./pages.js").Line[]} */
     lines: [],
     /** @type {any} The page's last report. */
@@ -65,7 +67,7 @@ export async function startReportingSite(context, publicUrl, policy = "") {
     if (policy) response.setHeader("content-security-policy", policy);
     response.setHeader("content-type", "text/html").end(`<!doctype html>
       <script type="module" src="${publicUrl}player/tollbridge-player.js"></script>
-      <tollbridge-player src="${publicUrl}" sharing-consent="granted"></tollbridge-player>
+      <tollbridge-player src="${publicUrl}" sharing-consent="${site.consent}"></tollbridge-player>
       <script>${REPORT_SCRIPT}</script>`);
   }).listen(port, "127.0.0.1");
   context.after(() => server.close().closeAllConnections());
@@ -78,10 +80,11 @@ export async function startReportingSite(context, publicUrl, policy = "") {
  * @param {import("node:test").TestContext} context
  * @param {"chromium" | "firefox"} name
  * @param {string} url
+ * @param {Record<string, unknown>} preferences Further preferences of Firefox.
  */
-export function launchUndrivenBrowser(context, name, url) {
+export function launchUndrivenBrowser(context, name, url, preferences = {}) {
   const profile = mkdtempSync(join(tmpdir(), `tollbridge-${name}-`));
-  const lines = Object.entries(FIREFOX_PREFERENCES).map(
+  const lines = Object.entries({ ...FIREFOX_PREFERENCES, ...preferences }).map(
     ([key, value]) => `user_pref("${key}", ${JSON.stringify(value)});\n`,
   );
   writeFileSync(join(profile, "user.js"), lines.join(""));

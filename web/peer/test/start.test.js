@@ -47,6 +47,7 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     };`);
     await loadingPage.goto(url);
     await waitUntil(() => heldRoutes.length, Boolean);
+    await page.locator("#sharing-toggle").press("Enter");
     await page.getByRole("switch").click();
     await waitUntil(() => loadingPage.evaluate(`localStorage["tollbridge-sharing"]`), Boolean);
     await heldRoutes[0].continue();

@@ -18,6 +18,7 @@ const TEST_OPTIONS = { timeout: 180_000 };
 const WAIT_TIMEOUT_MS = 60_000;
 const site = await MockSite.create({ after });
 const LIBRARY_ATTRIBUTES = `mode="hls" hls-library="${site.originUrl}hls.js?library"`;
+const CONSENT_ATTRIBUTE = 'sharing-consent="granted"';
 const browser = await launchBrowser();
 after(() => browser.close());
 
@@ -153,9 +154,13 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
     await page.locator("#shift-label", { hasText: /−0:2\d/ }).waitFor();
     await pressKeys(page, "ArrowDown", "Enter");
     await waitForState(page, "paused");
-    await pressKeys(page, "ArrowUp", "ArrowUp", "Enter");
-    await page.getByRole("switch", { checked: false }).waitFor();
-    await pressKeys(page, "ArrowRight", "Enter");
+    await pressKeys(page, "ArrowUp", "ArrowUp", "ArrowRight", "Enter");
+    await page.locator("#sharing-question").waitFor({ state: "hidden" });
+    await pressKeys(page, "ArrowDown", ...Array(5).fill("ArrowRight"), "Enter");
+    await pressKeys(page, "ArrowLeft", "ArrowDown", "ArrowLeft", "Enter");
+    await page.getByRole("switch", { checked: true }).waitFor();
+    assert.equal(await page.getByLabel("Daily limit").inputValue(), "100000000");
+    await pressKeys(page, "ArrowRight", "ArrowRight", "Enter");
     await page.getByRole("switch").waitFor({ state: "hidden" });
     await pressKeys(page, "ArrowDown", ...Array(6).fill("ArrowRight"), "Enter");
     await page.getByText("Delay, encoder to screen").waitFor();
@@ -187,10 +192,11 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
   });
 
   test("the sharing switch applies at once, and before the next peer starts", async (context) => {
-    const { page } = await openPlayer(context, 'token="tbt1_a"');
+    const { page } = await openPlayer(context, `token="tbt1_a" ${CONSENT_ATTRIBUTE}`);
     let peer = await waitForPeer(page);
     const expectedOptions = { originUrls: [site.originUrl], token: "tbt1_a" };
     assert.deepEqual(await peer.evaluate((peer) => peer.options), expectedOptions);
+    await clickButton(page, "Sharing");
     await page.getByText(/uploads it to other viewers, and they can see your IP address/).waitFor();
     await peer.evaluate((peer) => (peer.status.sharing = "metered"));
     await page.getByText(/connection is metered.*can see your IP address/).waitFor();
@@ -210,25 +216,26 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
 
   for (const storage of ["available", "full"]) {
     test(`two players of a page share one choice if storage is ${storage}`, async (context) => {
-      const { page } = await openPlayer(context);
+      const { page } = await openPlayer(context, CONSENT_ATTRIBUTE);
       await waitForPeer(page);
       if (storage === "full") await page.evaluate("Storage.prototype.setItem = undefined");
       await page.$eval("tollbridge-player", (player) => player.after(player.cloneNode()));
       const [first, second] = await page.locator("tollbridge-player").all();
-      await second.getByRole("switch").waitFor();
+      for (const player of [first, second]) await player.locator("#sharing-toggle").press("Enter");
       await first.getByRole("switch").click();
       await second.locator("#sharing-close").click();
       const histories = await page.$$eval("tollbridge-player", (players) =>
         players.map((player) => Reflect.get(player, "source").sharingHistory.join()),
       );
       assert.deepEqual(histories, ["true,false", "true,false"]);
-      assert.notEqual(await page.evaluate(`localStorage["tollbridge-sharing"]`), "on");
+      assert.notEqual(await page.evaluate(`localStorage["tollbridge-sharing"]`), "granted");
     });
   }
 
   test("the notice says that sharing is off only once the peer reports it", async (context) => {
-    const { page } = await openPlayer(context);
+    const { page } = await openPlayer(context, CONSENT_ATTRIBUTE);
     const peer = await waitForPeer(page);
+    await clickButton(page, "Sharing");
     await peer.evaluate((peer) => (peer.status.sharing = "metered"));
     await page.getByText("connection is metered").waitFor();
     await page.getByRole("switch").click();
@@ -238,8 +245,9 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
   });
 
   test("Space pauses after a click on the sharing switch", async (context) => {
-    const { page } = await openPlayer(context);
+    const { page } = await openPlayer(context, CONSENT_ATTRIBUTE);
     const peer = await waitForPeer(page);
+    await clickButton(page, "Sharing");
     await page.getByRole("switch").click();
     await pressKeys(page, "Space");
     assert.deepEqual(await peer.evaluate((peer) => peer.sharingHistory), [true, false]);

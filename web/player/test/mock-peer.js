@@ -8,15 +8,18 @@ const [HEADER, ...CLUSTERS] = await (await fetch(new URL("../clusters", import.m
 export class MockPeer {
   /** @type {Status} */
   status = { phase: "live", transport: "webrtc", ingest_delay_ms: 400, playout_delay_ms: 3000 };
+  /** @type {boolean[]} The distinct values of `isEnabled`. */
+  sharingHistory = [];
+  /** @type {import("../source.js").UploadLimits | null} */
+  uploadLimits = null;
   isClosed = false;
   isCorrupt = false;
   #startMs = 0;
   #isStreamOpen = false;
 
-  /** @param {{ originUrls: URL[], token: string | null, isSharingEnabled: () => boolean }} options */
-  constructor({ originUrls, token, isSharingEnabled }) {
+  /** @param {{ originUrls: URL[], token: string | null }} options */
+  constructor({ originUrls, token }) {
     this.options = { originUrls: originUrls.map(String), token };
-    this.sharingHistory = [isSharingEnabled()];
   }
 
   async fetchStatus() {
@@ -41,9 +44,13 @@ export class MockPeer {
     });
   }
 
-  /** @param {boolean} isEnabled */
-  setSharing(isEnabled) {
-    this.sharingHistory.push(isEnabled);
+  /**
+   * @param {boolean} isEnabled
+   * @param {import("../source.js").UploadLimits} limits
+   */
+  setSharing(isEnabled, limits) {
+    if (isEnabled !== this.sharingHistory.at(-1)) this.sharingHistory.push(isEnabled);
+    this.uploadLimits = limits;
   }
 
   close() {

@@ -28,12 +28,17 @@ export class MockSite {
   failingPaths = new Set();
   #directory = mkdtempSync(join(tmpdir(), "tollbridge-site-"));
   #pageUrl = "";
+  #durationSeconds = 0;
   #startMs = 0;
   #endMs = Infinity;
 
-  /** @param {{ after: (cleanUp: () => void) => void }} context */
-  static async create(context) {
+  /**
+   * @param {{ after: (cleanUp: () => void) => void }} context
+   * @param {number} durationSeconds The length of the media.
+   */
+  static async create(context, durationSeconds = 400) {
     const site = new MockSite();
+    site.#durationSeconds = durationSeconds;
     context.after(() => rmSync(site.#directory, { recursive: true }));
     await Promise.all([
       site.#encodeMedia(
@@ -65,7 +70,7 @@ export class MockSite {
   /** @param {string} outputOptions */
   #encodeMedia(outputOptions) {
     const inputs = "-v error -f lavfi -i testsrc2=s=160x90:r=10 -f lavfi -i sine=r=16000";
-    const options = `${inputs} -t 400 -g 10 ${outputOptions}`.split(" ");
+    const options = `${inputs} -t ${this.#durationSeconds} -g 10 ${outputOptions}`.split(" ");
     return promisify(execFile)("ffmpeg", options, { cwd: this.#directory });
   }
 
