@@ -8,7 +8,9 @@ use crate::socket::DatagramBatch;
 
 /// Datagrams in one batch, which the kernel handles as a single IP packet of under 64 KiB.
 const MAX_DATAGRAM_COUNT: usize = 48;
-const _: () = assert!(MAX_DATAGRAM_COUNT * MAX_DATAGRAM_BYTES < 65_000);
+/// A transport adds less to a datagram.
+const MAX_OVERHEAD_BYTES: usize = 100;
+const _: () = assert!(MAX_DATAGRAM_COUNT * (MAX_DATAGRAM_BYTES + MAX_OVERHEAD_BYTES) < 65_000);
 
 /// Collects datagrams, written in place, into the longest batches that keep their order.
 #[derive(Debug, Default)]

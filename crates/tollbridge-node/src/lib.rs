@@ -51,7 +51,7 @@ pub use playout::{ChunkReader, ChunkReport};
 pub use public::{ListenerUrl, ProxyNetwork, PublicClient, PublicConfig, PublicListener, TlsFiles};
 pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};
-pub use socket::{DatagramBatch, DatagramSocket, SendThreads, UdpSocket};
+pub use socket::{DatagramBatch, DatagramSocket, Sealer, SendThreads, UdpSocket};
 pub use tollbridge_proto as proto;
 
 /// Returns the configuration of a viewer of `descriptor`: a new key, no token and no limits.

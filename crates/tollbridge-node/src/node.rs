@@ -41,7 +41,7 @@ const MAX_WAIT: Duration = Duration::from_millis(250);
 /// is descheduled, which the estimators would otherwise take for a queue in the link. Only an
 /// iteration that has had much input gets several rounds.
 const MAX_ROUND_TIME: Duration = Duration::from_micros(500);
-/// The interval at which the loop collects the results of pending key exchanges.
+/// The interval at which the loop collects the results of the workers' pending jobs.
 const WORKER_TICK: Duration = Duration::from_millis(2);
 /// The event loop cannot keep more send threads busy.
 const MAX_SEND_THREAD_COUNT: usize = 2;
@@ -176,7 +176,8 @@ impl<S: DatagramSocket> Node<S> {
             self.handle_command(command);
         }
         self.save_end();
-        self.transports.update_connections(&mut self.socket, self.now, &mut self.peer);
+        let workers = self.workers.as_mut();
+        self.transports.update_connections(&mut self.socket, self.now, &mut self.peer, workers);
         self.send_datagrams();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
         let is_drained = self.is_draining && self.peer.is_drained();
@@ -329,14 +330,20 @@ impl<S: DatagramSocket> Node<S> {
                 let mut send = |batch: DatagramBatch<'_>| self.socket.send(now, batch);
                 self.batcher.commit_datagram(destination.get_address(), &mut send);
             } else {
-                let datagram = self.batcher.get_buffer_mut().split_off(start);
-                let buffered_bytes =
-                    self.transports.send_datagram(&mut self.socket, now, destination, datagram);
+                let buffer = self.batcher.get_buffer_mut();
+                let buffered_bytes = self.transports.send_datagram(
+                    &mut self.socket,
+                    now,
+                    destination,
+                    &buffer[start..],
+                );
+                buffer.truncate(start);
                 self.peer.set_buffered_bytes(destination, buffered_bytes);
             }
             self.has_unsent_datagrams = read_clock() - now > MAX_ROUND_TIME;
         }
         self.batcher.flush(|batch| self.socket.send(now, batch));
+        self.transports.flush_datagrams(&mut self.socket, now);
         self.socket.flush(now);
     }
 

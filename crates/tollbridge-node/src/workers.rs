@@ -1,11 +1,11 @@
-//! The threads that run an origin's key exchanges, so that joins do not delay media.
+//! The threads that run an origin's key exchanges and DTLS handshakes, so that joins do not delay media.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
 use tollbridge_proto::session::{KeyExchange, KeyExchangeResult, MAX_WORKER_COUNT};
-use tollbridge_proto::{Duration, StandardSuite};
+use tollbridge_proto::{Duration, Instant, StandardSuite};
 
 use crate::clock::read_clock;
 
@@ -13,14 +13,16 @@ use crate::clock::read_clock;
 #[cfg(target_os = "linux")]
 const NICE_INCREMENT: i32 = 5;
 
-type Job = KeyExchange<StandardSuite>;
+/// A job that passes on its own result.
+type Task = Box<dyn FnOnce() + Send>;
 type JobResult = KeyExchangeResult<StandardSuite>;
+type Job = Box<dyn FnOnce(Instant) -> Option<JobResult> + Send>;
 
-/// A pool whose threads end when it is dropped. The peer bounds the number of jobs.
+/// A pool whose threads end when it is dropped. The callers bound the number of jobs.
 pub(crate) struct Workers {
     shared: Arc<Shared>,
     /// Each result, with the time that its job took.
-    results: mpsc::Receiver<(JobResult, Duration)>,
+    results: mpsc::Receiver<(Option<JobResult>, Duration)>,
     thread_count: u32,
     pending_count: usize,
     busy_time: Duration,
@@ -73,19 +75,34 @@ impl Workers {
         self.pending_count > 0
     }
 
-    pub(crate) fn submit_job(&mut self, job: Job) {
-        self.pending_count += 1;
-        let mut queue = self.shared.lock_queue();
-        if job.is_urgent() { &mut queue.urgent_jobs } else { &mut queue.other_jobs }.push_back(job);
-        drop(queue);
-        self.shared.has_changed.notify_one();
+    pub(crate) fn submit_job(&mut self, job: KeyExchange<StandardSuite>) {
+        self.queue_job(job.is_urgent(), Box::new(|now| Some(job.run(now))));
     }
 
+    #[cfg_attr(not(feature = "webrtc"), expect(dead_code))]
+    pub(crate) fn submit_task(&mut self, task: Task) {
+        let run_task = |_| {
+            task();
+            None
+        };
+        self.queue_job(false, Box::new(run_task));
+    }
+
+    /// Returns the next result of a key exchange.
     pub(crate) fn poll_result(&mut self) -> Option<JobResult> {
-        let (result, duration) = self.results.try_recv().ok()?;
-        self.pending_count -= 1;
-        self.busy_time += duration;
-        Some(result)
+        self.results.try_iter().find_map(|(result, duration)| {
+            self.pending_count -= 1;
+            self.busy_time += duration;
+            result
+        })
+    }
+
+    fn queue_job(&mut self, is_urgent: bool, job: Job) {
+        self.pending_count += 1;
+        let mut queue = self.shared.lock_queue();
+        if is_urgent { &mut queue.urgent_jobs } else { &mut queue.other_jobs }.push_back(job);
+        drop(queue);
+        self.shared.has_changed.notify_one();
     }
 }
 
@@ -101,7 +118,7 @@ impl Shared {
         self.queue.lock().expect("no code panics while it holds the lock")
     }
 
-    fn run_jobs(&self, results: &mpsc::Sender<(JobResult, Duration)>) {
+    fn run_jobs(&self, results: &mpsc::Sender<(Option<JobResult>, Duration)>) {
         // Only Linux applies this to the calling thread alone.
         #[cfg(target_os = "linux")]
         if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
@@ -109,7 +126,7 @@ impl Shared {
         }
         while let Some(job) = self.wait_for_job() {
             let started_at = read_clock();
-            let result = job.run(started_at);
+            let result = job(started_at);
             // The node may have stopped.
             let _ = results.send((result, read_clock() - started_at));
         }

@@ -1,6 +1,7 @@
 //! The datagram socket beneath the event loop.
 
 mod reply_addresses;
+mod sealer;
 mod send_threads;
 mod udp;
 mod udp_sender;
@@ -8,7 +9,10 @@ mod udp_sender;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
+use std::sync::Arc;
 
+pub use sealer::Sealer;
+pub(crate) use sealer::seal_batch;
 pub use send_threads::SendThreads;
 use tollbridge_proto::{Duration, Instant, PacketBuffer};
 pub use udp::UdpSocket;
@@ -28,6 +32,17 @@ pub trait DatagramSocket {
 
     /// Sends `batch`. A datagram that cannot be sent is lost, as it would be on the network.
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>);
+
+    /// Queues `_batch` for a send thread that applies `_sealer` first, and returns whether it has.
+    /// Otherwise the caller seals it, and calls [`send`](Self::send).
+    fn queue_unsealed(
+        &mut self,
+        _now: Instant,
+        _batch: DatagramBatch<'_>,
+        _sealer: &Arc<dyn Sealer>,
+    ) -> bool {
+        false
+    }
 
     /// Runs before `_bytes[_start..]` is encrypted. Only a testbed's socket changes them.
     #[doc(hidden)]

@@ -1,11 +1,14 @@
-//! Threads that make a socket's send calls, in which the kernel does most of the work of sending.
+//! Threads that seal a transport's datagrams, and make a socket's send calls, in which the kernel
+//! does most of the work of sending.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::JoinHandle;
 
-use super::DatagramBatch;
+use super::{DatagramBatch, Sealer, seal_batch};
+use crate::batcher::Batcher;
 
 /// The flushes that may wait for one thread. Beyond them the event loop waits, as it would for its
 /// own send calls.
@@ -13,7 +16,6 @@ const QUEUE_LENGTH: usize = 32;
 
 /// Each destination has one thread, so that its datagrams stay in order. Dropping the set sends
 /// what is queued.
-#[derive(Debug)]
 pub struct SendThreads {
     queues: Vec<(BatchList, SyncSender<BatchList>)>,
     /// Lists that have been sent. A new one can cost a page fault for every three datagrams.
@@ -21,14 +23,14 @@ pub struct SendThreads {
     threads: Vec<JoinHandle<()>>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct BatchList {
     contents: Vec<u8>,
     batches: Vec<QueuedBatch>,
 }
 
-#[derive(Debug)]
 struct QueuedBatch {
+    sealer: Option<Arc<dyn Sealer>>,
     destination: SocketAddr,
     source_ip: Option<IpAddr>,
     range: std::ops::Range<usize>,
@@ -52,17 +54,9 @@ impl SendThreads {
             let (queue, lists) = mpsc::sync_channel::<BatchList>(QUEUE_LENGTH);
             queues.push((BatchList::default(), queue));
             threads.push(std::thread::Builder::new().name("send".into()).spawn(move || {
+                let mut packets = Batcher::default();
                 for mut list in lists {
-                    for QueuedBatch { destination, source_ip, range, datagram_bytes } in
-                        list.batches.drain(..)
-                    {
-                        let contents = &list.contents[range];
-                        send_batch(
-                            DatagramBatch { destination, contents, datagram_bytes },
-                            source_ip,
-                        );
-                    }
-                    list.contents.clear();
+                    list.send_batches(&mut packets, &mut send_batch);
                     let _ = recycler.send(list);
                 }
             })?);
@@ -72,6 +66,25 @@ impl SendThreads {
 
     /// Copies `batch`, which is sent after the next [`flush`](Self::flush).
     pub fn queue_batch(&mut self, batch: DatagramBatch<'_>, source_ip: Option<IpAddr>) {
+        self.push_batch(batch, source_ip, None);
+    }
+
+    /// The same for a `batch` to which the thread applies `sealer`.
+    pub fn queue_unsealed(
+        &mut self,
+        batch: DatagramBatch<'_>,
+        source_ip: Option<IpAddr>,
+        sealer: Arc<dyn Sealer>,
+    ) {
+        self.push_batch(batch, source_ip, Some(sealer));
+    }
+
+    fn push_batch(
+        &mut self,
+        batch: DatagramBatch<'_>,
+        source_ip: Option<IpAddr>,
+        sealer: Option<Arc<dyn Sealer>>,
+    ) {
         let DatagramBatch { destination, contents, datagram_bytes } = batch;
         let low_bits = match destination.ip() {
             IpAddr::V4(ip) => ip.to_bits(),
@@ -81,7 +94,7 @@ impl SendThreads {
         let list = &mut self.queues[index].0;
         let range = list.contents.len()..list.contents.len() + contents.len();
         list.contents.extend_from_slice(contents);
-        list.batches.push(QueuedBatch { destination, source_ip, range, datagram_bytes });
+        list.batches.push(QueuedBatch { sealer, destination, source_ip, range, datagram_bytes });
     }
 
     /// Hands the queued batches to the threads.
@@ -91,6 +104,38 @@ impl SendThreads {
             // A thread ends only by a panic, which has been reported. Its datagrams are lost.
             let _ = queue.send(std::mem::replace(list, next_list));
         }
+    }
+}
+
+impl BatchList {
+    /// Sends and removes all batches. `packets` is the buffer for sealing.
+    fn send_batches(
+        &mut self,
+        packets: &mut Batcher,
+        send_batch: &mut impl FnMut(DatagramBatch<'_>, Option<IpAddr>),
+    ) {
+        for QueuedBatch { sealer, destination, source_ip, range, datagram_bytes } in
+            self.batches.drain(..)
+        {
+            let batch =
+                DatagramBatch { destination, contents: &self.contents[range], datagram_bytes };
+            match sealer {
+                Some(sealer) => {
+                    seal_batch(&*sealer, batch, packets, |own| send_batch(own, source_ip))
+                }
+                None => send_batch(batch, source_ip),
+            }
+        }
+        self.contents.clear();
+    }
+}
+
+impl std::fmt::Debug for SendThreads {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("SendThreads")
+            .field("threads", &self.threads)
+            .finish_non_exhaustive()
     }
 }
 

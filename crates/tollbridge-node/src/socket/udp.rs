@@ -12,7 +12,7 @@ use tollbridge_proto::{Duration, Instant};
 
 use super::reply_addresses::ReplyAddresses;
 use super::udp_sender::UdpSender;
-use super::{DatagramBatch, DatagramSocket, SendThreads};
+use super::{DatagramBatch, DatagramSocket, Sealer, SendThreads};
 use crate::clock::{read_clock, read_unix_time};
 
 /// Requested size of each kernel buffer: 30 ms at 1 Gbit/s. The kernel caps it at
@@ -143,6 +143,18 @@ impl DatagramSocket for UdpSocket {
         } else if !self.sender.send_batch(batch, source_ip) {
             self.reply_addresses.remove_entry(batch.destination);
         }
+    }
+
+    fn queue_unsealed(
+        &mut self,
+        now: Instant,
+        batch: DatagramBatch<'_>,
+        sealer: &Arc<dyn Sealer>,
+    ) -> bool {
+        let Some(threads) = &mut self.send_threads else { return false };
+        let source_ip = self.reply_addresses.get_local_ip(now, batch.destination);
+        threads.queue_unsealed(batch, source_ip, Arc::clone(sealer));
+        true
     }
 
     fn flush(&mut self, _now: Instant) {

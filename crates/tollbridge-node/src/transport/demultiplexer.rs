@@ -1,7 +1,7 @@
 //! Tells WebRTC's packets from the peer's own.
 
 const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
-pub(super) const STUN_HEADER_BYTES: usize = 20;
+const STUN_HEADER_BYTES: usize = 20;
 
 /// An initiation also starts with 1, but its second byte has the high bit set.
 #[inline]
@@ -11,7 +11,11 @@ pub(super) fn is_stun(packet: &[u8]) -> bool {
         && packet[4..8] == MAGIC_COOKIE
 }
 
-/// RFC 7983, section 7.
+/// Returns whether `packet` is STUN, DTLS, RTP or RTCP (RFC 7983, section 7).
+pub(super) fn is_webrtc(packet: &[u8]) -> bool {
+    is_dtls(packet) || matches!(packet, [128..=191, ..]) || is_stun(packet)
+}
+
 pub(super) fn is_dtls(packet: &[u8]) -> bool {
     matches!(packet, [20..=63, ..])
 }

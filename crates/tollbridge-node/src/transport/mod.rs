@@ -1,14 +1,9 @@
 //! The transports that reach browsers. `docs/transports.md` describes them.
 
-#[cfg(feature = "webrtc")]
-mod certificate;
-#[cfg(feature = "webrtc")]
-mod control_limiter;
-#[cfg(feature = "webrtc")]
-mod data_channel;
 mod demultiplexer;
-#[cfg(feature = "webrtc")]
-mod stun;
+#[cfg(test)]
+#[cfg(feature = "public")]
+mod test_client;
 #[cfg(test)]
 #[cfg(feature = "public")]
 mod tests;
@@ -20,14 +15,15 @@ mod websocket;
 use std::io;
 use std::net::SocketAddr;
 
-#[cfg(feature = "webrtc")]
-pub(crate) use certificate::Certificate;
-use demultiplexer::{is_dtls, is_stun};
+use demultiplexer::is_webrtc;
 use tollbridge_proto::transport::{Signal, TransportProperties};
 use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
 #[cfg(feature = "public")]
+pub(crate) use tollbridge_webrtc::Certificate;
+#[cfg(feature = "public")]
 pub(crate) use websocket::{WebSocketEvent, WebSocketQueue, WebSocketTransport};
 
+use crate::workers::Workers;
 use crate::{DatagramSocket, NodeHandle};
 
 /// Takes a datagram's arrival time, source and contents.
@@ -40,12 +36,12 @@ pub(crate) trait Transport: Send {
     /// Passes on the datagrams that arrived by `time`, other than through the UDP socket.
     fn receive_until(&mut self, _time: Instant, _handle_datagram: DatagramHandler<'_>) {}
 
-    /// Handles a STUN or DTLS `packet` from the UDP socket.
+    /// Handles a STUN, DTLS or RTP `packet` from the UDP socket.
     fn handle_packet(
         &mut self,
         _arrival: Instant,
         _source: SocketAddr,
-        _packet: &[u8],
+        _packet: &mut [u8],
         _handle_datagram: DatagramHandler<'_>,
     ) {
     }
@@ -63,15 +59,19 @@ pub(crate) trait Transport: Send {
         socket: &mut dyn DatagramSocket,
         now: Instant,
         destination: Locator,
-        datagram: Vec<u8>,
+        datagram: &[u8],
     ) -> usize;
 
-    /// Runs the timers, opens connections, and reports the send buffers to `peer`.
+    /// Ends one round of calls to [`Self::send_datagram`].
+    fn flush_datagrams(&mut self, _socket: &mut dyn DatagramSocket, _now: Instant) {}
+
+    /// Runs the timers, opens connections, and reports their state to `peer`. An origin has `workers`.
     fn update_connections(
         &mut self,
         socket: &mut dyn DatagramSocket,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
+        workers: Option<&mut Workers>,
     );
 
     fn poll_timeout(&self) -> Instant {
@@ -142,7 +142,7 @@ impl Transports {
     ) -> io::Result<()> {
         socket.receive(now, &mut |arrival, source, packet| {
             self.receive_until(arrival, handle_datagram);
-            if !is_stun(packet) && !is_dtls(packet) {
+            if !is_webrtc(packet) {
                 return handle_datagram(arrival, source.into(), packet);
             }
             self.is_active = true;
@@ -160,7 +160,7 @@ impl Transports {
         socket: &mut dyn DatagramSocket,
         now: Instant,
         destination: Locator,
-        datagram: Vec<u8>,
+        datagram: &[u8],
     ) -> usize {
         self.is_active = true;
         (self
@@ -170,19 +170,29 @@ impl Transports {
         .map_or(0, |transport| transport.send_datagram(socket, now, destination, datagram))
     }
 
+    /// See [`Transport::flush_datagrams`].
+    pub fn flush_datagrams(&mut self, socket: &mut impl DatagramSocket, now: Instant) {
+        if self.is_active {
+            self.transports.iter_mut().for_each(|own| own.flush_datagrams(socket, now));
+        }
+    }
+
     /// Passes on the signals of `peer`, and calls [`Transport::update_connections`].
     pub fn update_connections(
         &mut self,
         socket: &mut impl DatagramSocket,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
+        mut workers: Option<&mut Workers>,
     ) {
         while let Some(signal) = peer.poll_signal() {
             self.is_active = true;
             self.transports.iter_mut().for_each(|own| own.handle_signal(now, peer, &signal));
         }
         if self.is_active {
-            self.transports.iter_mut().for_each(|own| own.update_connections(socket, now, peer));
+            for transport in &mut self.transports {
+                transport.update_connections(socket, now, peer, workers.as_deref_mut());
+            }
             self.is_active = !self.transports.iter().all(|own| own.is_idle());
         }
     }

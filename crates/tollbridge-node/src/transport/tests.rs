@@ -2,14 +2,16 @@
 
 use std::net::SocketAddr;
 
-use str0m::config::Fingerprint;
-use str0m::{Candidate, IceCreds, Rtc};
-use tollbridge_proto::transport::{Ticket, TransportId};
+use str0m::config::DtlsVersion;
+use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE};
+use tollbridge_proto::transport::{Carrier, Ticket, TransportId};
 use tollbridge_proto::{Bitrate, Duration, PeerConfig, Phase, Role};
 
-use super::data_channel::{ChannelOutput, DataChannel, get_local_address};
+use tollbridge_webrtc::stun::{self, Password};
+
+use super::test_client::TestClient;
 use super::*;
-use crate::test_config::{ORIGIN_KEY, STREAM_KEY, build_config};
+use crate::test_config::{ORIGIN_KEY, build_config};
 use crate::{Node, PublicConfig, PublicListener, UdpSocket, read_clock};
 
 fn create_origin() -> (Node, SocketAddr) {
@@ -52,70 +54,67 @@ fn assert_viewer_joins(
     }
 }
 
-fn get_origin_credentials() -> IceCreds {
-    IceCreds { ufrag: "abcdefgh".into(), pass: Ticket::ORIGIN_PASSWORD.into() }
-}
-
-/// Returns the browser's end of a connection to the origin at `address`.
-fn create_client(address: SocketAddr) -> Rtc {
-    let mut rtc = Rtc::new(std::time::Instant::now());
-    rtc.add_local_candidate(Candidate::host(get_local_address(true), "udp").unwrap());
-    rtc.add_remote_candidate(Candidate::host(address, "udp").unwrap());
-    let bytes = Certificate::derive(STREAM_KEY).get_fingerprint().to_vec();
-    let mut api = rtc.direct_api();
-    api.set_remote_fingerprint(Fingerprint { hash_func: "sha-256".into(), bytes });
-    api.set_remote_ice_credentials(get_origin_credentials());
-    rtc
+/// Exchanges datagrams of two sizes with `origin` until both directions use `expected`.
+fn wait_for_carrier(origin: &mut Node, client: &mut TestClient, expected: Carrier) {
+    let deadline = read_clock() + Duration::from_secs(30);
+    // The origin answers a session's packet without a session with a short reset.
+    let datagrams = vec![MTU_PROBE.to_vec(), vec![0xff; 40]];
+    loop {
+        assert!(read_clock() < deadline, "the carrier is not {expected:?}: {:?}", client.selector);
+        let has_answer =
+            client.exchange_datagrams(datagrams.clone()).contains(&MTU_ANSWER.to_vec());
+        let carriers = [client.selector.get_send_carrier(), client.selector.get_receive_carrier()];
+        if has_answer && carriers == [expected; 2] {
+            return;
+        }
+        origin.get_handle().wake_loop();
+        origin.run_once().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
 }
 
 #[test]
 fn largest_datagram_passes_the_minimum_ipv6_mtu_in_one_packet() {
     const MAX_UDP_PAYLOAD_BYTES: usize = 1_280 - 40 - 8;
-    let address = "192.0.2.1:7400".parse().unwrap();
-    let mut client = create_client(address);
-    let remote = client.direct_api().local_ice_credentials();
-    let certificate = Certificate::derive(STREAM_KEY);
-    let mut channels = [
-        DataChannel::accept(read_clock(), certificate, get_origin_credentials(), remote).unwrap(),
-        DataChannel::start(read_clock(), client, true).unwrap(),
-    ];
-    channels[0].queue_datagram(vec![7; tollbridge_proto::MAX_DATAGRAM_BYTES]);
-    let (mut outputs, mut max_packet_bytes) = (<[ChannelOutput; 2]>::default(), 0);
-    let deadline = read_clock() + Duration::from_secs(30);
-    while outputs[1].datagrams.is_empty() {
-        assert!(read_clock() < deadline, "the datagram has not arrived");
-        for (sender, receiver) in [(0, 1), (1, 0)] {
-            channels[sender].poll_output(read_clock(), &mut outputs[sender]);
-            for (_, packet, _) in std::mem::take(&mut outputs[sender].packets) {
-                max_packet_bytes = packet.len().max(max_packet_bytes);
-                channels[receiver].handle_packet(address, &packet);
-                channels[receiver].poll_output(read_clock(), &mut outputs[receiver]);
-            }
+    let (mut origin, address) = create_origin();
+    for version in [DtlsVersion::Dtls12, DtlsVersion::Dtls13] {
+        for carrier in [Carrier::Channel, Carrier::Rtp] {
+            let mut client = TestClient::connect(address, version, carrier == Carrier::Rtp);
+            wait_for_carrier(&mut origin, &mut client, carrier);
+            let (bytes, expected) =
+                (client.max_packet_bytes, MTU_ANSWER.len()..=MAX_UDP_PAYLOAD_BYTES);
+            assert!(expected.contains(&bytes), "{bytes} is not in {expected:?}");
         }
     }
-    let expected = outputs[1].datagrams[0].len()..=MAX_UDP_PAYLOAD_BYTES;
-    assert!(expected.contains(&max_packet_bytes), "{max_packet_bytes} is not in {expected:?}");
 }
 
 #[test]
 fn viewer_joins_over_a_data_channel_without_a_signal() {
     let (origin, address) = create_origin();
-    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    socket.set_nonblocking(true).unwrap();
-    let mut channel = DataChannel::start(read_clock(), create_client(address), true).unwrap();
+    let mut client = TestClient::connect(address, DtlsVersion::Auto, false);
     assert_viewer_joins((origin, address), TransportProperties::WEBRTC, |datagrams| {
-        let (mut output, mut buffer) = (ChannelOutput::default(), [0; 2_000]);
-        datagrams.into_iter().for_each(|datagram| channel.queue_datagram(datagram));
-        channel.poll_output(read_clock(), &mut output);
-        while let Ok(length) = socket.recv(&mut buffer) {
-            channel.handle_packet(address, &buffer[..length]);
-            channel.poll_output(read_clock(), &mut output);
-        }
-        for (_, packet, _) in output.packets {
-            socket.send_to(&packet, address).unwrap();
-        }
-        output.datagrams
+        client.exchange_datagrams(datagrams)
     });
+}
+
+#[test]
+fn viewer_with_an_audio_section_joins_over_rtp() {
+    let (origin, address) = create_origin();
+    let mut client = TestClient::connect(address, DtlsVersion::Auto, true);
+    assert_viewer_joins((origin, address), TransportProperties::WEBRTC, |datagrams| {
+        client.exchange_datagrams(datagrams)
+    });
+    assert_eq!(client.selector.get_receive_carrier(), Carrier::Rtp);
+}
+
+#[test]
+fn connection_uses_the_channel_while_rtp_is_lost() {
+    let (mut origin, address) = create_origin();
+    let mut client = TestClient::connect(address, DtlsVersion::Auto, true);
+    for expected in [Carrier::Rtp, Carrier::Channel, Carrier::Rtp] {
+        client.loses_rtp = expected == Carrier::Channel;
+        wait_for_carrier(&mut origin, &mut client, expected);
+    }
 }
 
 #[test]
@@ -152,8 +151,6 @@ fn websockets_are_limited_by_the_address_that_a_proxy_forwards() {
 
 #[test]
 fn mtu_probe_is_answered_only_over_webrtc() {
-    use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE};
-
     let (now, address) = (read_clock(), "192.0.2.1:7400".parse().unwrap());
     for (transport, expected_count) in [(TransportId::WEBRTC, 1), (TransportId::UDP, 0)] {
         let source = Locator::new(transport, address);
@@ -169,44 +166,38 @@ fn mtu_probe_is_answered_only_over_webrtc() {
     }
 }
 
+/// Returns the origin's first answer to `requests`, and their source.
+fn request_address(requests: &[&[u8]]) -> (Vec<u8>, SocketAddr) {
+    let (mut origin, address) = create_origin();
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+    requests.iter().for_each(|request| _ = socket.send_to(request, address).unwrap());
+    (0..2).for_each(|_| _ = origin.run_once().unwrap());
+    let mut answer = [0; 100];
+    let length = socket.recv(&mut answer).unwrap();
+    (answer[..length].to_vec(), socket.local_addr().unwrap())
+}
+
 #[test]
 fn stun_answer_has_the_masked_source_address() {
-    let mut request = [&[0, 0x11, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
-    let source = "192.0.2.1:32853".parse().unwrap();
-    assert_eq!(stun::encode_answer(&request, source), None);
-    request[1] = 1;
-    let answer = stun::encode_answer(&request, source).unwrap();
-    assert!(is_stun(&request) && answer.starts_with(&[1, 1, 0, 12]));
-    assert_eq!(answer[20..], [0, 0x20, 0, 8, 0, 1, 0xa1, 0x47, 0xe1, 0x12, 0xa6, 0x43]);
+    let [mut indication, request] = [[1; 12], [2; 12]].map(stun::encode_request);
+    indication[1] = 0x11;
+    let (answer, source) = request_address(&[&indication, &request]);
+    let answer = stun::Message::parse(&answer).unwrap();
+    assert_eq!((answer.transaction_id, answer.mapped_address), ([2; 12], Some(source)));
 }
 
 #[test]
 #[should_panic(expected = "the STUN answer is larger than its request")]
 fn stun_answer_is_no_larger_than_its_request() {
     // A binding request needs no attribute.
-    let request = [&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
-    let answer_bytes = ["192.0.2.1:32853", "[2001:db8::1]:32853"].map(|source| {
-        stun::encode_answer(&request, source.parse().unwrap()).map_or(0, |answer| answer.len())
-    });
+    let request = stun::encode_request([0; 12]);
+    let answer_bytes = request_address(&[&request]).0.len();
     assert!(
-        answer_bytes.iter().all(|&bytes| bytes <= request.len()),
-        "the STUN answer is larger than its request of {} bytes: {answer_bytes:?}",
+        answer_bytes <= request.len(),
+        "the STUN answer is larger than its request of {} bytes: {answer_bytes}",
         request.len()
     );
-}
-
-#[test]
-fn connectivity_check_is_accepted_by_the_remote_agent_only() {
-    let (local, remote) = (IceCreds::new(), IceCreds::new());
-    let certificate = Certificate::derive(STREAM_KEY);
-    let mut channel =
-        DataChannel::accept(read_clock(), certificate, remote.clone(), local.clone()).unwrap();
-    let other = IceCreds { pass: local.pass, ..remote.clone() };
-    let source = "192.0.2.1:32853".parse().unwrap();
-    for (credentials, expected) in [(other, false), (remote, true)] {
-        let check = stun::encode_check(&local.ufrag, &credentials).unwrap();
-        assert_eq!(channel.handle_packet(source, &check), expected);
-    }
 }
 
 #[test]
@@ -218,7 +209,9 @@ fn answers_to_connectivity_checks_stay_within_the_upload_limit() {
     let (started_at, mut received_bytes) = (read_clock(), 0);
     while read_clock() - started_at < Duration::from_secs(20) {
         for _ in 0..10 {
-            let check = stun::encode_check("local", &get_origin_credentials()).unwrap();
+            let (id, password) =
+                (stun::generate_transaction_id(), Password::new(Ticket::ORIGIN_PASSWORD));
+            let check = stun::encode_check(id, ("abcdefgh", "local"), &password, true);
             socket.send_to(&check, address).unwrap();
         }
         origin.run_once().unwrap();

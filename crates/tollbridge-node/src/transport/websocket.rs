@@ -10,6 +10,7 @@ use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
 
 use super::{DatagramHandler, Transport};
 use crate::DatagramSocket;
+use crate::workers::Workers;
 
 const EVENT_QUEUE_LENGTH: usize = 4_096;
 
@@ -69,12 +70,12 @@ impl Transport for WebSocketTransport {
         _socket: &mut dyn DatagramSocket,
         _now: Instant,
         destination: Locator,
-        datagram: Vec<u8>,
+        datagram: &[u8],
     ) -> usize {
         let Some(queue) = self.queues.get(&destination) else { return 0 };
         if let Ok(permit) = queue.datagrams.try_reserve() {
             queue.byte_count.fetch_add(datagram.len(), Ordering::Relaxed);
-            permit.send(datagram);
+            permit.send(datagram.to_vec());
         }
         self.buffering.insert(destination);
         queue.byte_count.load(Ordering::Relaxed)
@@ -85,6 +86,7 @@ impl Transport for WebSocketTransport {
         _socket: &mut dyn DatagramSocket,
         _now: Instant,
         peer: &mut Peer<StandardSuite>,
+        _workers: Option<&mut Workers>,
     ) {
         self.buffering.retain(|&locator| {
             let byte_count = self

@@ -2,7 +2,7 @@
 //!
 //! A browser must know a certificate's digest before it connects, and origins share no state, so the
 //! certificate is a function of the stream's public key. It therefore authenticates nobody: the
-//! session inside the data channel does. See `journal/browser-transports.md`.
+//! session inside the connection does. See `journal/browser-transports.md`.
 
 use p256::ecdsa::signature::Signer;
 use p256::ecdsa::{DerSignature, SigningKey};
@@ -13,8 +13,10 @@ use tollbridge_proto::stream::VerifyingKey;
 
 /// A self-signed ECDSA P-256 certificate and its key, both in DER.
 #[derive(Debug, Clone)]
-pub(crate) struct Certificate {
+pub struct Certificate {
+    /// The certificate.
     pub certificate: Vec<u8>,
+    /// Its key, as PKCS #8.
     pub private_key: Vec<u8>,
 }
 
@@ -25,8 +27,15 @@ struct DeterministicSigner {
 }
 
 impl Certificate {
+    /// Returns the certificate of the native nodes of the stream with `stream_key`.
     pub fn derive(stream_key: VerifyingKey) -> Self {
-        let mut seed = Sha256::digest([b"tollbridge dtls 1".as_slice(), &stream_key.0].concat());
+        Self::from_seed(
+            Sha256::digest([b"tollbridge dtls 1".as_slice(), &stream_key.0].concat()).into(),
+        )
+    }
+
+    /// Returns the certificate whose key is `seed`. It authenticates only if that is secret.
+    pub fn from_seed(mut seed: [u8; 32]) -> Self {
         // Keeps the scalar below the group's order.
         seed[0] &= 0x7f;
         let key = SigningKey::from_slice(&seed).expect("the scalar is in range");
@@ -43,6 +52,7 @@ impl Certificate {
         Self { certificate: signed.expect("the parameters are valid").der().to_vec(), private_key }
     }
 
+    /// Returns the SHA-256 digest of the certificate.
     pub fn get_fingerprint(&self) -> [u8; 32] {
         Sha256::digest(&self.certificate).into()
     }
