@@ -46,18 +46,19 @@ fn viewer_plays_and_no_other_viewer_learns_its_address() {
     }
 }
 
-/// The delays cover the offers, signals and handshakes of a join, and steady relaying.
+/// The delays cover the offers, signals and handshakes of a join, for the dialler and the dialled.
 #[test]
 fn withdrawal_at_any_time_ends_all_packets_to_viewers() {
     let udp_cases = (0..40).map(|step| (UDP, 10 * step));
     let channel_cases = (0..24).map(|step| (CHANNEL, 1_600 + 130 * step));
-    for (transport, delay_ms) in udp_cases.chain(channel_cases) {
+    let cases = udp_cases.chain(channel_cases).flat_map(|case| [(case, false), (case, true)]);
+    for ((transport, delay_ms), is_dialled) in cases {
         let mut network = create_network();
-        network.add_node(Role::Viewer, &[transport]);
+        let relay = network.add_node(Role::Viewer, &[transport]);
         network.run_for(Duration::from_secs(6));
         let viewers = [(); 2].map(|()| network.add_node(Role::Viewer, &[transport]));
         network.run_for(Duration::from_millis(delay_ms));
-        let viewer = viewers[0];
+        let viewer = if is_dialled { relay } else { viewers[0] };
         set_servers_only(&mut network, viewer, true);
         let signal_count = network.nodes[viewer].sent_signal_count;
         // The established sessions get the message that closes them.
@@ -65,7 +66,7 @@ fn withdrawal_at_any_time_ends_all_packets_to_viewers() {
         network.nodes[viewer].addressed.clear();
         network.run_for(Duration::from_secs(4));
 
-        let case = format!("{:?} after {delay_ms} ms", transport.id);
+        let case = format!("viewer {viewer} on {:?} after {delay_ms} ms", transport.id);
         assert_eq!(list_addressed_viewers(&network, viewer), [0; 0], "{case}");
         assert_eq!(network.nodes[viewer].sent_signal_count, signal_count, "{case}");
         assert_eq!(network.get_status(viewer).neighbour_count, 1, "{case}");
