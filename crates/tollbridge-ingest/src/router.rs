@@ -11,7 +11,7 @@ use tollbridge_media::ingest_protocol::{Job, Report, Timestamps, TrackKind};
 
 use crate::decode::{StreamFormat, TrackDecoder};
 use crate::output::Output;
-use crate::timeline::Timeline;
+use crate::timeline::{HoldQueue, Timeline};
 
 /// The packets that may wait for the decoder of each track. A live decoder that is further behind
 /// blocks the input, which the publisher notices. In a file, one track may be stored seconds ahead.
@@ -54,6 +54,7 @@ impl Track {
 pub(crate) struct Router {
     /// `None` if the container's timestamps do not jump.
     timeline: Option<Timeline>,
+    hold_queue: HoldQueue<InputPacket>,
     /// Earlier packets are discarded.
     start_ms: Option<i64>,
     tracks: [Track; 2],
@@ -94,11 +95,35 @@ impl Router {
             Track { format: None, queue, thread }
         });
         let start_ms = (start_ms > 0).then_some(start_ms);
-        Self { timeline, start_ms, tracks, output: Arc::clone(output) }
+        Self {
+            timeline,
+            hold_queue: HoldQueue::default(),
+            start_ms,
+            tracks,
+            output: Arc::clone(output),
+        }
     }
 
     /// Blocks while the track's queue is full.
-    pub(crate) fn route_packet(&mut self, mut input: InputPacket) {
+    pub(crate) fn route_packet(&mut self, input: InputPacket) {
+        let Some(timeline) = self.timeline.as_mut().filter(|timeline| !timeline.is_restart_only())
+        else {
+            return self.send_packet(input);
+        };
+        let timing = (input.format.kind, input.get_decode_time(), input.arrival_ms);
+        if let Some(input) = self.hold_queue.admit_packet(timeline, timing, input) {
+            self.send_packet(input);
+        }
+        let released =
+            self.timeline.as_ref().map(|timeline| self.hold_queue.take_released_packets(timeline));
+        released.into_iter().flatten().for_each(|input| self.send_packet(input));
+    }
+
+    fn send_held_packets(&mut self) {
+        self.hold_queue.take_packets().into_iter().for_each(|input| self.send_packet(input));
+    }
+
+    fn send_packet(&mut self, mut input: InputPacket) {
         let (kind, arrival_ms) = (input.format.kind, input.arrival_ms);
         if input.packet.dts().is_none()
             && self.timeline.as_ref().is_some_and(Timeline::is_restart_only)
@@ -137,6 +162,7 @@ impl Router {
 
     /// Reports that the video has ended before the sound.
     pub(crate) fn end_video(&mut self) {
+        self.send_held_packets();
         let track = &mut self.tracks[TrackKind::Video as usize];
         // The demultiplexer of a transport stream may still hold a part of the last frame.
         if track.format.take_if(|format| format.is_framed).is_some() {
@@ -152,7 +178,8 @@ impl Router {
     }
 
     /// Waits until the decoders have output all that they hold.
-    pub(crate) fn finish_tracks(self) {
+    pub(crate) fn finish_tracks(mut self) {
+        self.send_held_packets();
         for thread in self.tracks.map(|track| track.thread) {
             thread.join().expect("a panic aborts the process");
         }
