@@ -27,10 +27,4 @@ audio in one change still counts as a track that was recognized late.
 `private_track_keeps_its_number_when_the_audio_pids_change`, `track_on_the_pid_of_a_former_data_stream_does_not_replace_the_playing_one`,
 `successor_may_take_the_number_of_a_program_that_left_with_its_predecessor`.
 
-**Expected failures:** `new_pid_succeeds_the_playing_track_after_an_earlier_change_beside_a_data_stream`,
-`data_stream_that_becomes_audio_does_not_replace_the_playing_track`.
-
-**Also open,** found by a tester, which is a model: after an added track, a private track changes its PID, alone or with the others. It is unrecognized
-at that moment, so no rank passes to a new PID, and the previous table is lost before the probe ends. The tester saw the change of all PIDs work before
-data streams ceased to count as positions. No fix was tried: it needs the previous table with its private entries. Expected failure:
-`new_pid_of_a_private_track_succeeds_the_playing_track_after_an_earlier_change`.
+Three cases remained, until the ranks were [computed from the recorded tables](private-stream-changes-selected-track.md).

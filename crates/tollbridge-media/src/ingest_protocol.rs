@@ -3,7 +3,8 @@
 //! Times named `arrival_ms` are on the publisher's clock. All other times in a [`Report`] are on the
 //! process's own timeline, which starts at 0.
 
-use std::collections::BTreeSet;
+mod selection;
+
 use std::ffi::OsString;
 use std::fmt;
 use std::io::{self, Read};
@@ -11,6 +12,8 @@ use std::num::NonZero;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+pub use selection::{Ranks, Selection, SelectionEvent, StreamContent, TableEntry};
 
 /// The file name of the ingest executable.
 pub const PROGRAM_NAME: &str = "tollbridge-ingest";
@@ -92,36 +95,6 @@ pub enum Input {
     TransportStream,
     /// [`Request::Frame`]s of a live RTMP feed.
     Frames,
-}
-
-/// What a feed has played. The publisher keeps it, so that the next process plays the same streams.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Selection {
-    /// The program of the playing video stream, which is 0 outside MPEG-TS.
-    pub program: Option<u16>,
-    /// The playing stream of each [`TrackKind`].
-    pub stream_ids: [Option<u32>; 2],
-    /// The programs that were declared together with `program`, and so are not its new number.
-    pub known_programs: Vec<u16>,
-    /// The streams that `program` had together. Those of each kind are in the order of preference.
-    pub known_streams: Vec<(u32, TrackKind)>,
-    /// The programs that have been among `known_programs` beside the playing one, and have left.
-    pub former_programs: BTreeSet<u16>,
-    /// The streams in the last table of `program` that have been recognized, in its order.
-    pub table_streams: Vec<(u32, TrackKind)>,
-    /// The streams whose codec was not recognized yet when the ranks of the audio tracks were set.
-    pub unranked_ids: Vec<u32>,
-    /// The `known_streams` of the last connection, until the new one has a table of `program`.
-    pub previous_streams: Vec<(u32, TrackKind)>,
-}
-
-impl Selection {
-    /// Makes the next process check whether its feed has the tables of the previous connection.
-    pub fn start_connection(&mut self) {
-        if !self.known_streams.is_empty() {
-            self.previous_streams = std::mem::take(&mut self.known_streams);
-        }
-    }
 }
 
 /// The first message to an ingest process. [`Request`]s follow it.

@@ -10,7 +10,7 @@ use ffmpeg_next::format::stream::{Disposition, Stream};
 use ffmpeg_next::{Error, Packet};
 use tollbridge_media::ingest_protocol::{Job, Report, TrackKind};
 
-use super::selector::{Candidate, Selector};
+use super::selector::{ProgramTable, Selector};
 use super::video_end::VideoEndDetector;
 use super::{get_track_kind, report_selection};
 use crate::decode::{Geometry, Orientation, StreamFormat};
@@ -67,7 +67,7 @@ pub(super) fn read_container(
         // Some containers declare a stream with its first packet.
         if formats.len() != input.nb_streams() as usize {
             formats = input.streams().map(|stream| build_format(&stream).map(Rc::new)).collect();
-            selector.set_candidates(vec![0], list_candidates(&formats)?, Vec::new());
+            selector.set_tables(vec![build_table(&formats)?]);
         }
         let Some(stream) = input.stream(packet.stream()) else { continue };
         let convert_time = |time| convert_to_ms(time, stream.time_base()) - timing.start_ms;
@@ -122,12 +122,12 @@ fn build_format(stream: &Stream) -> Option<StreamFormat> {
     (!is_cover_art).then_some(StreamFormat { geometry, ..format })
 }
 
-fn list_candidates(formats: &[Option<Rc<StreamFormat>>]) -> Result<Vec<Candidate>, String> {
-    let candidates: Vec<_> = (formats.iter().flatten())
-        .map(|format| Candidate { program: 0, id: Some(format.id), kind: format.kind })
-        .collect();
-    let has_video = candidates.iter().any(|candidate| candidate.kind == TrackKind::Video);
-    has_video.then_some(candidates).ok_or_else(|| "it has no video stream".into())
+fn build_table(formats: &[Option<Rc<StreamFormat>>]) -> Result<ProgramTable, String> {
+    let tracks = formats.iter().flatten().map(|format| (format.id, format.kind));
+    let has_video = tracks.clone().any(|(_, kind)| kind == TrackKind::Video);
+    has_video
+        .then(|| ProgramTable::from_tracks(tracks))
+        .ok_or_else(|| "it has no video stream".into())
 }
 
 fn explain_truncation(

@@ -2,6 +2,7 @@
 
 mod codec_probe;
 mod container;
+mod history;
 mod mpegts;
 mod packet_filter;
 mod ranks;

@@ -9,11 +9,13 @@ use ffmpeg_next::Packet;
 use ffmpeg_next::Stream;
 use ffmpeg_next::codec::Id;
 use ffmpeg_next::format::context::{Input, StreamIo};
-use tollbridge_media::ingest_protocol::{Job, Report, Selection, TrackKind};
+use tollbridge_media::ingest_protocol::{
+    Job, Report, Selection, StreamContent, TableEntry, TrackKind,
+};
 
 use super::codec_probe::CodecProbe;
 use super::packet_filter::PacketFilter;
-use super::selector::{Candidate, Selector};
+use super::selector::{ProgramTable, Selector};
 use super::tables::{DeclaredStream, Program};
 use super::video_end::VideoEndDetector;
 use super::{get_track_kind, report_selection};
@@ -170,17 +172,22 @@ impl TransportReader<'_> {
         while let Some(packet) = read_packet(&mut demuxer)? {
             let Some(stream) = demuxer.stream(packet.stream()) else { continue };
             let mut parameters = stream.parameters();
-            if parameters.id() == Id::BIN_DATA
-                && let Some(id) = probes
-                    .entry(stream.id())
-                    .or_default()
-                    .add_packet(packet.data().unwrap_or_default())
-            {
-                parameters.set_id(id);
-                formats.remove(&stream.id());
+            if parameters.id() == Id::BIN_DATA {
+                let probe = probes.entry(stream.id()).or_default();
+                let was_data = probe.has_found_data();
+                let id = probe.add_packet(packet.data().unwrap_or_default(), packet.pts());
+                parameters.set_id(id.unwrap_or(Id::BIN_DATA));
+                if id.is_some() || probe.has_found_data() != was_data {
+                    formats.remove(&stream.id());
+                }
             }
             let format = formats.entry(stream.id()).or_insert_with(|| {
-                self.declare_streams(&programs, &demuxer);
+                self.declare_streams(convert_tables(
+                    &programs,
+                    &demuxer,
+                    &probes,
+                    self.counts_unknown_audio,
+                ));
                 build_format(&programs, &stream).map(Rc::new)
             });
             if let Some(format) = format.clone() {
@@ -190,13 +197,11 @@ impl TransportReader<'_> {
         Ok(())
     }
 
-    fn declare_streams(&mut self, programs: &[Program], demuxer: &Input) {
-        let declared_programs: Vec<_> = programs.iter().map(|program| program.number).collect();
-        let (candidates, unrecognized_ids) =
-            list_candidates(programs, demuxer, self.counts_unknown_audio);
-        self.selector.set_candidates(declared_programs.clone(), candidates, unrecognized_ids);
+    fn declare_streams(&mut self, tables: Vec<ProgramTable>) {
+        self.selector.set_tables(tables);
         let absence = self.selector.get_absent_program();
         if let Some(program) = absence.filter(|_| absence != self.reported_absence) {
+            let declared_programs = self.selector.list_programs();
             self.output.send_report(&Report::ProgramAbsence { program, declared_programs });
         }
         self.reported_absence = absence;
@@ -253,41 +258,47 @@ fn read_packet(demuxer: &mut Input) -> Result<Option<Packet>, ffmpeg_next::Error
     }
 }
 
-/// Returns the candidates, and the ids of those that count as audio only because a [`CodecProbe`] may
-/// still recognize them.
-fn list_candidates(
+/// Returns the streams of each program that are tracks, or that a probe may recognize as such.
+fn convert_tables(
     programs: &[Program],
     demuxer: &Input,
+    probes: &BTreeMap<i32, CodecProbe>,
     counts_unknown_audio: bool,
-) -> (Vec<Candidate>, Vec<u32>) {
-    let kinds: BTreeMap<_, _> = (demuxer.streams())
-        .filter_map(|stream| build_format(programs, &stream))
-        .map(|format| (format.id, format.kind))
+) -> Vec<ProgramTable> {
+    let find_content = |stream: &Stream| match build_format(programs, stream) {
+        Some(format) => Some(StreamContent::Track(format.kind)),
+        None if probes.get(&stream.id()).is_some_and(CodecProbe::has_found_data) => {
+            Some(StreamContent::Data)
+        }
+        None => matches!(stream.parameters().id(), Id::None | Id::BIN_DATA)
+            .then_some(StreamContent::Unknown),
+    };
+    let contents: BTreeMap<_, _> = (demuxer.streams())
+        .filter_map(|stream| Some((stream.id(), find_content(&stream)?)))
         .collect();
-    let mut unrecognized_ids = Vec::new();
-    let is_probed = |id: i32| {
-        (demuxer.streams()).any(|stream| {
-            stream.id() == id && matches!(stream.parameters().id(), Id::None | Id::BIN_DATA)
+    let build_entry = |&DeclaredStream { pid, stream_type, is_audio }: &DeclaredStream| {
+        let content = match is_audio && counts_unknown_audio {
+            true => StreamContent::Track(TrackKind::Audio),
+            false if is_data_type(stream_type) => return None,
+            false => *contents.get(&pid.into())?,
+        };
+        Some(TableEntry {
+            id: pid.into(),
+            private_type: (!is_audio).then_some(stream_type),
+            content,
         })
     };
-    let list_streams = |Program { number, streams }: &Program| match streams {
-        None => vec![Candidate { program: *number, id: None, kind: TrackKind::Video }],
-        Some(streams) => (streams.iter())
-            .filter_map(|stream| {
-                let id = u32::from(stream.pid);
-                let declared_kind =
-                    (counts_unknown_audio && stream.is_audio).then_some(TrackKind::Audio);
-                let kind = declared_kind.or(kinds.get(&id).copied()).or_else(|| {
-                    is_probed(stream.pid.into()).then(|| {
-                        unrecognized_ids.push(id);
-                        TrackKind::Audio
-                    })
-                })?;
-                Some(Candidate { program: *number, id: Some(id), kind })
-            })
-            .collect(),
+    let build_table = |Program { number, streams }: &Program| ProgramTable {
+        number: *number,
+        entries: streams.as_ref().map(|streams| streams.iter().filter_map(build_entry).collect()),
     };
-    (programs.iter().flat_map(list_streams).collect(), unrecognized_ids)
+    programs.iter().map(build_table).collect()
+}
+
+/// Returns whether `stream_type` is metadata, or a private type other than those of AC-3, DTS, Blu-ray,
+/// AVS, Dirac and VC-1. The probe of libavformat can mistake such a stream for sound.
+fn is_data_type(stream_type: u8) -> bool {
+    matches!(stream_type, 0x15 | 0x89 | 0x8b..=0xa0 | 0xa3..=0xd0 | 0xd5..=0xe9 | 0xeb..)
 }
 
 /// Returns `None` unless `stream` is video or audio.
@@ -302,9 +313,7 @@ fn build_format(programs: &[Program], stream: &Stream) -> Option<StreamFormat> {
         0x82 | 0x85 | 0x88 => Id::DTS,
         0x84 | 0x87 => Id::EAC3,
         0x83 => Id::TRUEHD,
-        // That probe can mistake metadata, or a private type other than those of AC-3, DTS, Blu-ray,
-        // AVS, Dirac and VC-1, for sound.
-        0x15 | 0x89 | 0x8b..=0xa0 | 0xa3..=0xd0 | 0xd5..=0xe9 | 0xeb.. => return None,
+        _ if is_data_type(stream_type) => return None,
         _ => parameters.id(),
     };
     parameters.set_id(id);

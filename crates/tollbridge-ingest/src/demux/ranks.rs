@@ -2,62 +2,69 @@
 
 use std::mem;
 
-use tollbridge_media::ingest_protocol::{Selection, TrackKind};
+use tollbridge_media::ingest_protocol::{Ranks, SelectionEvent, StreamContent, TrackKind};
 
 pub(super) const TRACK_KINDS: [TrackKind; 2] = [TrackKind::Video, TrackKind::Audio];
 
-/// Records the `table` of the selected program, and returns the streams in the order of preference,
-/// with those that have left it. Those in `unrecognized_ids` may be data, or audio that a probe has
-/// yet to recognize.
-pub(super) fn update_ranks(
-    selection: &mut Selection,
-    table: Vec<(u32, TrackKind)>,
-    unrecognized_ids: &[u32],
-) -> Vec<(u32, TrackKind)> {
-    let is_recognized = |stream: &(u32, TrackKind)| !unrecognized_ids.contains(&stream.0);
-    // Every change of the tables starts the probes again.
-    let mut declared = table.clone();
-    declared.retain(|stream| {
-        is_recognized(stream)
-            || selection.known_streams.contains(stream)
-            || selection.table_streams.contains(stream)
-    });
-    if !declared.is_empty() {
-        selection.unranked_ids.retain(|&id| table.iter().any(|stream| stream.0 == id));
-        // A reconnect is the only way to leave a playing stream that is no longer declared.
-        let is_declared = |&id: &u32| declared.iter().any(|stream| stream.0 == id);
-        let previous_streams = mem::take(&mut selection.previous_streams);
-        if selection.known_streams.is_empty()
-            && declared == selection.table_streams
-            && selection.stream_ids.iter().flatten().all(is_declared)
-        {
-            selection.known_streams = previous_streams;
+pub(super) fn apply_event(ranks: &mut Ranks, event: &SelectionEvent) {
+    match *event {
+        SelectionEvent::Table(ref entries) => {
+            let streams = entries.iter().filter_map(|entry| match entry.content {
+                StreamContent::Track(kind) => Some((entry.id, kind)),
+                StreamContent::Data | StreamContent::Unknown => None,
+            });
+            apply_table(ranks, streams.collect());
         }
-        if selection.known_streams.is_empty() || is_renumbered(&selection.known_streams, &declared)
-        {
-            declared.retain(is_recognized);
-            selection.known_streams.clone_from(&declared);
-            selection.unranked_ids = unrecognized_ids.to_vec();
-        } else if declared.len() == table.len() {
-            // With a stream that has never been recognized, the positions are uncertain.
-            TRACK_KINDS.into_iter().for_each(|kind| replace_ids(selection, &table, kind));
+        // When a stream succeeds another, the new id of the other kind may be about to do so too.
+        SelectionEvent::Playback(id, kind) => {
+            if ranks.selected_ids[kind as usize] != Some(id) {
+                confirm_ranks(ranks, kind);
+                ranks.selected_ids[kind as usize] = Some(id);
+            }
         }
-        selection.table_streams.clone_from(&declared);
+        SelectionEvent::StableTable => {
+            TRACK_KINDS.into_iter().for_each(|kind| confirm_ranks(ranks, kind));
+        }
+        SelectionEvent::Connection => ranks.has_reconnected = true,
     }
-    let rank_kind = |kind| {
-        let [known, declared] =
-            [&selection.known_streams, &declared].map(|all| list_ids(all, kind));
-        let selected_id = selection.stream_ids[kind as usize];
-        let ids = merge_ids(&known, &declared, selected_id, &selection.unranked_ids);
-        ids.into_iter().map(move |id| (id, kind))
-    };
-    TRACK_KINDS.into_iter().flat_map(rank_kind).collect()
+}
+
+/// Returns the streams of `kind` in the order of preference, with those that have left the table.
+pub(super) fn list_ranked_ids(ranks: &Ranks, kind: TrackKind) -> Vec<u32> {
+    let [known, declared] =
+        [&ranks.known_streams, &ranks.table_streams].map(|streams| list_ids(streams, kind));
+    merge_ids(&known, &declared, ranks.selected_ids[kind as usize])
+}
+
+fn apply_table(ranks: &mut Ranks, table: Vec<(u32, TrackKind)>) {
+    if table.is_empty() {
+        return;
+    }
+    // A reconnect is the only way to leave a playing stream that is no longer declared.
+    let is_declared = |&id: &u32| table.iter().any(|stream| stream.0 == id);
+    let is_other_feed = mem::take(&mut ranks.has_reconnected)
+        && (table != ranks.table_streams || !ranks.selected_ids.iter().flatten().all(is_declared));
+    if ranks.known_streams.is_empty() {
+        ranks.known_streams.clone_from(&table);
+    } else if is_other_feed || is_renumbered(&ranks.known_streams, &table) {
+        (ranks.known_streams, ranks.selected_ids) = (table.clone(), [None; 2]);
+    } else {
+        TRACK_KINDS.into_iter().for_each(|kind| replace_ids(ranks, &table, kind));
+    }
+    ranks.table_streams = table;
+}
+
+/// Marks the declared streams of `kind` as concurrent, so that none is the new id of another.
+fn confirm_ranks(ranks: &mut Ranks, kind: TrackKind) {
+    let ranked_ids = list_ranked_ids(ranks, kind);
+    ranks.known_streams.retain(|stream| stream.1 != kind);
+    ranks.known_streams.extend(ranked_ids.into_iter().map(|id| (id, kind)));
 }
 
 /// Gives each new id of `kind` in `table` the rank of the one that had its position in the last table.
-fn replace_ids(selection: &mut Selection, table: &[(u32, TrackKind)], kind: TrackKind) {
-    let [previous, current] = [&selection.table_streams[..], table].map(|all| list_ids(all, kind));
-    let known = list_ids(&selection.known_streams, kind);
+fn replace_ids(ranks: &mut Ranks, table: &[(u32, TrackKind)], kind: TrackKind) {
+    let [previous, current] = [&ranks.table_streams[..], table].map(|all| list_ids(all, kind));
+    let known = list_ids(&ranks.known_streams, kind);
     let mut next_index = 0;
     for &id in &current {
         if let Some(index) = previous.iter().position(|&other| other == id) {
@@ -66,8 +73,8 @@ fn replace_ids(selection: &mut Selection, table: &[(u32, TrackKind)], kind: Trac
             && !current.contains(&old_id)
             && !known.contains(&id)
         {
-            let known_ids = selection.known_streams.iter_mut().map(|stream| &mut stream.0);
-            (known_ids.chain(&mut selection.stream_ids[kind as usize]))
+            let known_ids = ranks.known_streams.iter_mut().map(|stream| &mut stream.0);
+            (known_ids.chain(&mut ranks.selected_ids[kind as usize]))
                 .filter(|own_id| **own_id == old_id)
                 .for_each(|own_id| *own_id = id);
             next_index += 1;
@@ -88,14 +95,9 @@ fn is_renumbered(known: &[(u32, TrackKind)], declared: &[(u32, TrackKind)]) -> b
 /// Returns the `known` ids of one kind in their order, with the new ids of `declared`.
 ///
 /// A new id replaces a removed one that had the same predecessor among the common ids. Any other is
-/// inserted after its predecessor, but not before `selected_id`, unless it is among `unranked_ids`.
-fn merge_ids(
-    known: &[u32],
-    declared: &[u32],
-    selected_id: Option<u32>,
-    unranked_ids: &[u32],
-) -> Vec<u32> {
-    let mut min_index =
+/// inserted after its predecessor, but not before `selected_id`.
+fn merge_ids(known: &[u32], declared: &[u32], selected_id: Option<u32>) -> Vec<u32> {
+    let min_index =
         known.iter().position(|&id| Some(id) == selected_id).map_or(0, |index| index + 1);
     let (mut merged, mut next_index) = (known.to_vec(), 0);
     for &id in declared {
@@ -106,9 +108,7 @@ fn merge_ids(
                 next_index
             }
             None => {
-                let index =
-                    if unranked_ids.contains(&id) { next_index } else { next_index.max(min_index) };
-                min_index += usize::from(index < min_index);
+                let index = next_index.max(min_index);
                 merged.insert(index, id);
                 index
             }

@@ -10,25 +10,58 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZero;
 
-use tollbridge_media::ingest_protocol::{Selection, TrackKind};
+use tollbridge_media::ingest_protocol::{
+    Ranks, Selection, SelectionEvent, StreamContent, TableEntry, TrackKind,
+};
 
-use super::ranks::{TRACK_KINDS, update_ranks};
+use super::history;
+use super::ranks::{TRACK_KINDS, list_ranked_ids};
 use crate::router::InputPacket;
 
 const WAIT_MS: i64 = 2000;
+/// A probe recognizes an audio stream within this long after its first packet.
+const PROBE_DURATION_MS: i64 = 500;
 /// A sender that changes its ids may declare the old and the new ones together for this long.
 const MAX_TRANSITION_MS: i64 = 5000;
 /// These two end the wait of a stream whose timestamps do not advance.
 const MAX_WAITING_COUNT: usize = 1024;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 
-/// A declared stream.
+/// A declared program.
+pub(super) struct ProgramTable {
+    pub(super) number: u16,
+    /// `None` until its table arrives.
+    pub(super) entries: Option<Vec<TableEntry>>,
+}
+
+impl ProgramTable {
+    /// Returns the only program of a container whose `tracks` have these ids and kinds.
+    pub(super) fn from_tracks(tracks: impl Iterator<Item = (u32, TrackKind)>) -> Self {
+        let build_entry =
+            |(id, kind)| TableEntry { id, private_type: None, content: StreamContent::Track(kind) };
+        Self { number: 0, entries: Some(tracks.map(build_entry).collect()) }
+    }
+
+    fn list_tracks(&self) -> Vec<Candidate> {
+        let program = self.number;
+        let Some(entries) = &self.entries else {
+            return vec![Candidate { program, id: None, kind: TrackKind::Video }];
+        };
+        let tracks = entries.iter().filter_map(|entry| match entry.content {
+            StreamContent::Track(kind) => Some(Candidate { program, id: Some(entry.id), kind }),
+            StreamContent::Data | StreamContent::Unknown => None,
+        });
+        tracks.collect()
+    }
+}
+
+/// A track of a program.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Candidate {
-    pub(super) program: u16,
+struct Candidate {
+    program: u16,
     /// `None` stands for the streams of a table that has not arrived yet.
-    pub(super) id: Option<u32>,
-    pub(super) kind: TrackKind,
+    id: Option<u32>,
+    kind: TrackKind,
 }
 
 /// The packets of a stream since the last packet of a preferred one.
@@ -39,10 +72,10 @@ struct Backlog {
 }
 
 impl Backlog {
-    fn is_full(&self) -> bool {
+    fn has_lasted(&self, duration_ms: i64) -> bool {
         let mut times = self.packets.iter().filter_map(InputPacket::get_decode_time);
         let span_ms = times.next().zip(times.next_back()).map(|(first, last)| (last - first).abs());
-        span_ms >= Some(WAIT_MS)
+        span_ms >= Some(duration_ms)
             || self.packets.len() >= MAX_WAITING_COUNT
             || self.byte_count >= MAX_WAITING_BYTES
     }
@@ -52,16 +85,18 @@ impl Backlog {
 pub(super) struct Selector {
     /// The only audio track of a program that may play, counted from 1.
     audio_track: Option<NonZero<u8>>,
-    declared_programs: Vec<u16>,
-    /// The streams of all tables. Those in `unrecognized_ids` may prove to be audio.
-    table_streams: Vec<Candidate>,
-    unrecognized_ids: Vec<u32>,
-    /// `table_streams` without `unrecognized_ids`.
+    tables: Vec<ProgramTable>,
+    /// The recognized tracks of all `tables`.
     declared_streams: Vec<Candidate>,
-    /// The streams in the order of preference, with those that have left the selected program.
-    ranked_streams: Vec<Candidate>,
-    /// `ranked_streams` without the audio tracks that `audio_track` excludes.
+    /// The streams that `audio_track` permits in the order of preference, with those that have left the
+    /// selected program.
     candidates: Vec<Candidate>,
+    /// The result of the history in `selection`.
+    ranks: Ranks,
+    /// The audio tracks that a pending probe may displace, and how long each waits for it.
+    probe_waits_ms: BTreeMap<u32, i64>,
+    /// The stream of the last audio packet that has played.
+    playing_audio_id: Option<u32>,
     /// The selected program, while it is declared.
     program: Option<u16>,
     selection: Selection,
@@ -77,39 +112,29 @@ impl Selector {
         Self { audio_track, selection, ..Self::default() }
     }
 
-    /// Sets the declared `programs`, which include those without a stream, and their `streams`.
-    /// The codecs of `unrecognized_ids` are not known yet.
-    pub(super) fn set_candidates(
-        &mut self,
-        programs: Vec<u16>,
-        mut streams: Vec<Candidate>,
-        unrecognized_ids: Vec<u32>,
-    ) {
-        self.table_streams.clone_from(&streams);
-        streams.retain(|stream| stream.id.is_none_or(|id| !unrecognized_ids.contains(&id)));
-        self.unrecognized_ids = unrecognized_ids;
-        if (&programs, &streams) != (&self.declared_programs, &self.declared_streams) {
-            self.stable_ms = 0;
-        }
-        if self.selection.known_streams.is_empty() && self.selection.known_programs != programs {
+    /// Sets the declared programs. It is called again when the content of a stream becomes known.
+    pub(super) fn set_tables(&mut self, tables: Vec<ProgramTable>) {
+        let previous_programs = self.list_programs();
+        self.declared_streams = tables.iter().flat_map(ProgramTable::list_tracks).collect();
+        self.tables = tables;
+        let programs = self.list_programs();
+        if self.selection.is_new_connection() && self.selection.known_programs != programs {
             // A new connection has another multiplex, in which the same number means something else.
             self.selection = Selection::default();
         }
         self.program = self.selection.program.filter(|program| programs.contains(program));
-        (self.declared_programs, self.declared_streams) = (programs, streams);
-        self.ranked_streams = self.rank_streams();
-        let mut candidates = self.ranked_streams.clone();
-        if let Some(audio_track) = self.audio_track {
-            let mut track_counts = BTreeMap::<u16, usize>::new();
-            candidates.retain(|candidate| {
-                let is_audio = candidate.kind == TrackKind::Audio;
-                let track_count = track_counts.entry(candidate.program).or_default();
-                *track_count += usize::from(is_audio);
-                !is_audio || *track_count == usize::from(audio_track.get())
-            });
+        if let Some(entries) = self.program.and_then(|program| self.find_entries(program)) {
+            history::record_table(&mut self.selection, entries);
         }
-        self.backlogs.retain(|id, _| candidates.iter().any(|candidate| candidate.id == Some(*id)));
-        self.candidates = candidates;
+        let previous_streams = self.ranks.table_streams.clone();
+        self.update_candidates();
+        if programs != previous_programs || self.ranks.table_streams != previous_streams {
+            self.stable_ms = 0;
+        }
+    }
+
+    pub(super) fn list_programs(&self) -> Vec<u16> {
+        self.tables.iter().map(|table| table.number).collect()
     }
 
     pub(super) fn get_program(&self) -> Option<u16> {
@@ -145,11 +170,12 @@ impl Selector {
         let selected_rank = self.get_selected_id(kind).and_then(find_rank);
         // A new stream after a concurrent one is a further track, and no successor.
         let is_known = |rival: &&Candidate| {
-            rival.id.is_some_and(|id| self.selection.known_streams.contains(&(id, kind)))
+            rival.id.is_some_and(|id| self.ranks.known_streams.contains(&(id, kind)))
         };
         if selected_rank
             .is_some_and(|selected| rivals[..=rank].iter().skip(selected + 1).any(is_known))
         {
+            self.backlogs.remove(&id);
             return VecDeque::new();
         }
         let own_program = rivals[rank].program;
@@ -165,17 +191,24 @@ impl Selector {
         backlog.byte_count += packet.packet.size();
         backlog.packets.push_back(packet);
         if is_undecided {
-            if backlog.is_full() {
+            if backlog.has_lasted(WAIT_MS) {
                 backlog.byte_count -=
                     backlog.packets.pop_front().map_or(0, |old| old.packet.size());
             }
             return VecDeque::new();
         }
-        if rank > selected_rank.unwrap_or(0) && !backlog.is_full() {
+        let is_playing = kind == TrackKind::Audio && self.playing_audio_id == Some(id);
+        let wait_ms = match selected_rank {
+            None if is_playing => None,
+            _ if rank > selected_rank.unwrap_or(0) => Some(&WAIT_MS),
+            _ => self.probe_waits_ms.get(&id).filter(|_| !is_playing),
+        };
+        if wait_ms.is_some_and(|&wait_ms| !backlog.has_lasted(wait_ms)) {
             return VecDeque::new();
         }
-        self.record_selection(Candidate { program: own_program, id: Some(id), kind }, time_ms);
-        self.backlogs.remove(&id).unwrap_or_default().packets
+        let packets = self.backlogs.remove(&id).unwrap_or_default().packets;
+        self.record_selection(own_program, id, kind, time_ms);
+        packets
     }
 
     /// Returns, at the end of the input, the packets that wait for a kind that has never played.
@@ -200,7 +233,28 @@ impl Selector {
         packets
     }
 
-    fn rank_streams(&mut self) -> Vec<Candidate> {
+    fn find_entries(&self, program: u16) -> Option<Vec<TableEntry>> {
+        self.tables.iter().find(|table| table.number == program)?.entries.clone()
+    }
+
+    fn update_candidates(&mut self) {
+        self.ranks = history::compute_ranks(&self.selection);
+        self.probe_waits_ms = self.compute_probe_waits().unwrap_or_default();
+        let mut candidates = self.rank_streams();
+        if let Some(audio_track) = self.audio_track {
+            let mut track_counts = BTreeMap::<u16, usize>::new();
+            candidates.retain(|candidate| {
+                let is_audio = candidate.kind == TrackKind::Audio;
+                let track_count = track_counts.entry(candidate.program).or_default();
+                *track_count += usize::from(is_audio);
+                !is_audio || *track_count == usize::from(audio_track.get())
+            });
+        }
+        self.backlogs.retain(|id, _| candidates.iter().any(|candidate| candidate.id == Some(*id)));
+        self.candidates = candidates;
+    }
+
+    fn rank_streams(&self) -> Vec<Candidate> {
         let Some(program) = self.program else {
             let Selection { known_programs, former_programs, .. } = &self.selection;
             let is_new = |stream: &Candidate| {
@@ -209,22 +263,35 @@ impl Selector {
             };
             return self.declared_streams.iter().copied().filter(is_new).collect();
         };
-        let table = list_program_streams(&self.table_streams, program);
-        let ranked = update_ranks(&mut self.selection, table, &self.unrecognized_ids);
-        ranked.into_iter().map(|(id, kind)| Candidate { program, id: Some(id), kind }).collect()
+        let rank_kind = |kind| {
+            let ids = list_ranked_ids(&self.ranks, kind).into_iter();
+            ids.map(move |id| Candidate { program, id: Some(id), kind })
+        };
+        TRACK_KINDS.into_iter().flat_map(rank_kind).collect()
     }
 
-    /// Records that the packet of `stream` at `time_ms` plays.
-    fn record_selection(&mut self, stream: Candidate, time_ms: Option<i64>) {
-        let Candidate { program, id, kind } = stream;
+    /// Finds the audio tracks from the first rank on that would change if new private streams proved to be audio.
+    fn compute_probe_waits(&self) -> Option<BTreeMap<u32, i64>> {
+        let probes = self.program.and(history::find_pending_probes(&self.selection))?;
+        let wait_ms = if probes.is_track_missing { WAIT_MS } else { PROBE_DURATION_MS };
+        let list_ids = |ranks| list_ranked_ids(ranks, TrackKind::Audio);
+        let ranked_ids = list_ids(&self.ranks);
+        let count_equal_ids = |outcome| {
+            list_ids(outcome).iter().zip(&ranked_ids).take_while(|(id, other)| id == other).count()
+        };
+        let certain_count = probes.outcomes.iter().map(count_equal_ids).min()?;
+        Some(ranked_ids[certain_count..].iter().map(|&id| (id, wait_ms)).collect())
+    }
+
+    /// Records that the packet of stream `id` of `program` at `time_ms` plays.
+    fn record_selection(&mut self, program: u16, id: u32, kind: TrackKind, time_ms: Option<i64>) {
         let was_stable = self.stable_ms >= MAX_TRANSITION_MS;
-        let is_new = self.get_selected_id(kind) != id;
+        let is_new = self.get_selected_id(kind) != Some(id);
         let is_same_program = self.selection.program == Some(program);
+        let mut selected_ids = self.ranks.selected_ids;
         if kind == TrackKind::Video {
-            if let Some(previous) = self.selection.program.replace(program)
-                && previous != program
-            {
-                self.selection.stream_ids = [None; 2];
+            if self.selection.program.replace(program).is_some() && !is_same_program {
+                selected_ids = [None; 2];
                 // Only the programs that are declared with the successor are concurrent with it.
                 self.selection.known_programs.clear();
                 self.selection.former_programs.clear();
@@ -232,36 +299,36 @@ impl Selector {
             self.program = Some(program);
             let step_ms = time_ms.and_then(|now| Some(now - self.last_video_ms.replace(now)?));
             self.stable_ms += step_ms.filter(|step_ms| step_ms.abs() <= WAIT_MS).unwrap_or(0);
-        } else if self.program != self.selection.program {
-            return;
+        } else {
+            self.playing_audio_id = Some(id);
+            if self.program != self.selection.program {
+                return;
+            }
         }
-        self.selection.stream_ids[kind as usize] = id;
-        if is_new || (!was_stable && self.stable_ms >= MAX_TRANSITION_MS) {
-            if self.program.is_some() {
-                let Selection { known_programs, former_programs, .. } = &mut self.selection;
-                former_programs.extend(
-                    known_programs.iter().filter(|known| !self.declared_programs.contains(known)),
-                );
-                known_programs.clone_from(&self.declared_programs);
+        let event = match is_new {
+            true => SelectionEvent::Playback(id, kind),
+            false if !was_stable && self.stable_ms >= MAX_TRANSITION_MS => {
+                SelectionEvent::StableTable
             }
-            if is_new && kind == TrackKind::Audio {
-                self.selection.unranked_ids.clone_from(&self.unrecognized_ids);
-            }
-            if !is_same_program {
-                self.selection.table_streams =
-                    list_program_streams(&self.declared_streams, program);
-            }
-            // When a stream succeeds another, the new id of the other kind may be about to do so too.
-            let is_updated = |stream: &(_, _)| stream.1 == kind || !is_new || !is_same_program;
-            let ranked = list_program_streams(&self.ranked_streams, program);
-            self.selection.known_streams.retain(|stream| !is_updated(stream));
-            self.selection.known_streams.extend(ranked.into_iter().filter(is_updated));
+            false => return,
+        };
+        if self.program.is_some() {
+            let programs = self.list_programs();
+            let Selection { known_programs, former_programs, .. } = &mut self.selection;
+            former_programs.extend(known_programs.iter().filter(|known| !programs.contains(known)));
+            *known_programs = programs;
         }
+        if !is_same_program {
+            let entries = self.find_entries(program).unwrap_or_default();
+            history::restart_history(&mut self.selection, entries, selected_ids);
+        }
+        history::record_event(&mut self.selection, event);
+        self.update_candidates();
     }
 
     /// The ids of a program that is not declared say nothing about the streams of another.
     fn get_selected_id(&self, kind: TrackKind) -> Option<u32> {
-        self.selection.stream_ids[kind as usize].filter(|_| self.program == self.selection.program)
+        self.ranks.selected_ids[kind as usize].filter(|_| self.program == self.selection.program)
     }
 
     fn get_only_program(&self) -> Option<u16> {
@@ -270,95 +337,5 @@ impl Selector {
     }
 }
 
-fn list_program_streams(streams: &[Candidate], program: u16) -> Vec<(u32, TrackKind)> {
-    let streams = streams.iter().filter(|stream| stream.program == program);
-    streams.filter_map(|stream| Some((stream.id?, stream.kind))).collect()
-}
-
 #[cfg(test)]
-mod tests {
-    use std::ops::Range;
-    use std::rc::Rc;
-
-    use TrackKind::{Audio, Video};
-    use ffmpeg_next::Packet;
-    use ffmpeg_next::codec::Parameters;
-
-    use super::*;
-    use crate::decode::StreamFormat;
-
-    /// Sends a packet every 100 ms for each stream `(program, kind, active times)`, whose id is its
-    /// index. Returns the times of the selected packets of each stream.
-    fn play_streams(streams: &[(u16, TrackKind, Range<i64>)]) -> Vec<Vec<i64>> {
-        let mut selector = Selector::default();
-        let declare_stream = |(id, &(program, kind, _))| Candidate { program, id: Some(id), kind };
-        let programs = streams.iter().map(|stream| stream.0).collect();
-        selector.set_candidates(
-            programs,
-            (0..).zip(streams).map(declare_stream).collect(),
-            Vec::new(),
-        );
-        let mut selected = Vec::new();
-        for time_ms in (0..8000).step_by(100) {
-            // The least preferred stream comes first.
-            for (index, (_, kind, times_ms)) in streams.iter().enumerate().rev() {
-                if times_ms.contains(&time_ms) {
-                    let format = Rc::new(StreamFormat::new(*kind, index as u32, Parameters::new()));
-                    let mut packet = Packet::copy(&[0]);
-                    packet.set_dts(Some(time_ms));
-                    selected.extend(selector.select_packets(InputPacket {
-                        format,
-                        packet,
-                        arrival_ms: time_ms,
-                    }));
-                }
-            }
-        }
-        selected.extend(selector.take_waiting_packets());
-        let mut times_ms = vec![Vec::new(); streams.len()];
-        selected.iter().for_each(|input| times_ms[input.format.id as usize].push(input.arrival_ms));
-        times_ms
-    }
-
-    fn list_times(range: Range<i64>) -> Vec<i64> {
-        range.step_by(100).collect()
-    }
-
-    #[test]
-    fn first_program_with_video_plays_and_stays_selected_after_it_stops() {
-        let times_ms = play_streams(&[
-            (1, Audio, 0..8000),
-            (2, Video, 0..3000),
-            (2, Audio, 0..3000),
-            (3, Video, 0..8000),
-            (3, Audio, 0..8000),
-        ]);
-        assert_eq!(times_ms, [vec![], list_times(0..3000), list_times(0..3000), vec![], vec![]]);
-    }
-
-    #[test]
-    fn empty_program_or_track_is_passed_over_without_losing_a_picture() {
-        for end_ms in [1000, 8000] {
-            let times_ms = play_streams(&[
-                (1, Video, 0..0),
-                (1, Audio, 0..8000),
-                (2, Video, 0..0),
-                (2, Video, 0..end_ms),
-                (2, Audio, 0..0),
-                (2, Audio, 0..end_ms),
-                (3, Video, 0..end_ms.min(900)),
-            ]);
-            assert_eq!(
-                (&times_ms[3], times_ms[1].len() + times_ms[6].len()),
-                (&list_times(0..end_ms), 0)
-            );
-            assert!(times_ms[5].ends_with(&list_times(100..end_ms)), "{times_ms:?}");
-        }
-    }
-
-    #[test]
-    fn second_track_plays_only_until_the_first_has_played() {
-        let times_ms = play_streams(&[(1, Audio, 3000..5000), (1, Audio, 0..8000)]);
-        assert_eq!(times_ms, [list_times(3000..5000), list_times(0..3100)]);
-    }
-}
+mod tests;

@@ -58,10 +58,10 @@ struct StreamDescriptor {
 impl Descriptor<'_> for StreamDescriptor {
     fn from_bytes(bytes: &[u8]) -> Result<Self, DescriptorError> {
         let is_audio = match bytes {
-            // A registration of AC-4, DTS or SMPTE 302M.
-            [0x05, _, name @ ..] => {
-                [&b"AC-4"[..], b"DTS", b"BSSD"].iter().any(|prefix| name.starts_with(prefix))
-            }
+            // A registration of AC-3, AC-4, E-AC-3, DTS, Opus or SMPTE 302M.
+            [0x05, _, name @ ..] => [&b"AC-3"[..], b"AC-4", b"EAC3", b"DTS", b"Opus", b"BSSD"]
+                .iter()
+                .any(|prefix| name.starts_with(prefix)),
             // AC-3, E-AC-3, DTS and AAC in ETSI EN 300 468.
             [0x6a | 0x7a..=0x7c, ..] => true,
             // Its extensions: supplementary audio, DTS-HD, DTS Neural, AC-4, preselection, DTS-UHD.

@@ -411,7 +411,6 @@ fn successor_may_take_the_number_of_a_program_that_left_with_its_predecessor() {
 }
 
 #[test]
-#[should_panic(expected = "left: ([360], [1, 2])")]
 fn new_pid_succeeds_the_playing_track_after_an_earlier_change_beside_a_data_stream() {
     let ([first, second, third], data) = (AUDIO, (9, PRIVATE_DATA));
     let versions =
@@ -420,7 +419,6 @@ fn new_pid_succeeds_the_playing_track_after_an_earlier_change_beside_a_data_stre
 }
 
 #[test]
-#[should_panic(expected = "left: ([360], [1, 2])")]
 fn data_stream_that_becomes_audio_does_not_replace_the_playing_track() {
     let (job, [first, second, _]) = (build_job(Input::TransportStream), AUDIO);
     let versions: [(_, Tables); 2] = [
@@ -432,7 +430,6 @@ fn data_stream_that_becomes_audio_does_not_replace_the_playing_track() {
 }
 
 #[test]
-#[should_panic(expected = "left: ([360], [1, 2])")]
 fn new_pid_of_a_private_track_succeeds_the_playing_track_after_an_earlier_change() {
     let (job, [first, second, third]) = (build_job(Input::TransportStream), AUDIO);
     let [old, new] = [first, third].map(|stream| (stream.0, PRIVATE_DATA));
@@ -443,4 +440,21 @@ fn new_pid_of_a_private_track_succeeds_the_playing_track_after_an_earlier_change
     ];
     let decoded = decode_multiplex(&job, &encode_streams(), &versions, &[(new, 0..5)]);
     assert_played(&decoded, &[360], &[1, 3]);
+}
+
+#[test]
+fn other_track_does_not_play_while_the_successor_is_probed() {
+    let (streams, [first, second, third]) = (encode_streams(), AUDIO);
+    let [old, new] = [first, third].map(|stream| (stream.0, PRIVATE_DATA));
+    let (data, empty) = ((9, PRIVATE_DATA), (10, MP2));
+    let cases: [(&[_], &[_]); 4] = [
+        (&[old, empty], &[new, second]),
+        (&[data, old, empty], &[data, new, second]),
+        (&[first, empty], &[new, second]),
+        (&[old], &[(11, PRIVATE_DATA), new, second]),
+    ];
+    for (before, after) in cases {
+        let decoded = decode_audio_tables(0, &streams, &[(0, before), (3, after)]);
+        assert_played(&decoded, &[360], &[1, 3]);
+    }
 }
