@@ -263,7 +263,7 @@ impl<S: DatagramSocket> Node<S> {
                         let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
                         self.inbox.push_input(woke_at, session, input);
                     };
-                    match self.peer.classify_datagram(datagram) {
+                    match self.peer.classify_datagram(source, datagram) {
                         InputClass::Unknown => return queue_input(None),
                         InputClass::Session(id) if !is_in_order => return queue_input(Some(id)),
                         InputClass::Session(_) | InputClass::Feed => {}

@@ -4,12 +4,12 @@ use super::{Peer, RoleState};
 use crate::connection::PeerKind;
 use crate::inbox::InputClass;
 use crate::session::{HandshakeCounters, KeyExchange, KeyExchangeResult, Sender};
-use crate::{Duration, Instant, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 impl<S: Suite> Peer<S> {
     /// Returns the priority of `datagram`, without decrypting it.
-    pub fn classify_datagram(&self, datagram: &[u8]) -> InputClass {
-        let id = match self.endpoint.get_sessions().identify_sender(datagram) {
+    pub fn classify_datagram(&self, source: Locator, datagram: &[u8]) -> InputClass {
+        let id = match self.endpoint.get_sessions().identify_sender(source, datagram) {
             Sender::Session(id) => id,
             Sender::Publisher => return InputClass::Feed,
             Sender::Unknown => return InputClass::Unknown,

@@ -2,6 +2,7 @@
 
 use rand_chacha::rand_core::RngCore;
 
+use super::binding::Binding;
 use super::budget::MAX_RETRY_DELAY;
 use super::guard::Guard;
 use super::packet::{self, Control, InitiationReference, Parameters, TRANSPORT_FLAG};
@@ -227,6 +228,7 @@ impl<S: Suite> Sessions<S> {
             (state.previous, state.alternate_locator) = (None, None);
             state.remote_incarnation = remote.incarnation;
             state.remote_sequence = 0;
+            session.binding = Binding::NONE;
         }
         state.phase = Phase::Established;
         state.outgoing = None;

@@ -6,6 +6,7 @@
 
 mod access;
 mod alternate_address;
+mod binding;
 mod budget;
 mod config;
 mod crypto;
@@ -36,7 +37,7 @@ pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, Sessio
 pub use event::{CloseReason, DropReason, HandshakeCounters, SessionEvent};
 pub use key_exchange::{KeyExchange, KeyExchangeResult, MAX_INITIATION_AGE};
 pub use keys::{Contact, PublicKey, SecretKey};
-pub use packet::{MTU_ANSWER, MTU_PROBE};
+pub use packet::{BOUND_TYPE, MTU_ANSWER, MTU_PROBE};
 pub use probe::ProbeAnswer;
 pub use replay::ReplayWindow;
 pub use sessions::{Sender, Sessions};

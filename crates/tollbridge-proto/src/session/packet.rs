@@ -18,6 +18,10 @@ const BUSY_TYPE: u8 = 8;
 pub const MTU_PROBE: [u8; MAX_DATAGRAM_BYTES] = [9; _];
 /// The answer to [`MTU_PROBE`], which the prober's transport consumes.
 pub const MTU_ANSWER: [u8; MAX_DATAGRAM_BYTES] = [10; _];
+/// Precedes the data of a session that is bound to its connection, in place of a header and a tag.
+pub const BOUND_TYPE: u8 = 11;
+/// Answers such a packet if no session is bound to the connection.
+pub(super) const UNBOUND_TYPE: u8 = 12;
 /// Makes a probe as long as its answer.
 const PROBE_PADDING: [u8; 2] = [0; 2];
 /// Set in the first byte of a probe answer's retry time if the sender has the feed.
@@ -69,6 +73,8 @@ pub(super) enum Packet<'a> {
     },
     ProbeAnswer(ProbeReply),
     MtuProbe,
+    Bound(&'a [u8]),
+    Unbound,
 }
 
 /// The answer to a probe.
@@ -156,6 +162,8 @@ impl<'a> Packet<'a> {
             },
             RESET_TYPE => Self::Reset { token: u64::from_be_bytes(take_array(&mut rest)?) },
             PUNCH_TYPE => Self::Punch,
+            BOUND_TYPE => return Some(Self::Bound(rest)),
+            UNBOUND_TYPE => Self::Unbound,
             BUSY_TYPE => Self::Busy {
                 reference: InitiationReference::parse(&mut rest)?,
                 retry_after: take_delay(&mut rest)?,
@@ -332,6 +340,10 @@ pub(super) enum Control {
     /// value of that it proves that the sender receives at its source.
     AlternateClaim(u64),
     AlternateChallenge(u64),
+    /// Proves which certificates the sender sees on the connection, and requests an acceptance.
+    BindingOffer(u64),
+    /// The same proof, from an end that has verified an offer and receives bound packets.
+    BindingAcceptance(u64),
 }
 
 impl Control {
@@ -342,6 +354,8 @@ impl Control {
             Self::ResetToken(value) => (3, value),
             Self::AlternateClaim(value) => (4, value),
             Self::AlternateChallenge(value) => (5, value),
+            Self::BindingOffer(value) => (6, value),
+            Self::BindingAcceptance(value) => (7, value),
         };
         let mut bytes = [kind; CONTROL_BYTES];
         bytes[1..].copy_from_slice(&value.to_be_bytes());
@@ -357,6 +371,8 @@ impl Control {
             3 => Some(Self::ResetToken(value)),
             4 => Some(Self::AlternateClaim(value)),
             5 => Some(Self::AlternateChallenge(value)),
+            6 => Some(Self::BindingOffer(value)),
+            7 => Some(Self::BindingAcceptance(value)),
             _ => None,
         }
     }

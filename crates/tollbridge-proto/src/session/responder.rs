@@ -289,8 +289,8 @@ impl<S: Suite> Sessions<S> {
             state.previous = Some(retain_epoch(now, handshake.completed.epoch));
             self.schedule_timer(id);
         } else {
-            session.locator = handshake.source;
             state.path_probe = None;
+            session.set_locator(handshake.source);
             self.install_epoch(now, id, handshake.completed, false);
         }
         self.table[id].state.remote_sequence = remote.sequence;

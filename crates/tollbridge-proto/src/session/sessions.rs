@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use super::access::AccessControl;
+use super::binding::SecureConnection;
 use super::budget::HandshakeBudget;
 use super::guard::Guard;
 use super::handshake_timeout::HandshakeTimeout;
@@ -54,6 +56,8 @@ struct QueuedDatagram {
 /// [`poll_timeout`](Self::poll_timeout).
 pub struct Sessions<S: Suite> {
     pub(super) table: Table<S>,
+    /// It is never iterated, so hashing affects no output.
+    pub(super) secure_connections: HashMap<Locator, SecureConnection>,
     pub(super) timers: TimerQueue,
     pub(super) events: VecDeque<SessionEvent>,
     transmits: VecDeque<QueuedDatagram>,
@@ -89,6 +93,7 @@ impl<S: Suite> Sessions<S> {
         let local_key = S::derive_public_key(&config.secret_key);
         Self {
             table: Table::new(),
+            secure_connections: HashMap::default(),
             timers: TimerQueue::new(),
             events: VecDeque::new(),
             transmits: VecDeque::new(),
@@ -174,7 +179,7 @@ impl<S: Suite> Sessions<S> {
         let id = self.find_or_insert_session(contact, 0, self.limits.capacity)?;
         let session = &mut self.table[id];
         session.state.phase = Phase::Connecting;
-        session.locator = contact.locator;
+        session.set_locator(contact.locator);
         if self.start_handshake(now, id, setup_time).is_none() {
             self.close(id);
             return None;
@@ -241,7 +246,7 @@ impl<S: Suite> Sessions<S> {
     }
 
     /// Classifies `datagram` without decrypting it, so that a busy caller can order its input.
-    pub fn identify_sender(&self, datagram: &[u8]) -> Sender {
+    pub fn identify_sender(&self, source: Locator, datagram: &[u8]) -> Sender {
         let index = match packet::peek_receiver_index(datagram) {
             Some(index) => index,
             None => match Packet::parse_unencrypted(datagram, self.payload_bytes) {
@@ -253,6 +258,11 @@ impl<S: Suite> Sessions<S> {
                     | Packet::Cookie { reference, .. }
                     | Packet::Busy { reference, .. },
                 ) => reference.sender_index,
+                Some(Packet::Bound(_)) => {
+                    return self
+                        .find_bound_session(source)
+                        .map_or(Sender::Unknown, Sender::Session);
+                }
                 _ => return Sender::Unknown,
             },
         };
@@ -290,6 +300,8 @@ impl<S: Suite> Sessions<S> {
             Packet::ProbeAnswer(reply) => self.handle_probe_reply(now, reply)?,
             Packet::Reset { token } => self.handle_reset(source, token)?,
             Packet::Punch => {}
+            Packet::Bound(data) => return Ok(Some((self.handle_bound_packet(now, source)?, data))),
+            Packet::Unbound => self.unbind_session(source),
             // DTLS has verified the source address, so the answer cannot be reflected.
             Packet::MtuProbe if source.get_transport() == TransportId::WEBRTC => {
                 self.queue_reply(now, source, packet::MTU_ANSWER.to_vec());
@@ -345,6 +357,10 @@ impl<S: Suite> Sessions<S> {
     /// Queues the answer to a sender that has no session. It expires if it is not sent soon.
     pub(super) fn queue_reply(&mut self, now: Instant, destination: Locator, bytes: Vec<u8>) {
         self.queue_datagram(QueuedDatagram { destination, bytes, expires_at: now + REPLY_TIMEOUT });
+    }
+
+    pub(super) fn drop_transmits(&mut self, destination: Locator) {
+        self.transmits.retain(|datagram| datagram.destination != destination);
     }
 
     /// Drops `datagram` if the queue is full, as the network might.

@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 
 use super::access::Authorization;
+use super::binding::Binding;
 use super::packet::{InitiationReference, Parameters};
 use super::replay::ReplayWindow;
 use super::{Contact, Mac, PublicKey, SessionCrypto};
@@ -39,6 +40,8 @@ pub(super) struct Session<S: SessionCrypto> {
     pub current: Option<Epoch<S>>,
     /// The destination of all packets except path challenges.
     pub locator: Locator,
+    /// It holds only for `locator`.
+    pub binding: Binding,
     pub state: Box<SessionState<S>>,
 }
 
@@ -203,7 +206,18 @@ impl<S: SessionCrypto> Session<S> {
             previous: None,
             path_probe: None,
         };
-        Self { current: None, locator: contact.locator, state: Box::new(state) }
+        Self {
+            current: None,
+            locator: contact.locator,
+            binding: Binding::NONE,
+            state: Box::new(state),
+        }
+    }
+
+    pub fn set_locator(&mut self, locator: Locator) {
+        if std::mem::replace(&mut self.locator, locator) != locator {
+            self.binding = Binding::NONE;
+        }
     }
 
     /// Returns whether an epoch or a handshake of this session has `local_index`.

@@ -4,6 +4,7 @@ use std::mem::replace;
 
 use rand_chacha::rand_core::RngCore;
 
+use super::binding::{Binding, encode_bound_packet};
 use super::packet::{self, CONTROL_FLAG, CONTROL_PACKET_BYTES, Control, Header, Transport};
 use super::table::{Epoch, PathProbe};
 use super::timers::PREVIOUS_EPOCH_RETENTION;
@@ -18,7 +19,8 @@ const CHALLENGE_INTERVAL: Duration = Duration::from_millis(100);
 
 impl<S: Suite> Sessions<S> {
     /// Encrypts `buffer[start + HEADER_BYTES..]` in place, writes the header at `start`, appends
-    /// the tag, and returns the destination.
+    /// the tag, and returns the destination. If the session is bound to its connection, it only
+    /// replaces the room for the header by one byte.
     ///
     /// If `id` is not established, it truncates `buffer` to `start` and returns `None`.
     ///
@@ -27,17 +29,23 @@ impl<S: Suite> Sessions<S> {
     #[inline]
     pub fn seal(
         &mut self,
-        _now: Instant,
+        now: Instant,
         id: SessionId,
         buffer: &mut Vec<u8>,
         start: usize,
     ) -> Option<Locator> {
         let destination = self.table.get_mut(id).and_then(|session| {
-            session.current.as_mut()?.seal_packet(buffer, start, false)?;
+            let epoch = session.current.as_mut()?;
+            match session.binding {
+                Binding::Complete => encode_bound_packet(buffer, start),
+                Binding::Pending { .. } => epoch.seal_packet(buffer, start, false)?,
+            }
             Some(session.locator)
         });
-        if destination.is_none() {
-            buffer.truncate(start);
+        match destination {
+            Some(locator) if locator.needs_signalling() => self.offer_binding(now, id),
+            Some(_) => {}
+            None => buffer.truncate(start),
         }
         destination
     }
@@ -162,7 +170,7 @@ impl<S: Suite> Sessions<S> {
                 let probe =
                     state.path_probe.take_if(|own| own.locator == source && own.challenge == value);
                 if probe.is_some() {
-                    session.locator = source;
+                    session.set_locator(source);
                     session.state.event_count += 1;
                     self.events.push_back(SessionEvent::Moved { id });
                     let token = self.guard.compute_reset_token(current_index, source);
@@ -174,6 +182,10 @@ impl<S: Suite> Sessions<S> {
             Control::ResetToken(_) => {}
             Control::AlternateClaim(value) => self.handle_alternate_claim(now, id, source, value),
             Control::AlternateChallenge(value) => self.answer_alternate_challenge(id, value),
+            Control::BindingOffer(proof) => self.handle_binding_proof(id, source, proof, true),
+            Control::BindingAcceptance(proof) => {
+                self.handle_binding_proof(id, source, proof, false)
+            }
         }
     }
 

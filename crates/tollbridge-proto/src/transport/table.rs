@@ -1,7 +1,8 @@
 //! The transports of one peer, and the bytes that wait in them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::{CarrierProperties, ConnectionProperties, Locator, TransportProperties, TransportSet};
@@ -35,7 +36,7 @@ impl<Id> TransportTable<Id> {
     pub fn new(transports: &[TransportProperties]) -> Self {
         Self {
             transports: transports.into(),
-            connections: HashMap::new(),
+            connections: HashMap::default(),
             buffers: BTreeMap::new(),
             drained_ids: Vec::new(),
         }

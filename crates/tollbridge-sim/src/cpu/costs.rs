@@ -1,7 +1,7 @@
 //! The measured cost of each operation of an origin.
 
 use tollbridge_proto::link::Stamp;
-use tollbridge_proto::session::{HEADER_BYTES, TAG_BYTES};
+use tollbridge_proto::session::{BOUND_TYPE, HEADER_BYTES, TAG_BYTES};
 use tollbridge_proto::wire::Message;
 
 /// The first byte of a transport packet is at least this.
@@ -73,9 +73,14 @@ impl CpuCosts {
     /// Returns the cost of receiving `datagram` and handling its messages, which
     /// [`SimulatedSuite`](crate::SimulatedSuite) does not encrypt.
     pub(super) fn compute_datagram_cost(&self, datagram: &[u8], size: OriginSize) -> f64 {
-        let is_transport = datagram.first().is_some_and(|&byte| byte >= MIN_TRANSPORT_BYTE);
-        let range = HEADER_BYTES + Stamp::BYTES..datagram.len().saturating_sub(TAG_BYTES);
-        let mut messages = datagram.get(range).filter(|_| is_transport).unwrap_or_default();
+        let range = match datagram.first() {
+            Some(&BOUND_TYPE) => 1 + Stamp::BYTES..datagram.len(),
+            Some(MIN_TRANSPORT_BYTE..) => {
+                HEADER_BYTES + Stamp::BYTES..datagram.len().saturating_sub(TAG_BYTES)
+            }
+            _ => 0..0,
+        };
+        let mut messages = datagram.get(range).unwrap_or_default();
         std::iter::from_fn(|| Message::decode(&mut messages))
             .fold(self.receive_us, |sum, message| sum + self.compute_message_cost(&message, size))
     }

@@ -199,7 +199,7 @@ impl EventLoop {
         );
         let local_time = self.clock.convert_to_local(now);
         let is_stale = local_time - input.arrival > MAX_INITIATION_AGE;
-        match peer.classify_datagram(&input.datagram) {
+        match peer.classify_datagram(input.source, &input.datagram) {
             InputClass::Unknown if !is_in_order || is_stale => {
                 self.inbox.push_input(local_time, None, input);
             }

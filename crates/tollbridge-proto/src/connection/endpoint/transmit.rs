@@ -175,7 +175,8 @@ impl<S: Suite> Endpoint<S> {
             .sessions
             .get_locator(id)
             .map_or(0, |locator| self.transports.get_overhead_bytes(locator));
-        let wire_bytes = buffer.get_bytes().len() - start + TAG_BYTES + elided_bytes + header_bytes;
+        let plaintext_bytes = buffer.get_bytes().len() - start - HEADER_BYTES + elided_bytes;
+        let wire_bytes = header_bytes + self.sessions.get_overhead_bytes(id) + plaintext_bytes;
         debug_assert!(wire_bytes - header_bytes <= MAX_DATAGRAM_BYTES);
         let connection = &mut self.connections[id];
         connection.sent_at = now;

@@ -11,5 +11,6 @@ impl<S: Suite> Endpoint<S> {
         properties: Option<ConnectionProperties>,
     ) {
         self.transports.set_connection(locator, properties);
+        self.sessions.set_fingerprints(locator, properties.and_then(|own| own.fingerprints));
     }
 }

@@ -1,6 +1,7 @@
 //! Tests that hold for every suite. The crate root selects one as `TestSuite`.
 
 mod access;
+mod binding;
 mod handshake;
 pub mod network;
 mod overload;

@@ -75,15 +75,20 @@ fn overloaded_origin_admits_only_the_publisher() {
     let mut network = create_broadcast(1, SessionLimits::ORIGIN);
     network.nodes[ORIGIN].sessions.set_overloaded(true);
     let ids = [VIEWER, PUBLISHER].map(|number| network.connect(number, ORIGIN));
-    let identify_sender =
-        |index: usize| network.nodes[ORIGIN].sessions.identify_sender(&network.log[index].bytes);
+    let identify_sender = |index: usize| {
+        network.nodes[ORIGIN]
+            .sessions
+            .identify_sender(network.log[index].source, &network.log[index].bytes)
+    };
     assert_eq!([0, 1].map(identify_sender), [Sender::Unknown, Sender::Publisher]);
 
     network.run_for_millis(2_000);
     assert!(matches!(network.nodes[VIEWER].events[..], [SessionEvent::Busy { .. }]));
     assert!(network.nodes[PUBLISHER].sessions.is_established(ids[1]));
     assert_eq!(count_key_exchanges(&network), 1);
-    let sender = network.nodes[ORIGIN].sessions.identify_sender(&network.log[4].bytes);
+    let sender = network.nodes[ORIGIN]
+        .sessions
+        .identify_sender(network.log[4].source, &network.log[4].bytes);
     assert_eq!(sender, Sender::Session(network.nodes[ORIGIN].events[0].get_id()));
 }
 
