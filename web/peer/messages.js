@@ -7,6 +7,9 @@
  * @property {number | null} [uploadQuotaBytes]
  * @property {number | null} [maxLayerCount]
  *
+ * @typedef {{ maxConnectionCount: number, canSend: boolean }} RtpSupport
+ * @typedef {"recvonly" | "sendrecv" | undefined} AudioDirection Undefined without an audio section.
+ *
  * @typedef {object} StartMessage
  * @property {"start"} type
  * @property {WebAssembly.Module} module
@@ -14,9 +17,10 @@
  * @property {string[]} originUrls
  * @property {string | null} token
  * @property {Preferences} preferences
+ * @property {RtpSupport} rtp
  * @property {boolean} reportsChunks
  *
- * @typedef {{ url: string, manifest: unknown }} Listener An origin's public listener.
+ * @typedef {{ url: string, manifest: { rtp_platforms?: string[] } }} Listener An origin's public listener.
  *
  * @typedef {StartMessage
  *   | { type: "preferences", preferences: Preferences }
@@ -24,11 +28,14 @@
  *   | { type: "open-media", streamId: number }
  *   | { type: "close-media" }
  *   | { type: "channel", id: number, channel: RTCDataChannel }
+ *   | { type: "generator", id: number, writable: WritableStream<AudioData> }
  *   | { type: "offer", id: number, sdp: string }
+ *   | { type: "candidate-pair", id: number }
  *   | { type: "connection-failed", id: number }} PageMessage
  *
- * @typedef {{ type: "create-connection", id: number, stunUrls: string[] }
+ * @typedef {{ type: "create-connection", id: number, stunUrls: string[], audio: AudioDirection }
  *   | { type: "answer", id: number, sdp: string }
+ *   | { type: "candidates", id: number, candidates: string[] }
  *   | { type: "close-connection", id: number }} ConnectionMessage
  *
  * @typedef {{ type: "media", streamId: number, bytes: Uint8Array }

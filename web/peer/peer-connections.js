@@ -1,6 +1,6 @@
 // Creates the Worker's RTCPeerConnections, which browsers offer only on the main thread.
 
-/** @import { ConnectionMessage, PageMessage } from "./messages.js" */
+/** @import { AudioDirection, ConnectionMessage, PageMessage } from "./messages.js" */
 
 const CHANNEL_OPTIONS = { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 };
 /** An allocation of this size makes V8 run a full garbage collection. Its pages are never touched. */
@@ -15,9 +15,17 @@ export class PeerConnections {
    */
   #connections = new Map();
   #postMessage;
+  #worker;
+  #iceTransportPolicy;
 
-  /** @param {(message: PageMessage, transfer?: Transferable[]) => void} postMessage */
-  constructor(postMessage) {
+  /**
+   * @param {(message: PageMessage, transfer?: Transferable[]) => void} postMessage
+   * @param {Worker} worker Gets the encoded frames of the audio sections.
+   * @param {RTCIceTransportPolicy} iceTransportPolicy
+   */
+  constructor(postMessage, worker, iceTransportPolicy = "all") {
+    this.#iceTransportPolicy = iceTransportPolicy;
+    this.#worker = worker;
     this.#postMessage = postMessage;
   }
 
@@ -26,9 +34,13 @@ export class PeerConnections {
     const { id } = message;
     try {
       if (message.type === "create-connection") {
-        await this.#createConnection(id, message.stunUrls);
+        await this.#createConnection(id, message.stunUrls, message.audio);
       } else if (message.type === "answer") {
         await this.#connections.get(id)?.setRemoteDescription({ type: "answer", sdp: message.sdp });
+      } else if (message.type === "candidates") {
+        for (const candidate of message.candidates) {
+          await this.#connections.get(id)?.addIceCandidate({ candidate, sdpMid: "0" });
+        }
       } else {
         this.#connections.get(id)?.close();
         this.#connections.delete(id);
@@ -47,13 +59,19 @@ export class PeerConnections {
   /**
    * @param {number} id
    * @param {string[]} stunUrls
+   * @param {AudioDirection} audio
    */
-  async #createConnection(id, stunUrls) {
+  async #createConnection(id, stunUrls, audio) {
     const iceServers = stunUrls.map((urls) => ({ urls }));
     this.#connections.set(id, null);
-    const connection = await constructConnection({ iceServers });
+    const connection = await constructConnection({
+      iceServers,
+      iceTransportPolicy: this.#iceTransportPolicy,
+      bundlePolicy: "max-bundle",
+    });
     if (!this.#connections.has(id)) return connection.close();
     this.#connections.set(id, connection);
+    if (audio) this.#addAudio(id, connection, audio);
     // A channel is transferable only in the task that has created it.
     const channel = connection.createDataChannel("", CHANNEL_OPTIONS);
     this.#postMessage({ type: "channel", id, channel }, [channel]);
@@ -62,8 +80,29 @@ export class PeerConnections {
       if (sdp) this.#postMessage({ type: "offer", id, sdp });
     };
     connection.onicecandidate = postOffer;
+    connection.oniceconnectionstatechange = () => {
+      if (!["checking", "connected"].includes(connection.iceConnectionState)) return;
+      this.#postMessage({ type: "candidate-pair", id });
+    };
     await connection.setLocalDescription();
     postOffer();
+  }
+
+  /**
+   * Adds an audio section whose frames go to the Worker. No track is captured or played.
+   * @param {number} id
+   * @param {RTCPeerConnection} connection
+   * @param {NonNullable<AudioDirection>} direction
+   */
+  #addAudio(id, connection, direction) {
+    const Generator = Reflect.get(self, "MediaStreamTrackGenerator");
+    const track = direction === "sendrecv" ? new Generator({ kind: "audio" }) : null;
+    const { sender, receiver } = connection.addTransceiver(track ?? "audio", { direction });
+    // Chromium ignores a transform that is attached in a later task.
+    receiver.transform = new RTCRtpScriptTransform(this.#worker, { id, isSender: false });
+    if (!track) return;
+    sender.transform = new RTCRtpScriptTransform(this.#worker, { id, isSender: true });
+    this.#postMessage({ type: "generator", id, writable: track.writable }, [track.writable]);
   }
 }
 

@@ -3,16 +3,18 @@
 import { classifyLink, getNetwork } from "./device.js";
 import { fetchListener } from "./listener.js";
 import { PeerConnections } from "./peer-connections.js";
+import { getRtpSupport } from "./rtp-support.js";
 
 /** @import { MediaMessage, PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
 /** @import { UploadLimits } from "../player/source.js" */
+/** @typedef {"rtp" | "channel" | "websocket"} ForcedPath For `/device-test`. */
 
 /**
  * Rejects if the WebAssembly module or the Worker cannot be loaded, or if no origin answers.
- * @param {{ originUrls: URL[], token: string | null }} options
+ * @param {{ originUrls: URL[], token: string | null, forcedPath?: ForcedPath }} options
  */
-export async function createPeerSource({ originUrls, token }) {
-  const source = new PeerSource();
+export async function createPeerSource({ originUrls, token, forcedPath }) {
+  const source = new PeerSource(forcedPath);
   try {
     const urls = originUrls.map(String);
     const [module, listener] = await Promise.all([
@@ -30,9 +32,12 @@ export async function createPeerSource({ originUrls, token }) {
 
 /** A Worker's own script must have the page's origin, but its imports need not. They load at once. */
 function createWorker() {
-  const [entryUrl, ...otherUrls] = ["worker.js", "listener.js", "generated/viewer.js"].map((path) =>
-    JSON.stringify(new URL(path, import.meta.url)),
-  );
+  const [entryUrl, ...otherUrls] = [
+    "worker.js",
+    "listener.js",
+    "rtp-carrier.js",
+    "generated/viewer.js",
+  ].map((path) => JSON.stringify(new URL(path, import.meta.url)));
   const statements = [
     `import { startWorker } from ${entryUrl};`,
     ...otherUrls.map((otherUrl) => `import ${otherUrl};`),
@@ -46,7 +51,8 @@ function createWorker() {
 
 class PeerSource {
   #worker = createWorker();
-  #connections = new PeerConnections((message, transfer) => this.#postMessage(message, transfer));
+  #connections;
+  #forcedPath;
   /** Aborts, with the cause, when the source is closed or has failed. */
   #lifetime = new AbortController();
   #isSharingEnabled = false;
@@ -58,7 +64,15 @@ class PeerSource {
   /** @type {(message: MediaMessage) => void} */
   #handleMedia = () => {};
 
-  constructor() {
+  /** @param {ForcedPath} [forcedPath] */
+  constructor(forcedPath) {
+    this.#forcedPath = forcedPath;
+    this.#connections = new PeerConnections(
+      (message, transfer) => this.#postMessage(message, transfer),
+      this.#worker,
+      // Without a TURN server, the policy "relay" sends no UDP.
+      forcedPath === "websocket" ? "relay" : "all",
+    );
     this.#worker.onmessage = ({ data }) => this.#handleMessage(data);
     this.#worker.onerror = ({ message }) => this.#stop(message ?? "the Worker cannot be loaded");
   }
@@ -79,7 +93,8 @@ class PeerSource {
     this.#lifetime.signal.throwIfAborted();
     const reportsChunks = new URLSearchParams(location.search).has("chunks");
     const preferences = this.#getPreferences();
-    this.#postMessage({ type: "start", ...options, preferences, reportsChunks });
+    const rtp = getRtpSupport(options.listener.manifest.rtp_platforms, this.#forcedPath);
+    this.#postMessage({ type: "start", ...options, preferences, rtp, reportsChunks });
     const { signal } = this.#lifetime;
     getNetwork()?.addEventListener("change", () => this.#postPreferences(), { signal });
   }

@@ -3,8 +3,9 @@
 // @ts-ignore The module exists once scripts/build-browser-peer has run.
 import { BrowserViewer, initSync } from "./generated/viewer.js";
 import { fetchListener } from "./listener.js";
+import { RtpCarrier } from "./rtp-carrier.js";
 
-/** @import { PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
+/** @import { AudioDirection, PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
 
 /** @type {BrowserViewer} */
 let viewer;
@@ -13,6 +14,8 @@ let viewer;
  * @type {Map<number, RTCDataChannel | WebSocket | null>}
  */
 const channels = new Map();
+/** @type {Map<number, RtpCarrier>} The connections with an audio section. */
+const rtpCarriers = new Map();
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
 let timerDueMs = Infinity;
@@ -23,16 +26,23 @@ const host = {
   /**
    * @param {number} id
    * @param {string[]} stunUrls
+   * @param {AudioDirection} audio
    */
-  createPeerConnection(id, stunUrls) {
+  createPeerConnection(id, stunUrls, audio) {
     channels.set(id, null);
-    postToPage({ type: "create-connection", id, stunUrls });
+    if (audio) rtpCarriers.set(id, new RtpCarrier((payload) => handlePayload(id, true, payload)));
+    postToPage({ type: "create-connection", id, stunUrls, audio });
   },
   /**
    * @param {number} id
    * @param {string} sdp
    */
   setAnswer: (id, sdp) => postToPage({ type: "answer", id, sdp }),
+  /**
+   * @param {number} id
+   * @param {string[]} candidates
+   */
+  addCandidates: (id, candidates) => postToPage({ type: "candidates", id, candidates }),
   /**
    * @param {number} id
    * @param {string} url
@@ -42,15 +52,22 @@ const host = {
   closeConnection(id) {
     const channel = channels.get(id);
     channels.delete(id);
+    rtpCarriers.get(id)?.close();
+    rtpCarriers.delete(id);
     if (channel) channel.onopen = channel.onmessage = channel.onclose = null;
     if (channel instanceof WebSocket) channel.close();
     else postToPage({ type: "close-connection", id });
   },
   /**
    * @param {number} id
-   * @param {Uint8Array<ArrayBuffer>} datagram
+   * @param {Uint8Array<ArrayBuffer>} payload
    */
-  sendDatagram: (id, datagram) => channels.get(id)?.send(datagram),
+  sendMessage: (id, payload) => channels.get(id)?.send(payload),
+  /**
+   * @param {number} id
+   * @param {Uint8Array<ArrayBuffer>} payload A view of the module's memory.
+   */
+  sendRtp: (id, payload) => rtpCarriers.get(id)?.sendPayload(payload.slice().buffer),
   /** @param {number} id */
   getBufferedBytes: (id) => channels.get(id)?.bufferedAmount ?? 0,
   /** @param {string} url */
@@ -83,8 +100,16 @@ function attachChannel(id, channel) {
   channel.binaryType = "arraybuffer";
   channel.onopen = () => callViewer(() => viewer.handleOpen(id));
   channel.onclose = () => callViewer(() => viewer.handleClose(id));
-  channel.onmessage = (/** @type {MessageEvent} */ { data }) =>
-    callViewer(() => viewer.handleDatagram(id, new Uint8Array(data)));
+  channel.onmessage = (/** @type {MessageEvent} */ { data }) => handlePayload(id, false, data);
+}
+
+/**
+ * @param {number} id
+ * @param {boolean} isRtp
+ * @param {ArrayBuffer} payload
+ */
+function handlePayload(id, isRtp, payload) {
+  callViewer(() => viewer.handlePayload(id, isRtp, new Uint8Array(payload)));
 }
 
 /**
@@ -134,8 +159,12 @@ function handleMessage(message) {
       return viewer.closeMedia();
     case "channel":
       return channels.has(message.id) && attachChannel(message.id, message.channel);
+    case "generator":
+      return rtpCarriers.get(message.id)?.attachGenerator(message.writable);
     case "offer":
       return viewer.handleOffer(message.id, message.sdp);
+    case "candidate-pair":
+      return viewer.handleCandidatePair(message.id);
     case "connection-failed":
       return viewer.handleClose(message.id);
   }
@@ -144,5 +173,9 @@ function handleMessage(message) {
 /** This export comes last, so that a truncated response, which Firefox runs, fails to link. */
 export function startWorker() {
   addEventListener("message", ({ data }) => callViewer(() => handleMessage(data)));
+  addEventListener("rtctransform", (event) => {
+    const transformer = Reflect.get(event, "transformer");
+    rtpCarriers.get(transformer.options.id)?.attachTransformer(transformer);
+  });
   postToPage({ type: "loaded" });
 }

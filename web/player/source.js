@@ -46,6 +46,7 @@
  * @property {"on" | "off" | "metered" | "unavailable"} [sharing] Only at a browser peer.
  * @property {Link} [link] Only at a browser peer.
  * @property {"webrtc" | "websocket" | "hls"} [transport] Absent at a native viewer.
+ * @property {{ sending_rtp: number, receiving_rtp: number }} [connections] Only at a browser peer.
  */
 
 /**

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_skip_line};
+use tollbridge_proto::transport::Carrier;
 use tollbridge_proto::{Duration, Event, Instant, SkipReason, Status};
 use wasm_bindgen::prelude::*;
 
@@ -11,6 +12,7 @@ use crate::connection_table::ConnectionCounts;
 use crate::driver::{Driver, StartOptions};
 use crate::host::{ConnectionId, Host};
 use crate::media_output::MediaOutput;
+use crate::rtp::AudioDirection;
 use crate::transport_selector::Sharing;
 
 /// The least interval between two timeouts. Browsers impose it on nested timers anyway.
@@ -23,15 +25,24 @@ extern "C" {
     pub type WorkerHost;
 
     #[wasm_bindgen(method, js_name = createPeerConnection)]
-    fn create_peer_connection(this: &WorkerHost, id: u32, stun_urls: Vec<String>);
+    fn create_peer_connection(
+        this: &WorkerHost,
+        id: u32,
+        stun_urls: Vec<String>,
+        audio_direction: Option<&str>,
+    );
     #[wasm_bindgen(method, js_name = setAnswer)]
     fn set_answer(this: &WorkerHost, id: u32, sdp: &str);
+    #[wasm_bindgen(method, js_name = addCandidates)]
+    fn add_candidates(this: &WorkerHost, id: u32, candidates: Vec<String>);
     #[wasm_bindgen(method, js_name = openWebSocket)]
     fn open_websocket(this: &WorkerHost, id: u32, url: &str);
     #[wasm_bindgen(method, js_name = closeConnection)]
     fn close_connection(this: &WorkerHost, id: u32);
-    #[wasm_bindgen(method, catch, js_name = sendDatagram)]
-    fn send_datagram(this: &WorkerHost, id: u32, datagram: &[u8]) -> Result<(), JsValue>;
+    #[wasm_bindgen(method, catch, js_name = sendMessage)]
+    fn send_message(this: &WorkerHost, id: u32, payload: &[u8]) -> Result<(), JsValue>;
+    #[wasm_bindgen(method, js_name = sendRtp)]
+    fn send_rtp(this: &WorkerHost, id: u32, payload: &[u8]);
     #[wasm_bindgen(method, js_name = getBufferedBytes)]
     fn get_buffered_bytes(this: &WorkerHost, id: u32) -> usize;
     #[wasm_bindgen(method, js_name = requestListener)]
@@ -50,13 +61,22 @@ extern "C" {
 }
 
 impl Host for WorkerHost {
-    fn create_peer_connection(&self, id: ConnectionId, stun_addresses: &[SocketAddr]) {
+    fn create_peer_connection(
+        &self,
+        id: ConnectionId,
+        stun_addresses: &[SocketAddr],
+        audio: Option<AudioDirection>,
+    ) {
         let urls = stun_addresses.iter().map(|address| format!("stun:{address}"));
-        self.create_peer_connection(id, urls.collect());
+        self.create_peer_connection(id, urls.collect(), audio.map(|own| own.get_sdp_names().0));
     }
 
     fn set_answer(&self, id: ConnectionId, sdp: &str) {
         self.set_answer(id, sdp);
+    }
+
+    fn add_candidates(&self, id: ConnectionId, candidates: Vec<String>) {
+        self.add_candidates(id, candidates);
     }
 
     fn open_websocket(&self, id: ConnectionId, url: &str) {
@@ -67,9 +87,12 @@ impl Host for WorkerHost {
         self.close_connection(id);
     }
 
-    fn send_datagram(&self, id: ConnectionId, datagram: &[u8]) {
-        // A channel throws while it closes or when its buffer is full, and the datagram is lost.
-        let _ = self.send_datagram(id, datagram);
+    fn send_payload(&self, id: ConnectionId, carrier: Carrier, payload: &[u8]) {
+        match carrier {
+            // A channel throws while it closes or when its buffer is full, and the payload is lost.
+            Carrier::Channel => _ = self.send_message(id, payload),
+            Carrier::Rtp => self.send_rtp(id, payload),
+        }
     }
 
     fn get_buffered_bytes(&self, id: ConnectionId) -> usize {
@@ -150,7 +173,14 @@ impl BrowserViewer {
     #[wasm_bindgen(js_name = handleOffer)]
     pub fn handle_offer(&mut self, id: u32, sdp: &str) {
         self.has_input = true;
-        self.driver.handle_offer(id, sdp);
+        self.driver.handle_offer(read_clock(), id, sdp);
+    }
+
+    /// Handles the first candidate pair of the WebRTC connection `id`.
+    #[wasm_bindgen(js_name = handleCandidatePair)]
+    pub fn handle_candidate_pair(&mut self, id: u32) {
+        self.has_input = true;
+        self.driver.connections.handle_candidate_pair(id);
     }
 
     /// Handles the opening of the connection `id`.
@@ -167,11 +197,12 @@ impl BrowserViewer {
         self.driver.handle_close(read_clock(), id);
     }
 
-    /// Handles one message of the connection `id`.
-    #[wasm_bindgen(js_name = handleDatagram)]
-    pub fn handle_datagram(&mut self, id: u32, mut datagram: Vec<u8>) {
+    /// Handles one message or RTP payload of the connection `id`.
+    #[wasm_bindgen(js_name = handlePayload)]
+    pub fn handle_payload(&mut self, id: u32, is_rtp: bool, mut payload: Vec<u8>) {
         self.has_input = true;
-        self.driver.handle_datagram(read_clock(), id, &mut datagram);
+        let carrier = if is_rtp { Carrier::Rtp } else { Carrier::Channel };
+        self.driver.handle_payload(read_clock(), id, carrier, &mut payload);
     }
 
     /// Returns when the next timeout is due, on the clock of `performance.now()`.

@@ -2,11 +2,14 @@
 
 use std::collections::VecDeque;
 
-use tollbridge_proto::transport::Ticket;
+use tollbridge_proto::transport::{
+    Carrier, CarrierProperties, CarrierSelector, ConnectionProperties, Fingerprints, Ticket,
+};
 use tollbridge_proto::{Duration, Instant};
 
 use crate::host::{ConnectionId, Host};
-use crate::sdp::format_answer;
+use crate::rtp::AudioDirection;
+use crate::sdp::{format_answer, format_candidates};
 
 /// A connection closes if it does not open, or delivers nothing, for this long.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -27,6 +30,11 @@ pub struct Connection {
     pub has_sent: bool,
     /// Whether the remote end is an origin, which accepts a second connection beside this one.
     pub is_to_origin: bool,
+    pub audio: Option<AudioDirection>,
+    pub carriers: CarrierSelector,
+    /// What the peer has last been told, or `None` while it may describe an earlier connection.
+    pub reported_properties: Option<Option<ConnectionProperties>>,
+    /// Whether the data channel or the WebSocket has opened.
     is_open: bool,
     /// The datagrams sent since `active_at`.
     unanswered_count: u32,
@@ -35,22 +43,28 @@ pub struct Connection {
     remote: Option<Ticket>,
     /// When the local ticket is next due at the remote viewer.
     signal_at: Instant,
+    /// When ICE gets the remote candidates. A test of the NAT's filter withholds them.
+    candidates_at: Option<Instant>,
 }
 
 impl Connection {
-    pub fn new(id: ConnectionId, now: Instant) -> Self {
+    pub fn new(id: ConnectionId, now: Instant, audio: Option<AudioDirection>) -> Self {
         Self {
             id,
             active_at: now,
             buffered_bytes: 0,
             has_sent: false,
             is_to_origin: false,
+            audio,
+            carriers: CarrierSelector::default(),
+            reported_properties: None,
             is_open: false,
             unanswered_count: 0,
             held_datagrams: VecDeque::new(),
             local: None,
             remote: None,
             signal_at: Instant::NEVER,
+            candidates_at: None,
         }
     }
 
@@ -65,6 +79,30 @@ impl Connection {
             && now - self.active_at >= MAX_SILENCE
     }
 
+    pub fn is_withholding_candidates(&self) -> bool {
+        self.candidates_at.is_some()
+    }
+
+    /// Returns the properties of an open WebRTC connection.
+    pub fn get_properties(&self) -> Option<ConnectionProperties> {
+        let (local, remote) =
+            self.local.as_ref().zip(self.remote.as_ref()).filter(|_| self.is_open)?;
+        let describe_carrier = |carrier, sender: &Ticket| match carrier {
+            Carrier::Rtp => CarrierProperties::RTP_HMAC,
+            Carrier::Channel if sender.is_ice_lite => CarrierProperties::NATIVE_CHANNEL,
+            Carrier::Channel => CarrierProperties::BROWSER_CHANNEL,
+        };
+        Some(ConnectionProperties {
+            outbound: describe_carrier(self.carriers.get_send_carrier(), local),
+            inbound: describe_carrier(self.carriers.get_receive_carrier(), remote),
+            // The browser accepts only the certificate that the answer names.
+            fingerprints: Some(Fingerprints {
+                local: local.fingerprint,
+                remote: remote.fingerprint,
+            }),
+        })
+    }
+
     pub fn get_local_ufrag(&self) -> Option<&String> {
         self.local.as_ref().map(|ticket| &ticket.ufrag)
     }
@@ -74,17 +112,30 @@ impl Connection {
     }
 
     /// Sets the local ticket, which gains candidates as STUN answers arrive.
-    pub fn set_local_ticket(&mut self, host: &impl Host, ticket: Ticket) {
+    pub fn set_local_ticket(&mut self, host: &impl Host, now: Instant, ticket: Ticket) {
         if self.local.replace(ticket).is_none() {
-            self.set_answer(host);
+            self.set_answer(host, now);
         }
     }
 
-    /// Sets the remote ticket, unless there is one.
-    pub fn set_remote_ticket(&mut self, host: &impl Host, ticket: Ticket) {
-        if self.remote.is_none() {
-            (self.remote, self.signal_at) = (Some(ticket), Instant::NEVER);
-            self.set_answer(host);
+    /// Sets the remote ticket, whose candidates ICE gets after `delay`. Call it once.
+    pub fn set_remote_ticket(
+        &mut self,
+        host: &impl Host,
+        now: Instant,
+        ticket: Ticket,
+        delay: Duration,
+    ) {
+        (self.remote, self.signal_at) = (Some(ticket), Instant::NEVER);
+        self.candidates_at = Some(now + delay);
+        self.set_answer(host, now);
+    }
+
+    pub fn add_due_candidates(&mut self, host: &impl Host, now: Instant) {
+        if let (Some(_), Some(remote)) = (&self.local, &self.remote)
+            && self.candidates_at.take_if(|due_at| now >= *due_at).is_some()
+        {
+            host.add_candidates(self.id, format_candidates(remote));
         }
     }
 
@@ -105,17 +156,35 @@ impl Connection {
     }
 
     pub fn handle_open(&mut self, host: &impl Host, now: Instant) {
+        if !self.is_open && self.audio == Some(AudioDirection::SendReceive) {
+            self.carriers.enable_rtp();
+            host.send_payload(self.id, Carrier::Rtp, &CarrierSelector::PROBE);
+        }
         (self.is_open, self.active_at, self.unanswered_count) = (true, now, 0);
         for datagram in std::mem::take(&mut self.held_datagrams) {
-            self.send_datagram(host, &datagram);
+            self.send_datagram(host, now, &datagram);
         }
     }
 
-    pub fn send_datagram(&mut self, host: &impl Host, datagram: &[u8]) {
+    /// Returns the offset of the datagram in `payload`. RTP can arrive before the channel opens, but
+    /// only with a probe.
+    pub fn handle_payload(&mut self, carrier: Carrier, payload: &[u8]) -> Option<usize> {
+        let offset = self.carriers.handle_payload(carrier, payload);
+        offset.filter(|_| self.is_open || carrier == Carrier::Channel)
+    }
+
+    pub fn send_datagram(&mut self, host: &impl Host, now: Instant, datagram: &[u8]) {
         if self.is_open {
+            let plan = self.carriers.plan_datagram(now, datagram.len());
             self.has_sent = true;
             self.unanswered_count += 1;
-            return host.send_datagram(self.id, datagram);
+            if plan.sends_probe {
+                host.send_payload(self.id, Carrier::Rtp, &CarrierSelector::PROBE);
+            }
+            return match plan.prefix {
+                [] => host.send_payload(self.id, plan.carrier, datagram),
+                prefix => host.send_payload(self.id, plan.carrier, &[prefix, datagram].concat()),
+            };
         }
         if self.held_datagrams.len() == MAX_HELD_DATAGRAM_COUNT {
             self.held_datagrams.pop_front();
@@ -123,9 +192,10 @@ impl Connection {
         self.held_datagrams.push_back(datagram.to_vec());
     }
 
-    fn set_answer(&self, host: &impl Host) {
+    fn set_answer(&mut self, host: &impl Host, now: Instant) {
         if let (Some(local), Some(remote)) = (&self.local, &self.remote) {
-            host.set_answer(self.id, &format_answer(local, remote));
+            host.set_answer(self.id, &format_answer(local, remote, self.audio));
         }
+        self.add_due_candidates(host, now);
     }
 }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use serde::Serialize;
-use tollbridge_proto::transport::Ticket;
+use tollbridge_proto::transport::{Carrier, CarrierSelector, IceNatTest, Ticket};
 use tollbridge_proto::{Duration, Instant, Locator};
 
 use crate::connection::{Connection, IDLE_TIMEOUT};
 use crate::host::{ConnectionId, Host};
+use crate::rtp::{AudioDirection, RtpSupport};
 
 /// The connections to viewers. Each costs 0.7 kbit/s in both directions while it is idle.
 pub const MAX_CONNECTION_COUNT: usize = 100;
@@ -34,10 +35,16 @@ pub enum Route {
 pub struct ConnectionCounts {
     pub open: usize,
     pub created: u32,
+    /// The open ones whose outgoing datagrams use RTP.
+    pub sending_rtp: usize,
+    /// The open ones whose latest datagram has arrived over RTP.
+    pub receiving_rtp: usize,
 }
 
 pub struct ConnectionTable<H> {
+    pub nat_test: IceNatTest,
     host: H,
+    rtp: RtpSupport,
     connections: BTreeMap<Locator, Connection>,
     /// Each is being opened beside an unanswered connection. The first of the two to answer stays.
     replacements: BTreeMap<Locator, Connection>,
@@ -51,9 +58,11 @@ pub struct ConnectionTable<H> {
 }
 
 impl<H: Host> ConnectionTable<H> {
-    pub fn new(host: H, random_bytes: [u8; 8]) -> Self {
+    pub fn new(host: H, rtp: RtpSupport, random_bytes: [u8; 8]) -> Self {
         Self {
+            nat_test: IceNatTest::default(),
             host,
+            rtp,
             connections: BTreeMap::new(),
             replacements: BTreeMap::new(),
             spares: VecDeque::new(),
@@ -65,8 +74,16 @@ impl<H: Host> ConnectionTable<H> {
     }
 
     pub fn count_connections(&self) -> ConnectionCounts {
-        let open = self.connections.values().filter(|connection| connection.is_open()).count();
-        ConnectionCounts { open, created: self.next_id }
+        let open = self.connections.values().filter(|connection| connection.is_open());
+        let count_rtp = |get_carrier: fn(&CarrierSelector) -> Carrier| {
+            open.clone().filter(|own| get_carrier(&own.carriers) == Carrier::Rtp).count()
+        };
+        ConnectionCounts {
+            open: open.clone().count(),
+            created: self.next_id,
+            sending_rtp: count_rtp(CarrierSelector::get_send_carrier),
+            receiving_rtp: count_rtp(CarrierSelector::get_receive_carrier),
+        }
     }
 
     /// Sets the STUN servers of later connections. Without any, no spare connections are kept.
@@ -94,15 +111,15 @@ impl<H: Host> ConnectionTable<H> {
                 connection
             }
             Route::Origin(fingerprint) => {
-                let mut connection = self.create_connection(now);
-                self.host.create_peer_connection(connection.id, &[]);
+                let mut connection = self.create_connection(now, self.select_audio());
+                self.host.create_peer_connection(connection.id, &[], connection.audio);
                 let ufrag = format!("{}{}", self.ufrag_prefix, connection.id);
                 let ticket = Ticket::for_origin(ufrag, fingerprint, locator.get_address());
-                connection.set_remote_ticket(&self.host, ticket);
+                connection.set_remote_ticket(&self.host, now, ticket, Duration::ZERO);
                 connection
             }
             Route::WebSocket(url) => {
-                let connection = self.create_connection(now);
+                let connection = self.create_connection(now, None);
                 self.host.open_websocket(connection.id, &url);
                 connection
             }
@@ -114,13 +131,16 @@ impl<H: Host> ConnectionTable<H> {
         };
     }
 
-    /// Sends or holds `datagram`. Without a connection to `destination`, it is dropped.
-    pub fn send_datagram(&mut self, destination: Locator, datagram: &[u8]) {
-        for connections in [&mut self.connections, &mut self.replacements] {
-            if let Some(connection) = connections.get_mut(&destination) {
-                connection.send_datagram(&self.host, datagram);
-            }
+    /// Sends or holds `datagram`. Without a connection to `destination`, it is dropped. A
+    /// replacement never gets it, since the peer may leave its encryption to the current connection.
+    pub fn send_datagram(&mut self, now: Instant, destination: Locator, datagram: &[u8]) {
+        if let Some(connection) = self.connections.get_mut(&destination) {
+            connection.send_datagram(&self.host, now, datagram);
         }
+    }
+
+    pub fn get_connection_mut(&mut self, locator: Locator) -> Option<&mut Connection> {
+        self.connections.get_mut(&locator)
     }
 
     /// Handles the `ticket` of the viewer at `source`.
@@ -141,18 +161,42 @@ impl<H: Host> ConnectionTable<H> {
             self.dial_locator(now, source, Route::Viewer);
         }
         let Some(connection) = self.connections.get_mut(&source) else { return };
-        connection.set_remote_ticket(&self.host, ticket);
+        if connection.get_remote_ufrag().is_none() {
+            // A check over IPv6 tells nothing of the IPv4 filter.
+            let is_test = ticket.candidates.iter().all(SocketAddr::is_ipv4)
+                && self.nat_test.poll_filter_test(now, source.get_address().ip());
+            let delay = if is_test { IceNatTest::FILTER_TEST_DURATION } else { Duration::ZERO };
+            connection.set_remote_ticket(&self.host, now, ticket, delay);
+        }
         if !is_answer {
             connection.request_signal(now);
         }
     }
 
-    pub fn handle_local_ticket(&mut self, id: ConnectionId, ticket: Ticket) {
+    pub fn handle_local_ticket(&mut self, now: Instant, id: ConnectionId, ticket: Ticket) {
         let mut connections = (self.connections.values_mut().chain(self.replacements.values_mut()))
             .chain(&mut self.spares);
         if let Some(connection) = connections.find(|connection| connection.id == id) {
-            connection.set_local_ticket(&self.host, ticket);
+            connection.set_local_ticket(&self.host, now, ticket);
         }
+    }
+
+    /// Without remote candidates, ICE forms a pair only from a check that has passed the NAT.
+    pub fn handle_candidate_pair(&mut self, id: ConnectionId) {
+        if self.connections.values().any(|own| own.id == id && own.is_withholding_candidates()) {
+            self.nat_test.record_unsolicited_check();
+        }
+    }
+
+    /// Handles a `payload` of the connection `id`, and returns the offset of its datagram.
+    pub fn handle_payload(
+        &mut self,
+        id: ConnectionId,
+        carrier: Carrier,
+        payload: &[u8],
+    ) -> Option<usize> {
+        let mut connections = self.connections.values_mut().chain(self.replacements.values_mut());
+        connections.find(|connection| connection.id == id)?.handle_payload(carrier, payload)
     }
 
     /// Records that `id` has opened or delivered a datagram, and returns its locator.
@@ -210,6 +254,9 @@ impl<H: Host> ConnectionTable<H> {
             let spare = self.create_spare(now);
             self.spares.push_back(spare);
         }
+        for connection in self.connections.values_mut() {
+            connection.add_due_candidates(&self.host, now);
+        }
         self.failures.retain(|(_, failed_at)| now - *failed_at < REDIAL_DELAY);
         let idle = self.close_connections(|_, own| now - own.active_at >= IDLE_TIMEOUT);
         self.failures.extend(idle.iter().map(|locator| (*locator, now)));
@@ -233,14 +280,19 @@ impl<H: Host> ConnectionTable<H> {
         })
     }
 
-    fn create_connection(&mut self, now: Instant) -> Connection {
+    fn select_audio(&self) -> Option<AudioDirection> {
+        let all = self.connections.values().chain(self.replacements.values()).chain(&self.spares);
+        self.rtp.select_audio(all.filter(|connection| connection.audio.is_some()).count())
+    }
+
+    fn create_connection(&mut self, now: Instant, audio: Option<AudioDirection>) -> Connection {
         self.next_id += 1;
-        Connection::new(self.next_id, now)
+        Connection::new(self.next_id, now, audio)
     }
 
     fn create_spare(&mut self, now: Instant) -> Connection {
-        let connection = self.create_connection(now);
-        self.host.create_peer_connection(connection.id, &self.stun_addresses);
+        let connection = self.create_connection(now, self.select_audio());
+        self.host.create_peer_connection(connection.id, &self.stun_addresses, connection.audio);
         connection
     }
 }

@@ -2,16 +2,18 @@
 
 use serde::Deserialize;
 use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE, ParseTokenError, SecretKey};
-use tollbridge_proto::transport::{Ticket, TransportId, TransportProperties};
+use tollbridge_proto::transport::{Carrier, Ticket, TransportId, TransportProperties};
 use tollbridge_proto::{
     Duration, Instant, Locator, Mechanisms, Peer, PeerConfig, Role, StandardSuite, StreamManifest,
     ViewerLimits,
 };
 
+use crate::address_families::select_addresses;
 use crate::connection_table::{ConnectionTable, Route};
 use crate::host::{ConnectionId, Host};
 use crate::origin_directory::{Listener, OriginDirectory};
-use crate::sdp::parse_offer;
+use crate::rtp::RtpSupport;
+use crate::sdp::{iter_mapped_addresses, parse_offer};
 use crate::transport_selector::{Preferences, TransportSelector};
 
 /// A Worker reads its clock when a message's task runs, and not when the packet arrives.
@@ -26,6 +28,7 @@ pub struct StartOptions {
     pub origin_urls: Vec<String>,
     pub token: Option<String>,
     pub preferences: Preferences,
+    pub rtp: RtpSupport,
     pub reports_chunks: bool,
     pub secret_key: [u8; 32],
     pub seed: [u8; 32],
@@ -69,7 +72,7 @@ impl<H: Host> Driver<H> {
         };
         let mut driver = Self {
             peer: Peer::new(config, options.seed, now),
-            connections: ConnectionTable::new(host, options.ufrag_seed),
+            connections: ConnectionTable::new(host, options.rtp, options.ufrag_seed),
             limits: selector.get_limits(),
             selector,
             directory,
@@ -94,18 +97,32 @@ impl<H: Host> Driver<H> {
     }
 
     /// Handles the local description of `id`, which is reported again with each new candidate.
-    pub fn handle_offer(&mut self, id: ConnectionId, sdp: &str) {
+    pub fn handle_offer(&mut self, now: Instant, id: ConnectionId, sdp: &str) {
         let Some(mut ticket) = parse_offer(sdp) else { return };
-        if sdp.contains(" typ srflx") {
+        for address in iter_mapped_addresses(sdp) {
             self.selector.record_stun_answer();
+            self.connections.nat_test.record_mapped_address(now, id.into(), address);
         }
         ticket.candidates.retain(|address| self.peer.is_address_allowed(*address));
-        ticket.candidates.truncate(Ticket::MAX_CANDIDATE_COUNT);
-        self.connections.handle_local_ticket(id, ticket);
+        ticket.candidates = select_addresses(&ticket.candidates, Ticket::MAX_CANDIDATE_COUNT / 2);
+        self.connections.handle_local_ticket(now, id, ticket);
     }
 
     pub fn handle_open(&mut self, now: Instant, id: ConnectionId) {
         self.handle_arrival(now, id, &[]);
+    }
+
+    /// Handles one message or RTP payload. A WebSocket counts as a [`Carrier::Channel`].
+    pub fn handle_payload(
+        &mut self,
+        now: Instant,
+        id: ConnectionId,
+        carrier: Carrier,
+        payload: &mut [u8],
+    ) {
+        if let Some(offset) = self.connections.handle_payload(id, carrier, payload) {
+            self.handle_datagram(now, id, &mut payload[offset..]);
+        }
     }
 
     pub fn handle_datagram(&mut self, now: Instant, id: ConnectionId, datagram: &mut [u8]) {
@@ -127,6 +144,7 @@ impl<H: Host> Driver<H> {
             }
             ticket.candidates.retain(|address| self.peer.is_address_allowed(*address));
             self.connections.handle_remote_ticket(now, signal.source, ticket);
+            self.report_connection(signal.source);
         }
     }
 
@@ -147,11 +165,12 @@ impl<H: Host> Driver<H> {
                 self.dial_locator(now, Locator::new(TransportId::WEBRTC, address));
             }
         }
-        let mut addresses = self.directory.get_recent_addresses().to_vec();
+        let mut addresses = self.directory.list_stun_addresses();
         if !(is_active && self.selector.needs_stun()) {
             addresses.clear();
         }
         self.connections.set_stun_addresses(addresses);
+        self.peer.set_reachability(self.connections.nat_test.get_reachability());
         let idle = self.connections.handle_timeout(now);
         self.end_sessions(now, &idle);
         for (locator, buffered_bytes) in self.connections.poll_buffered_bytes() {
@@ -168,7 +187,8 @@ impl<H: Host> Driver<H> {
         self.buffer.clear();
         let Some(transmit) = self.peer.poll_transmit(now, &mut self.buffer) else { return false };
         self.dial_locator(now, transmit.destination);
-        self.connections.send_datagram(transmit.destination, &self.buffer);
+        self.connections.send_datagram(now, transmit.destination, &self.buffer);
+        self.report_connection(transmit.destination);
         true
     }
 
@@ -180,6 +200,7 @@ impl<H: Host> Driver<H> {
         datagram: &[u8],
     ) -> Option<Locator> {
         let locator = self.connections.handle_arrival(now, id)?;
+        self.report_connection(locator);
         let is_webrtc = locator.get_transport() == TransportId::WEBRTC;
         if is_webrtc {
             self.selector.mtu_prober.record_datagram(now, datagram);
@@ -188,10 +209,25 @@ impl<H: Host> Driver<H> {
             self.selector.record_arrival(now, locator.get_transport());
             self.directory.record_arrival(locator.get_address());
             if is_webrtc && self.selector.mtu_prober.poll_probe(now) {
-                self.connections.send_datagram(locator, &MTU_PROBE);
+                self.connections.send_datagram(now, locator, &MTU_PROBE);
             }
         }
         Some(locator)
+    }
+
+    /// Tells the peer of any change in the connection to `locator`. Call it before the peer handles or
+    /// sends another datagram.
+    fn report_connection(&mut self, locator: Locator) {
+        let Some(connection) = self.connections.get_connection_mut(locator) else {
+            return self.peer.set_connection_properties(locator, None);
+        };
+        let properties = connection.get_properties();
+        match connection.reported_properties.replace(properties) {
+            Some(reported) if reported == properties => return,
+            Some(_) => {}
+            None => self.peer.set_connection_properties(locator, None),
+        }
+        self.peer.set_connection_properties(locator, properties);
     }
 
     fn is_origin(&self, locator: Locator) -> bool {
@@ -224,6 +260,7 @@ impl<H: Host> Driver<H> {
 
     fn end_sessions(&mut self, now: Instant, closed: &[Locator]) {
         for &locator in closed {
+            self.report_connection(locator);
             self.peer.set_buffered_bytes(locator, 0);
             self.peer.remove_sessions(now, |own| own == locator);
         }

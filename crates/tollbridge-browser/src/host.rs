@@ -2,18 +2,31 @@
 
 use std::net::SocketAddr;
 
+use tollbridge_proto::transport::Carrier;
+
+use crate::rtp::AudioDirection;
+
 /// Names one WebRTC connection or WebSocket. It is never reused.
 pub type ConnectionId = u32;
 
 /// The browser's connections. Each call returns at once, and its result arrives as an event.
 pub trait Host {
     /// Creates a WebRTC connection and its offer, with the addresses that `stun_addresses` see.
-    fn create_peer_connection(&self, id: ConnectionId, stun_addresses: &[SocketAddr]);
+    fn create_peer_connection(
+        &self,
+        id: ConnectionId,
+        stun_addresses: &[SocketAddr],
+        audio: Option<AudioDirection>,
+    );
     /// Sets the remote description of a WebRTC connection.
     fn set_answer(&self, id: ConnectionId, sdp: &str);
+    /// Adds remote candidates to a WebRTC connection that has its remote description.
+    fn add_candidates(&self, id: ConnectionId, candidates: Vec<String>);
     fn open_websocket(&self, id: ConnectionId, url: &str);
     /// Closes a connection, which then has no further events.
     fn close_connection(&self, id: ConnectionId);
-    fn send_datagram(&self, id: ConnectionId, datagram: &[u8]);
+    /// Sends one message or RTP payload. A WebSocket counts as a [`Carrier::Channel`].
+    fn send_payload(&self, id: ConnectionId, carrier: Carrier, payload: &[u8]);
+    /// Returns the bytes that wait in a data channel or a WebSocket.
     fn get_buffered_bytes(&self, id: ConnectionId) -> usize;
 }

@@ -4,6 +4,7 @@
 //! which connections to open and close. `web/peer` only calls the browser's interfaces for it.
 //! `scripts/build-browser-peer` builds the module.
 
+mod address_families;
 mod bindings;
 mod connection;
 mod connection_table;
@@ -12,6 +13,7 @@ mod host;
 mod media_output;
 mod mtu_prober;
 mod origin_directory;
+mod rtp;
 mod sdp;
 #[cfg(test)]
 mod tests;

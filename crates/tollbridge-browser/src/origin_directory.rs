@@ -9,6 +9,7 @@ use tollbridge_proto::{
     Duration, Instant, Locator, ManifestOrigin, StreamDescriptor, StreamManifest,
 };
 
+use crate::address_families::select_addresses;
 use crate::connection_table::Route;
 
 /// The manifests may be out of date if no origin has sent a datagram this long after a dial.
@@ -22,7 +23,8 @@ const FALLBACK_FETCH_INTERVAL: Duration = Duration::from_secs(30);
 /// No WebSocket is opened once neither an origin nor a listener has answered for this long. Firefox
 /// delays each attempt after a failure by a time that grows to 60 s, which a request does not add to.
 const MAX_SILENCE: Duration = Duration::from_secs(4);
-/// A second STUN server covers a lost answer and a failed origin.
+/// For each address family. A second server covers a lost answer and a failed origin, and shows
+/// whether the NAT is symmetric.
 const STUN_SERVER_COUNT: usize = 2;
 
 /// An origin's public listener, with its answer to `GET /stream.json`.
@@ -162,9 +164,10 @@ impl OriginDirectory {
         self.addresses.iter().copied().filter(|address| find_key(address) == key).collect()
     }
 
-    /// Returns the addresses of the origins that have answered last.
-    pub fn get_recent_addresses(&self) -> &[SocketAddr] {
-        &self.addresses[..self.addresses.len().min(STUN_SERVER_COUNT)]
+    /// Returns the addresses of the origins that have answered last. A browser hides its own
+    /// addresses, so it has an IPv6 candidate only from an IPv6 STUN server.
+    pub fn list_stun_addresses(&self) -> Vec<SocketAddr> {
+        select_addresses(&self.addresses, STUN_SERVER_COUNT)
     }
 }
 

@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use tollbridge_proto::transport::Ticket;
 
+use crate::rtp::AudioDirection;
+
 /// The priority of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
 const MAX_PRIORITY: usize = 2_130_706_431;
 
@@ -23,6 +25,12 @@ pub fn parse_offer(offer: &str) -> Option<Ticket> {
     })
 }
 
+/// Returns the addresses at which the STUN servers have seen the connection of `offer`.
+pub fn iter_mapped_addresses(offer: &str) -> impl Iterator<Item = SocketAddr> {
+    let values = offer.lines().filter_map(|line| line.strip_prefix("a=candidate:"));
+    values.filter(|value| value.contains(" typ srflx")).filter_map(parse_candidate)
+}
+
 fn parse_candidate(value: &str) -> Option<SocketAddr> {
     let fields: Vec<_> = value.split(' ').collect();
     let [_foundation, _component, transport, _priority, ip, port, ..] = fields[..] else {
@@ -32,25 +40,49 @@ fn parse_candidate(value: &str) -> Option<SocketAddr> {
     transport.eq_ignore_ascii_case("udp").then_some(address)
 }
 
-/// Returns the answer that the sender of `remote` would give to the offer of `local`.
+/// Returns the answer that the sender of `remote` would give to the offer of `local`. Its
+/// candidates follow separately.
 ///
 /// It omits `a=ice-lite`, so that the browser nominates with its first check. A native node sends no
 /// DTLS before a nomination, and Chromium's check after a late answer follows only after 0.9 s.
-pub fn format_answer(local: &Ticket, remote: &Ticket) -> String {
+pub fn format_answer(local: &Ticket, remote: &Ticket, audio: Option<AudioDirection>) -> String {
     let Ticket { ufrag, password, .. } = remote;
     let setup = if remote.is_dtls_server(local) { "passive" } else { "active" };
     let fingerprint = remote.fingerprint.map(|byte| format!("{byte:02X}")).join(":");
-    let mut answer = format!(
-        "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\n\
-         m=application 9 UDP/DTLS/SCTP webrtc-datachannel\r\nc=IN IP4 0.0.0.0\r\na=mid:0\r\n\
-         a=ice-ufrag:{ufrag}\r\na=ice-pwd:{password}\r\na=fingerprint:sha-256 {fingerprint}\r\n\
-         a=setup:{setup}\r\na=sctp-port:5000\r\n"
+    let format_section = |media: &str, mid: usize, attributes: &str| {
+        format!(
+            "m={media}\r\nc=IN IP4 0.0.0.0\r\na=mid:{mid}\r\na=ice-ufrag:{ufrag}\r\n\
+             a=ice-pwd:{password}\r\na=fingerprint:sha-256 {fingerprint}\r\na=setup:{setup}\r\n\
+             {attributes}"
+        )
+    };
+    // PCMU has the cheapest encoder. A single audio section needs no SSRC, so a ticket has none.
+    let audio_section = audio.map_or_else(String::new, |direction| {
+        let attributes = format!(
+            "a={}\r\na=rtcp-mux\r\na=rtcp-rsize\r\na=rtpmap:0 PCMU/8000\r\na=ptime:10\r\n",
+            direction.get_sdp_names().1
+        );
+        format_section("audio 9 UDP/TLS/RTP/SAVPF 0", 0, &attributes)
+    });
+    let channel_section = format_section(
+        "application 9 UDP/DTLS/SCTP webrtc-datachannel",
+        usize::from(audio.is_some()),
+        "a=sctp-port:5000\r\n",
     );
-    for (index, address) in remote.candidates.iter().enumerate() {
+    let mids = if audio.is_some() { "0 1" } else { "0" };
+    format!(
+        "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE {mids}\r\n\
+         a=ice-options:trickle\r\n{audio_section}{channel_section}"
+    )
+}
+
+/// Returns the `candidate` attributes of `remote`. Earlier addresses have a higher priority.
+pub fn format_candidates(remote: &Ticket) -> Vec<String> {
+    let format_candidate = |(index, address): (usize, &SocketAddr)| {
         let (priority, ip, port) = (MAX_PRIORITY - (index << 8), address.ip(), address.port());
-        answer += &format!("a=candidate:{index} 1 udp {priority} {ip} {port} typ host\r\n");
-    }
-    answer
+        format!("candidate:{index} 1 udp {priority} {ip} {port} typ host")
+    };
+    remote.candidates.iter().enumerate().map(format_candidate).collect()
 }
 
 #[cfg(test)]
@@ -70,6 +102,7 @@ mod tests {
         let ticket = parse_offer(&offer).unwrap();
         let expected = ["203.0.113.5:5001", "[2001:db8::5]:5002"].map(|text| text.parse().unwrap());
         assert_eq!(ticket.candidates, expected);
+        assert_eq!(Vec::from_iter(iter_mapped_addresses(&offer)), expected);
         assert_eq!((&*ticket.ufrag, &*ticket.password), ("abcd", "secret"));
         assert_eq!(ticket.fingerprint, [0xab; 32]);
         assert_eq!(parse_offer(&offer.replace("sha-256", "sha-1")), None);

@@ -1,17 +1,20 @@
 //! The connection table on a recording host, and the choice of transport.
 
 mod driver;
+mod nat;
+mod rtp;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use tollbridge_proto::transport::{Ticket, TransportId};
+use tollbridge_proto::transport::{Carrier, Ticket, TransportId};
 use tollbridge_proto::{Duration, Instant, Locator};
 
 use crate::connection::IDLE_TIMEOUT;
 use crate::connection_table::{ConnectionTable, MAX_CONNECTION_COUNT, Route, SPARE_COUNT};
 use crate::host::{ConnectionId, Host};
+use crate::rtp::{AudioDirection, RtpSupport};
 use crate::transport_selector::{Preferences, Sharing, TransportSelector};
 
 #[derive(Default)]
@@ -19,20 +22,33 @@ struct RecordingHost {
     unclosed: RefCell<BTreeSet<ConnectionId>>,
     websocket_ids: RefCell<Vec<ConnectionId>>,
     answers: RefCell<Vec<(ConnectionId, String)>>,
+    candidates: RefCell<Vec<(ConnectionId, Vec<String>)>>,
+    stun_addresses: RefCell<Vec<SocketAddr>>,
     sent: RefCell<Vec<Vec<u8>>>,
+    sent_rtp: RefCell<Vec<Vec<u8>>>,
 }
 
 impl Host for &RecordingHost {
-    fn create_peer_connection(&self, id: ConnectionId, _stun_addresses: &[SocketAddr]) {
+    fn create_peer_connection(
+        &self,
+        id: ConnectionId,
+        stun_addresses: &[SocketAddr],
+        _audio: Option<AudioDirection>,
+    ) {
         assert!(self.unclosed.borrow_mut().insert(id));
+        self.stun_addresses.borrow_mut().extend(stun_addresses);
     }
 
     fn set_answer(&self, id: ConnectionId, sdp: &str) {
         self.answers.borrow_mut().push((id, sdp.into()));
     }
 
+    fn add_candidates(&self, id: ConnectionId, candidates: Vec<String>) {
+        self.candidates.borrow_mut().push((id, candidates));
+    }
+
     fn open_websocket(&self, id: ConnectionId, _url: &str) {
-        self.create_peer_connection(id, &[]);
+        self.create_peer_connection(id, &[], None);
         self.websocket_ids.borrow_mut().push(id);
     }
 
@@ -40,8 +56,9 @@ impl Host for &RecordingHost {
         assert!(self.unclosed.borrow_mut().remove(&id));
     }
 
-    fn send_datagram(&self, _id: ConnectionId, datagram: &[u8]) {
-        self.sent.borrow_mut().push(datagram.to_vec());
+    fn send_payload(&self, _id: ConnectionId, carrier: Carrier, payload: &[u8]) {
+        let sent = if carrier == Carrier::Rtp { &self.sent_rtp } else { &self.sent };
+        sent.borrow_mut().push(payload.to_vec());
     }
 
     fn get_buffered_bytes(&self, _id: ConnectionId) -> usize {
@@ -65,7 +82,7 @@ fn create_ticket(ufrag: &str) -> Ticket {
 #[test]
 fn two_hours_of_dials_stay_within_the_limit_and_leave_no_connection() {
     let host = RecordingHost::default();
-    let mut table = ConnectionTable::new(&host, [0; 8]);
+    let mut table = ConnectionTable::new(&host, RtpSupport::default(), [0; 8]);
     table.set_stun_addresses(vec![get_locator(1).get_address()]);
     let mut now = get_time(0);
     for step in 0..180_000_u32 {
@@ -90,13 +107,14 @@ fn two_hours_of_dials_stay_within_the_limit_and_leave_no_connection() {
 #[test]
 fn viewers_that_dial_each_other_at_once_open_one_connection_with_opposite_roles() {
     let hosts = [RecordingHost::default(), RecordingHost::default()];
-    let mut tables = hosts.each_ref().map(|host| ConnectionTable::new(host, [0; 8]));
+    let mut tables =
+        hosts.each_ref().map(|host| ConnectionTable::new(host, RtpSupport::default(), [0; 8]));
     let (now, locator) = (get_time(0), get_locator(2));
     let tickets = [0, 1].map(|index| {
         let table = &mut tables[index];
         table.dial_locator(now, locator, Route::Viewer);
-        table.send_datagram(locator, b"initiation");
-        table.handle_local_ticket(1, create_ticket(["aaaa", "bbbb"][index]));
+        table.send_datagram(now, locator, b"initiation");
+        table.handle_local_ticket(now, 1, create_ticket(["aaaa", "bbbb"][index]));
         table.poll_signals(now).next().unwrap().1
     });
     for (table, ticket) in tables.iter_mut().rev().zip(tickets) {
@@ -114,11 +132,12 @@ fn viewers_that_dial_each_other_at_once_open_one_connection_with_opposite_roles(
 fn unanswered_connection_to_an_origin_races_a_new_one() {
     for answering_id in [1, 2] {
         let host = RecordingHost::default();
-        let (mut table, locator) = (ConnectionTable::new(&host, [0; 8]), get_locator(1));
+        let (mut table, locator) =
+            (ConnectionTable::new(&host, RtpSupport::default(), [0; 8]), get_locator(1));
         table.dial_locator(get_time(0), locator, Route::Origin([1; 32]));
         table.handle_arrival(get_time(0), 1);
         assert!(!table.needs_dial(get_time(2_000), locator), "an idle connection is replaced");
-        (0..4).for_each(|_| table.send_datagram(locator, b"ping"));
+        (0..4).for_each(|_| table.send_datagram(get_time(0), locator, b"ping"));
         assert!(!table.needs_dial(get_time(999), locator));
         assert!(table.needs_dial(get_time(1_000), locator));
         table.dial_locator(get_time(1_000), locator, Route::Origin([1; 32]));

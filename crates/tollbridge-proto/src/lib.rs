@@ -39,7 +39,7 @@ pub use feed::{
     DEFAULT_PRIORITY, EndLedger, EndNumbers, EndReport, EndSnapshot, EndState, MeshReport,
     OriginReport, PlaylistReport, RequestError, SigningPermission, SigningState, SourceState,
 };
-pub use manifest::{ManifestOrigin, StreamManifest};
+pub use manifest::{ManifestOrigin, RtpPlatform, StreamManifest};
 pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer};
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};

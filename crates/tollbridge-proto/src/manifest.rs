@@ -1,6 +1,7 @@
 //! What a web page needs to join a stream.
 
 use std::net::SocketAddr;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,35 @@ pub struct StreamManifest {
     pub websocket_key: [u8; 32],
     /// The base URLs of the origins' public listeners, as far as the operator has listed them.
     pub listener_urls: Vec<String>,
+    /// The platforms on which pages use RTP, besides desktop Chromium and Firefox.
+    #[serde(default)]
+    pub rtp_platforms: Vec<RtpPlatform>,
+}
+
+/// Browsers that use only the data channel by default, since an audio section may affect their
+/// audio session.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RtpPlatform {
+    /// Chromium and Firefox on phones and tablets.
+    Android,
+    /// Every browser on iPhones and iPads.
+    Ios,
+    /// Desktop Safari, and any other desktop browser that is neither Chromium nor Firefox.
+    Safari,
+}
+
+impl FromStr for RtpPlatform {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.trim() {
+            "android" => Ok(Self::Android),
+            "ios" => Ok(Self::Ios),
+            "safari" => Ok(Self::Safari),
+            _ => Err("expected android, ios or safari"),
+        }
+    }
 }
 
 /// One address of one origin.

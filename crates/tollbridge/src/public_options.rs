@@ -6,6 +6,7 @@ use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use tollbridge_node::files::HostPort;
 use tollbridge_node::{ListenerUrl, Node, ProxyNetwork, PublicConfig, PublicListener, TlsFiles};
+use tollbridge_proto::RtpPlatform;
 
 use crate::output::print_line_with_timeout;
 
@@ -24,6 +25,9 @@ pub struct PublicOptions {
     /// The URL of each origin's public listener, for pages that lose this one
     #[arg(long, env = "TOLLBRIDGE_PUBLIC_URL", value_name = "URL", value_delimiter = ',')]
     public_url: Vec<ListenerUrl>,
+    /// Let pages use RTP on these platforms too, once /device-test has passed on them: android, ios, safari
+    #[arg(long, env = "TOLLBRIDGE_RTP_PLATFORMS", value_name = "PLATFORM", value_delimiter = ',')]
+    rtp_platforms: Vec<RtpPlatform>,
     /// A reverse proxy or CDN whose X-Forwarded-For names the client, besides those on loopback
     #[arg(long, env = "TOLLBRIDGE_PUBLIC_PROXY", value_name = "CIDR", value_delimiter = ',')]
     public_proxy: Vec<ProxyNetwork>,
@@ -57,6 +61,7 @@ impl PublicOptions {
         Ok(Some(PublicConfig {
             tls_files,
             listener_urls: self.public_url,
+            rtp_platforms: self.rtp_platforms,
             proxies: self.public_proxy,
             max_connection_count: self.public_connections as usize,
             has_sharing_consent: self.sharing_consent,

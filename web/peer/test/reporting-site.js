@@ -13,7 +13,7 @@ import { reservePort } from "../../player/test/ports.js";
 const REPORT_SCRIPT = `addEventListener("tollbridge-chunk", ({ detail }) => {
   const { status, shadowRoot } = document.querySelector("tollbridge-player");
   const frameCount = shadowRoot.querySelector("video").getVideoPlaybackQuality().totalVideoFrames;
-  const body = JSON.stringify({ line: detail, status, frameCount, isHidden: document.hidden });
+  const body = JSON.stringify({ line: detail, status, frameCount, isHidden: document.hidden, ...window.extraReport });
   window.pending = Promise.resolve(window.pending).then(async () => {
     const response = await fetch("/", { method: "POST", body });
     if ((await response.text()) === "hide") window.cover ??= open("about:blank");
@@ -55,6 +55,8 @@ export async function startReportingSite(context, publicUrl, policy = "") {
     lines: [],
     /** @type {any} The page's last report. */
     report: {},
+    /** Runs before the player. The properties of its `window.extraReport` join each report. */
+    script: "",
     /** Makes the page open another tab in front of itself. */
     hidePage: () => void (command = "hide"),
   };
@@ -66,6 +68,7 @@ export async function startReportingSite(context, publicUrl, policy = "") {
     }
     if (policy) response.setHeader("content-security-policy", policy);
     response.setHeader("content-type", "text/html").end(`<!doctype html>
+      <script>${site.script}</script>
       <script type="module" src="${publicUrl}player/tollbridge-player.js"></script>
       <tollbridge-player src="${publicUrl}" sharing-consent="${site.consent}"></tollbridge-player>
       <script>${REPORT_SCRIPT}</script>`);

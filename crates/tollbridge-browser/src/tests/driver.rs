@@ -10,7 +10,7 @@ use crate::origin_directory::Listener;
 const URL: &str = "https://a.example/";
 
 /// `origins` has the key's byte and an address of each. The first is behind the listener.
-fn create_listener(origins: &[(u8, &str)]) -> Listener {
+pub(super) fn create_listener(origins: &[(u8, &str)]) -> Listener {
     let create_origin = |&(key, address): &(u8, &str)| ManifestOrigin {
         key: [key; 32],
         address: address.parse().unwrap(),
@@ -25,11 +25,12 @@ fn create_listener(origins: &[(u8, &str)]) -> Listener {
         fingerprint: [9; 32],
         websocket_key: [origins[0].0; 32],
         listener_urls: Vec::new(),
+        rtp_platforms: Vec::new(),
     };
     Listener { url: URL.into(), manifest }
 }
 
-fn create_driver(
+pub(super) fn create_driver(
     host: &RecordingHost,
     listener: Listener,
     has_udp: bool,
@@ -39,6 +40,7 @@ fn create_driver(
         origin_urls: vec![URL.into()],
         token: None,
         preferences: Preferences { is_sharing_enabled: true, ..Preferences::default() },
+        rtp: RtpSupport::default(),
         reports_chunks: false,
         secret_key: [3; 32],
         seed: [4; 32],

@@ -48,6 +48,7 @@ pub(super) fn build_router(node: NodeHandle, config: &PublicConfig) -> Router {
         fingerprint: Certificate::derive(keys.verifying_key).get_fingerprint(),
         websocket_key: keys.session_key.0,
         listener_urls: config.listener_urls.iter().map(|url| url.0.clone()).collect(),
+        rtp_platforms: config.rtp_platforms.clone(),
     };
     Router::new().route("/stream.json", get(get_manifest)).with_state((node, manifest))
 }
@@ -133,6 +134,7 @@ mod tests {
             fingerprint: [9; 32],
             websocket_key: [2; 32],
             listener_urls: Vec::new(),
+            rtp_platforms: Vec::new(),
         };
         let client_ip = client_ip.parse().unwrap();
         replace_local_addresses(&mut manifest, client_ip, |_| source_ip.parse().ok());

@@ -21,6 +21,7 @@ pub(crate) use guard::parse_forwarded_ip;
 pub use manifest::ListenerUrl;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use tls::TlsFiles;
+use tollbridge_proto::RtpPlatform;
 
 use crate::{DatagramSocket, Node};
 use admission::Admission;
@@ -38,6 +39,8 @@ pub struct PublicConfig {
     pub tls_files: Option<TlsFiles>,
     /// The public listeners of the stream's origins, to which a page turns when this one fails.
     pub listener_urls: Vec<ListenerUrl>,
+    /// The platforms on which pages use RTP, besides desktop Chromium and Firefox.
+    pub rtp_platforms: Vec<RtpPlatform>,
     /// The reverse proxies whose `X-Forwarded-For` names the client, besides those on loopback.
     pub proxies: Vec<ProxyNetwork>,
     /// The largest number of open connections.
@@ -60,6 +63,7 @@ impl PublicConfig {
             address,
             tls_files: None,
             listener_urls: Vec::new(),
+            rtp_platforms: Vec::new(),
             proxies: Vec::new(),
             max_connection_count: Self::DEFAULT_CONNECTION_COUNT,
             sole_origin_address: None,
