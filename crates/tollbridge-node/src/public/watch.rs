@@ -1,4 +1,4 @@
-//! The `/watch` page, and the files of the player and the browser peer, embedded in the binary.
+//! The `/watch` and `/device-test` pages, and the files of the player and the browser peer, embedded in the binary.
 
 use std::io::Read;
 use std::sync::{Arc, LazyLock};
@@ -29,7 +29,7 @@ const HEAD_BYTES: usize = 800;
 
 #[derive(Embed)]
 #[folder = "../../web/peer"]
-#[include = "*.{html,js,wasm}"]
+#[include = "*.{css,html,js,wasm}"]
 #[exclude = "test/*"]
 struct PeerFiles;
 
@@ -42,7 +42,9 @@ pub(super) fn build_router(has_sharing_consent: bool) -> Router<Arc<FilePacer>> 
             get((StatusCode::NOT_IMPLEMENTED, MISSING_MODULE_TEXT))
         }
     };
-    let router = Router::new().route("/watch", page);
+    let test_page = PeerFiles::get("device-test.html").expect("the repository has this file");
+    let router =
+        Router::new().route("/watch", page).route("/device-test", serve_file(test_page, ""));
     add_files::<PeerFiles>(add_files::<PlayerPage>(router, "player"), "peer")
 }
 
