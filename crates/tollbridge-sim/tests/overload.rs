@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use tollbridge_gate::{SEEDS, check_seeds, check_seeds_and_summary, get_replicate};
 use tollbridge_netem::records::RunRecords;
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
 use tollbridge_proto::Duration;
 use tollbridge_sim::{CpuCosts, Options, Simulation};
 
-const SEEDS: Range<u64> = 1..9;
 const VIEWER_COUNT: u32 = 120;
 const CHUNKS_PER_SECOND: u32 = 5;
 /// A quarter of the audience plays when the rest joins, within a second from 12 s.
@@ -43,6 +43,11 @@ fn run_scenario(scenario: &Scenario, options: Options) -> RunRecords {
     create_simulation(scenario, options).run_to_end().expect("no selection is empty")
 }
 
+/// Returns the options of the replicate that the gate is running.
+fn build_options() -> Options {
+    Options { replicate: get_replicate(), ..Options::default() }
+}
+
 /// Returns the chunks published during `seconds` that the first `viewer_count` viewers did not play.
 fn count_missed_chunks(records: &RunRecords, viewer_count: u32, seconds: Range<u32>) -> usize {
     let chunks = seconds.start * CHUNKS_PER_SECOND..seconds.end * CHUNKS_PER_SECOND;
@@ -60,27 +65,31 @@ fn count_saturated_seconds(records: &RunRecords, seconds: Range<f64>) -> usize {
 /// The first loop: control displaces media, and the missing media causes more control.
 #[test]
 fn viewers_keep_playing_while_a_rush_saturates_the_event_loop() {
-    for seed in SEEDS {
-        let records = run_scenario(&build_rush(seed, 32), Options::default());
-        assert!(count_saturated_seconds(&records, 12.0..18.0) >= 2, "seed {seed}: no overload");
+    check_seeds(&SEEDS, |seed, checks| {
+        let records = run_scenario(&build_rush(seed, 32), build_options());
+        let saturated_count = count_saturated_seconds(&records, 12.0..18.0);
+        checks.check_value("precondition: saturated seconds", saturated_count, 2..);
         // The rush also exhausts the uplinks, which costs up to 3 of these 3,000 chunks at any CPU.
         let missed_count = count_missed_chunks(&records, VIEWER_COUNT / 4, 8..28);
-        assert!(missed_count <= 15, "seed {seed}: {missed_count}");
-        assert_eq!(count_missed_chunks(&records, VIEWER_COUNT, 24..28), 0, "seed {seed}");
-        assert_eq!(count_saturated_seconds(&records, 28.0..33.0), 0, "seed {seed}");
-    }
+        checks.check_value("missed chunks of earlier viewers", missed_count, ..=15);
+        let missed_count = count_missed_chunks(&records, VIEWER_COUNT, 24..28);
+        checks.check_value("missed chunks after the rush", missed_count, ..=0);
+        let saturated_count = count_saturated_seconds(&records, 28.0..33.0);
+        checks.check_value("saturated seconds after the rush", saturated_count, ..=0);
+    });
 }
 
 /// A full socket drops the feed's datagrams like any others.
 #[test]
 fn saturated_event_loop_sheds_a_rush_by_priority_and_not_at_its_socket() {
-    for seed in SEEDS {
+    check_seeds(&SEEDS, |seed, checks| {
         let scenario = build_scenario(seed, 24, "cpu_factor = 0.005", RUSH_EVENTS);
-        let records = run_scenario(&scenario, Options::default());
-        assert!(count_saturated_seconds(&records, 12.0..18.0) >= 3, "seed {seed}: no overload");
+        let records = run_scenario(&scenario, build_options());
+        let saturated_count = count_saturated_seconds(&records, 12.0..18.0);
+        checks.check_value("precondition: saturated seconds", saturated_count, 3..);
         let drop_count: u64 = records.origin_loads.iter().map(|row| row.socket_drop_count).sum();
-        assert_eq!(drop_count, 0, "seed {seed}");
-    }
+        checks.check_value("datagrams dropped by the socket", drop_count, ..=0);
+    });
 }
 
 /// The second loop: every viewer redials, and the origin pays for handshakes that have timed out.
@@ -88,29 +97,29 @@ fn saturated_event_loop_sheds_a_rush_by_priority_and_not_at_its_socket() {
 fn audience_recovers_from_an_outage_with_more_dials_than_the_origin_can_answer() {
     let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 8 },
         { at_s = 12, action = 'pause', select = 'origins', count = 1, duration_s = 6 }";
-    for seed in SEEDS {
+    check_seeds(&SEEDS, |seed, checks| {
         // The one worker needs about 5 s for the whole audience, which is three handshake timeouts.
         let scenario = build_scenario(seed, 32, "cpu_factor = 0.01, handshake_workers = 1", events);
-        let records = run_scenario(&scenario, Options::default());
+        let records = run_scenario(&scenario, build_options());
         let loads = || records.origin_loads.iter().filter(|row| row.time_s > 18.0);
-        assert!(loads().any(|row| row.worker_cpu_share > 0.5), "seed {seed}: no overload");
+        let busy_count = loads().filter(|row| row.worker_cpu_share > 0.5).count();
+        checks.check_value("precondition: seconds with a busy worker", busy_count, 1..);
         let handshake_count: u64 = loads().map(|row| row.handshake_count).sum();
-        assert!(
-            handshake_count <= u64::from(VIEWER_COUNT) * 5 / 4,
-            "seed {seed}: {handshake_count}"
-        );
-        assert_eq!(count_missed_chunks(&records, VIEWER_COUNT, 23..28), 0, "seed {seed}");
-    }
+        checks.check_value("handshakes", handshake_count, ..=u64::from(VIEWER_COUNT) * 5 / 4);
+        let missed_count = count_missed_chunks(&records, VIEWER_COUNT, 23..28);
+        checks.check_value("missed chunks", missed_count, ..=0);
+    });
 }
 
 #[test]
 fn costs_that_grow_with_the_children_saturate_an_origin_that_flat_costs_do_not() {
     // At a factor of 0.015, flat costs use about two thirds of the event loop.
-    for seed in SEEDS {
-        assert_eq!(count_with_costs(seed, 0.015, CpuCosts::default()), 0, "seed {seed}");
+    check_seeds(&SEEDS, |seed, checks| {
+        let saturated_count = count_with_costs(seed, 0.015, CpuCosts::default());
+        checks.check_value("saturated seconds with flat costs", saturated_count, ..=0);
         let saturated_count = count_with_costs(seed, 0.015, build_scan_costs());
-        assert!(saturated_count >= 3, "seed {seed}: {saturated_count}");
-    }
+        checks.check_value("saturated seconds with scan costs", saturated_count, 3..);
+    });
 }
 
 /// What an origin pays if each bid scans all children and all waiting transfers.
@@ -121,17 +130,22 @@ fn build_scan_costs() -> CpuCosts {
 fn count_with_costs(seed: u64, cpu_factor: f64, costs: CpuCosts) -> usize {
     let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 6 }";
     let scenario = build_scenario(seed, 10, &format!("cpu_factor = {cpu_factor}"), events);
-    let options = Options { origin_costs: Some(costs), ..Options::default() };
+    let options = Options { origin_costs: Some(costs), ..build_options() };
     count_saturated_seconds(&run_scenario(&scenario, options), 0.0..11.0)
 }
 
 #[test]
 fn costs_that_grow_with_the_children_begin_to_saturate_a_faster_origin() {
     // At 0.02, scan costs begin to saturate it, so the limit applies to the median.
-    let mut counts =
-        Vec::from_iter(SEEDS.map(|seed| count_with_costs(seed, 0.02, build_scan_costs())));
-    counts.sort_unstable();
-    assert!(counts[(counts.len() - 1) / 2] >= 3, "saturated seconds by seed: {counts:?}");
+    check_seeds_and_summary(
+        &SEEDS,
+        |seed, _| count_with_costs(seed, 0.02, build_scan_costs()),
+        |counts, checks| {
+            let mut counts = counts.to_vec();
+            counts.sort_unstable();
+            checks.check_value("median of saturated seconds", counts[(counts.len() - 1) / 2], 3..);
+        },
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Failures of the publisher and of origins, changes of the layout, and the end of a broadcast.
 
+use tollbridge_gate::{Checks, SEEDS, check_seeds};
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{NatShares, Operation};
 use tollbridge_netem::{LinkId, Scenario};
@@ -11,13 +12,10 @@ use crate::harness::{
     build_options, check_links, load_audience,
 };
 use crate::logged_peer::{BlockedSources, Line};
-use crate::seeds::{Checks, SEEDS, check_seeds};
 
 const EVENT_S: f64 = 15.0;
 
-/// Known issue: it fails on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(expected = "failures: [seed 4: 1 x bids per subscription]")]
 fn publisher_outage_is_a_run_of_explicit_skips_that_leaves_the_trees_intact() {
     check_seeds(&SEEDS, check_publisher_outage);
 }
@@ -58,6 +56,7 @@ fn check_publisher_outage(seed: u64, checks: &mut Checks) {
         let expected = [Err(SkipReason::NoFeed); 50];
         log.iter_lines(&(EVENT_S..restart_s)).map(|line| line.outcome).eq(expected)
     });
+    checks.require_latest_check();
     run.check_no_skip(checks, &viewers, 10.0..EVENT_S - 0.2);
     run.check_no_skip(checks, &viewers, restart_s + 1.0..restart_s + 6.0);
 }
@@ -156,6 +155,7 @@ fn check_broadcast_end(seed: u64, checks: &mut Checks) {
         };
         run.get_log(link).iter_lines(&(EVENT_S + 0.1..f64::MAX)).all(is_pause)
     });
+    checks.require_latest_check();
     assert_eq!(run.get_status(LinkId(0)).phase, Phase::Ended);
 
     run.simulation.start_publisher_with_clock(Duration::ZERO);

@@ -2,13 +2,13 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{Direction, LinkClass, Operation};
 use tollbridge_proto::{CHUNK_DURATION, LAYER_COUNT};
 
 use crate::harness::{AllLayersRun, PLAYOUT_DELAY_S, build_audience, build_options};
-use crate::seeds::{SEEDS, check_seeds};
 
 const DOWNLOAD_S: Range<f64> = 15.0..35.0;
 const VIEWER_COUNT: u32 = 30;
@@ -107,11 +107,7 @@ fn slow_viewer_skips_at_most_2_s_beside_a_download_that_fills_a_deep_buffer() {
     });
 }
 
-/// Known issue: it fails on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(
-    expected = "failures: [seed 2: 1 x fewest played layers; seed 7: 1 x fewest played layers; seed 8: 1 x fewest played layers]"
-)]
 fn viewer_keeps_its_half_of_a_link_with_600_ms_of_buffer_after_a_download_has_started() {
     let link =
         SharedLink { rates_kbps: 10_000..=10_000, buffer_bytes: 750_000, round_trip_ms: 30.0 };
@@ -120,7 +116,6 @@ fn viewer_keeps_its_half_of_a_link_with_600_ms_of_buffer_after_a_download_has_st
 
 /// Known issue: the download's start resembles an overload, and the paused chunks arrive too late.
 #[test]
-#[should_panic(expected = "fewest played layers")]
 fn viewer_keeps_all_layers_beside_a_download_behind_600_ms_of_buffer() {
     let link =
         SharedLink { rates_kbps: 10_000..=10_000, buffer_bytes: 750_000, round_trip_ms: 30.0 };

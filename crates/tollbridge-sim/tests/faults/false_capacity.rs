@@ -1,5 +1,6 @@
 //! Relays that admit more children than their uplinks carry, and so deliver only a part.
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::Fault;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
@@ -7,7 +8,6 @@ use tollbridge_netem::scenario::Operation;
 use crate::harness::{
     AllLayersRun, PROMISED_GAP_S, PROMISED_SKIP_COUNT, build_audience, build_options,
 };
-use crate::seeds::{SEEDS, check_seeds};
 
 const FAULT_S: f64 = 3.0;
 const END_S: f64 = 20.0;

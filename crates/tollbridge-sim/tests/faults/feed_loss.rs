@@ -1,11 +1,11 @@
 //! Several origins that are adjacent in the descriptor lose their path to the publisher.
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 
 use crate::harness::{BaseLayerRun, PROMISED_GAP_S, build_audience, build_join, build_options};
 use crate::logged_peer::BlockedSources;
-use crate::seeds::{SEEDS, check_seeds};
 
 const FAULT_S: f64 = 15.0;
 const JOIN_S: f64 = FAULT_S + 5.0;

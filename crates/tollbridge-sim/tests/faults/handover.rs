@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use tollbridge_gate::{Checks, SEEDS, check_seeds};
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
@@ -15,7 +16,6 @@ use crate::harness::{
     check_links,
 };
 use crate::logged_peer::BlockedSources;
-use crate::seeds::{Checks, SEEDS, check_seeds};
 
 const VIEWER_COUNT: u32 = 150;
 const MIN_CHILD_COUNT: usize = 10;
@@ -224,7 +224,6 @@ fn busiest_relay_lowers_its_upload_limit_without_a_gap() {
 
 /// Known issue: the new parent's hop adds lag.
 #[test]
-#[should_panic(expected = " x longest gap")]
 fn lower_upload_limit_leaves_no_gap_on_long_paths() {
     check_handover(&Vec::from_iter(1..=16), Trigger::LowerUploadLimit, Some([2.0, 150.0]));
 }
@@ -251,6 +250,7 @@ fn viewers_that_wake_after_five_minutes_are_live_within_3_s() {
             let log = run.get_log(link);
             log.iter_lines(&interval_s).all(|line| line.outcome == Err(SkipReason::Suspended))
         });
+        checks.require_latest_check();
         // A keyframe is published at `wake_s - 1`, and is due 2 s after the wake.
         run.play_until(wake_s + 5.0);
         run.check_no_skip(checks, &paused_viewers, wake_s - 1.0..wake_s + 5.0);

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use tollbridge_gate::{Checks, get_replicate};
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{self, EventKind, Operation};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
@@ -15,7 +16,6 @@ use tollbridge_sim::{Options, Simulation};
 
 use crate::ingress::Ingress;
 use crate::logged_peer::{BlockedSources, LoggedPeer, PlayerLog, get_link};
-use crate::seeds::Checks;
 
 /// The `playout_delay_ms` of every scenario here, in seconds.
 pub const PLAYOUT_DELAY_S: f64 = 3.0;
@@ -287,5 +287,5 @@ pub fn build_join(at_s: f64, fraction: f64, over_s: f64) -> scenario::Event {
 
 /// Seeds run in parallel, so each simulation gets one thread.
 pub fn build_options() -> Options {
-    Options { thread_count: 1, ..Options::default() }
+    Options { thread_count: 1, replicate: get_replicate(), ..Options::default() }
 }

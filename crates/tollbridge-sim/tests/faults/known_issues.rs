@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
 use tollbridge_netem::{LinkId, Scenario};
 
 use crate::harness::{AllLayersRun, BaseLayerRun, PLAYOUT_DELAY_S, build_audience, build_options};
-use crate::seeds::{SEEDS, check_seeds};
 
 fn start_scenario(name: &str, seed: u64) -> AllLayersRun {
     let path = format!("{}/../../scenarios/known-issues/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -41,35 +41,30 @@ fn assert_no_skip(scenario_name: &str, interval_s: Range<f64>) {
 
 /// Known issue: a viewer with 400 kbit/s has only 50 kbit/s to catch up with.
 #[test]
-#[should_panic(expected = " x time to the first picture")]
 fn each_slow_viewer_has_its_first_picture_within_4_s() {
     assert_timely_first_pictures("slow-joins");
 }
 
 /// Known issue: the newcomers' backlogs exceed the origin's uplink, and none relays before it has caught up.
 #[test]
-#[should_panic(expected = " x time to the first picture")]
 fn each_viewer_of_a_join_burst_has_its_first_picture_within_4_s() {
     assert_timely_first_pictures("join-burst");
 }
 
 /// Known issue: the backlog of a join leaves no rate for the recovery from a parent's crash.
 #[test]
-#[should_panic(expected = " x unplayed chunks")]
 fn crash_is_hidden_from_slow_viewers_that_have_just_joined() {
     assert_no_skip("crash-above-slow-joins", 14.0..22.0);
 }
 
-/// Known issue: a viewer that stops for over 300 ms skips chunks that it holds.
+/// Known issue: a viewer that stops for over 250 ms skips chunks that it holds.
 #[test]
-#[should_panic(expected = "(Suspended from")]
 fn pause_of_600_ms_costs_no_chunk() {
     assert_no_skip("short-pauses", 15.0..25.0);
 }
 
 /// Known issue: a queue of 40 ms resembles the pacer's own, so the relay does not yield.
 #[test]
-#[should_panic(expected = " x share of the uplink")]
 fn relay_leaves_nine_tenths_of_its_uplink_to_an_upload_behind_a_short_queue() {
     check_seeds(&SEEDS, |seed, checks| {
         let (start_s, end_s, uplink_kbps) = (20.0, 44.0, 10_000);
@@ -108,11 +103,7 @@ fn viewers_lose_at_most_one_layer_when_the_audience_doubles() {
     });
 }
 
-/// Known issue: it fails on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(
-    expected = "failures: [seed 6: 4 x viewers in a loop; seed 23: 3 x viewers in a loop]"
-)]
 fn moves_form_no_loop_in_the_base_tree() {
     check_seeds(&Vec::from_iter(1..=24), |seed, checks| {
         let mut run = BaseLayerRun::new(&build_audience(seed, 300, 41.0), build_options());
@@ -138,7 +129,6 @@ fn moves_form_no_loop_in_the_base_tree() {
 
 /// Known issue: an origin takes the queues of its many throttled children for its own uplink's.
 #[test]
-#[should_panic(expected = " x seconds below a quarter of the uplink")]
 fn throttled_downlinks_leave_the_uplink_estimate_of_an_origin() {
     check_seeds(&SEEDS, |seed, checks| {
         let mut run = start_scenario("throttled-downlinks", seed);

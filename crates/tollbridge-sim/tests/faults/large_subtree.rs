@@ -6,15 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::Operation;
 use tollbridge_netem::{LinkId, Scenario};
-use tollbridge_sim::Options;
 
 use crate::harness::{
     BaseLayerRun, PROMISED_GAP_S, PROMISED_SKIP_COUNT, build_join, build_options,
 };
-use crate::seeds::{SEEDS, check_seeds};
 
 const SCENARIO: &str = r#"
 name = "large-subtree"
@@ -117,7 +116,7 @@ struct Overlay {
 }
 
 /// Lets the waves join.
-fn build_overlay(seed: u64, options: Options, links: Links) -> Overlay {
+fn build_overlay(seed: u64, links: Links) -> Overlay {
     let Links { origin_kbps, thin_kbps } = links;
     let waves = list_waves();
     let mut scenario = Scenario::parse_text(SCENARIO).unwrap();
@@ -126,7 +125,7 @@ fn build_overlay(seed: u64, options: Options, links: Links) -> Overlay {
     scenario.viewers = waves.iter().map(|wave| wave.viewer_count).sum();
     let get_fraction = |wave: &Wave| f64::from(wave.viewer_count) / f64::from(scenario.viewers);
     scenario.events = waves.iter().map(|w| build_join(w.at_s, get_fraction(w), 0.0)).collect();
-    let mut run = BaseLayerRun::new(&scenario, options);
+    let mut run = BaseLayerRun::new(&scenario, build_options());
 
     run.run_until(0.001);
     run.set_links(&[LinkId(0)], ORIGIN_OPEN_S, Some(600.0), None);
@@ -167,9 +166,9 @@ fn find_descendants(run: &BaseLayerRun) -> BTreeMap<LinkId, BTreeMap<LinkId, usi
 }
 
 /// Applies `failure` to the relay with the most descendants, on every seed.
-fn check_failure(failure: Operation, options: Options, links: Links, limits: Limits) {
+fn check_failure(failure: Operation, links: Links, limits: Limits) {
     check_seeds(&SEEDS, |seed, checks| {
-        let Overlay { mut run, inner_relays, thin_leaves } = build_overlay(seed, options, links);
+        let Overlay { mut run, inner_relays, thin_leaves } = build_overlay(seed, links);
         let count_thin_bytes =
             |run: &BaseLayerRun| run.sum_statuses(&thin_leaves, |s| s.counters.received_bytes);
         let window_s = 3.0;
@@ -213,28 +212,23 @@ fn check_failure(failure: Operation, options: Options, links: Links, limits: Lim
 
 #[test]
 fn crash_is_hidden_from_all_descendants() {
-    check_failure(Operation::Crash, build_options(), Links::AMPLE, Limits::HIDDEN);
+    check_failure(Operation::Crash, Links::AMPLE, Limits::HIDDEN);
 }
 
 #[test]
 fn pause_is_hidden_from_all_descendants() {
-    check_failure(PAUSE, build_options(), Links::AMPLE, Limits::HIDDEN);
+    check_failure(PAUSE, Links::AMPLE, Limits::HIDDEN);
 }
 
 /// The stricter targets above are not met on such links: see `journal/base-protection.md`.
-///
-/// Known issue: it fails on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(
-    expected = "failures: [seed 6: 1 x longest gap in s; seed 7: 1 x longest gap in s; seed 8: 1 x longest gap in s]"
-)]
 fn crash_keeps_promise_3_on_400_kbps_downlinks() {
-    check_failure(Operation::Crash, build_options(), Links::THIN_LEAVES, Limits::PROMISE_3);
+    check_failure(Operation::Crash, Links::THIN_LEAVES, Limits::PROMISE_3);
 }
 
 /// Nor are they met on every seed when the origin has no slot for some of the direct children.
 #[test]
 fn crash_keeps_promise_3_without_a_skip_behind_a_small_origin() {
     let limits = Limits { max_skip_count: 0, ..Limits::PROMISE_3 };
-    check_failure(Operation::Crash, build_options(), Links::SMALL_ORIGIN, limits);
+    check_failure(Operation::Crash, Links::SMALL_ORIGIN, limits);
 }

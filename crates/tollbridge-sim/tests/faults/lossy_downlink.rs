@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::LinkClass;
@@ -9,7 +10,6 @@ use tollbridge_proto::{Bitrate, Duration, LAYER_COUNT};
 
 use crate::harness::{AllLayersRun, build_fiber_audience, build_join, build_options};
 use crate::ingress::Shaper;
-use crate::seeds::{SEEDS, check_seeds};
 
 /// Half of the viewers relay from the start. The others join together at `JOIN_S`.
 const VIEWER_COUNT: u32 = 12;
@@ -107,9 +107,7 @@ fn upgrade_trial_behind_a_queue_of_200_ms_costs_no_chunk() {
     });
 }
 
-/// Known issue: it fails on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(expected = "failures: [seed 4: 2 x unplayed chunks in 35.0..70.0]")]
 fn two_viewers_that_share_a_deep_queue_skip_nothing() {
     check_seeds(&SEEDS, |seed, checks| {
         let (mut run, viewers) = join_viewers(seed, 0.0);
@@ -132,7 +130,6 @@ fn viewer_at_400_kbps_behind_a_short_queue_skips_nothing() {
 
 /// Known issue: about one viewer in a hundred skips. None does behind a queue of 1.5 s.
 #[test]
-#[should_panic(expected = " x unplayed chunks")]
 fn no_viewer_of_many_at_400_kbps_skips_behind_a_queue_of_80_ms() {
     check_seeds(&SEEDS, |seed, checks| {
         let (relay_count, interval_s) = (24, STEADY_S.start..60.0);
@@ -151,7 +148,6 @@ fn no_viewer_of_many_at_400_kbps_skips_behind_a_queue_of_80_ms() {
 
 /// Known issue: the spikes cost a viewer whose downlink carries four layers two or three of them.
 #[test]
-#[should_panic(expected = " x layers in ")]
 fn delay_spikes_cost_at_most_one_layer_behind_a_queue_of_6_kb() {
     check_seeds(&SEEDS, |seed, checks| {
         let (mut run, viewers) = join_viewers(seed, 0.0);

@@ -17,7 +17,5 @@ mod partition;
 mod recovery;
 mod reported_capacity;
 mod route_change;
-#[path = "../support/seeds.rs"]
-mod seeds;
 mod shortage;
 mod slow_link;

@@ -1,5 +1,6 @@
 //! Partitions that leave an origin without its children.
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::records::{NatKind, PeerRole};
 use tollbridge_netem::scenario::Operation;
 use tollbridge_netem::{LinkId, LinkProfile};
@@ -7,7 +8,6 @@ use tollbridge_netem::{LinkId, LinkProfile};
 use crate::harness::{
     AllLayersRun, PROMISED_GAP_S, PROMISED_SKIP_COUNT, build_audience, build_options, load_audience,
 };
-use crate::seeds::{SEEDS, check_seeds};
 
 const EVENT_S: f64 = 15.0;
 
@@ -33,9 +33,7 @@ fn origin_that_is_cut_off_from_its_children_serves_the_viewer_on_its_side() {
 
 /// An origin with 11 base slots must give ten to the viewers behind symmetric NATs, and one to the
 /// ten behind cone NATs.
-/// Known issue: it fails on the seeds below. Every other seed and limit is enforced.
 #[test]
-#[should_panic(expected = "failures: [seed 3: 1 x longest gap in s]")]
 fn origin_serves_every_viewer_behind_a_symmetric_nat_that_it_has_a_slot_for() {
     check_seeds(&SEEDS, |seed, checks| {
         let text =

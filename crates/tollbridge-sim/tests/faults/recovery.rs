@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{EventKind, Operation};
 use tollbridge_netem::{LinkId, Scenario};
@@ -10,7 +11,6 @@ use tollbridge_sim::search::generate_schedule;
 
 use crate::harness::{AllLayersRun, build_options};
 use crate::ingress::Shaper;
-use crate::seeds::{SEEDS, check_seeds};
 
 const FAULT_END_S: f64 = 52.0;
 const RECOVERED_S: Range<f64> = FAULT_END_S + 30.0..FAULT_END_S + 40.0;

@@ -1,12 +1,12 @@
 //! `no_capacity` needs a refusal, and a viewer without a picture.
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::Fault;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{NatShares, Operation};
 use tollbridge_proto::{Phase, SkipReason};
 
 use crate::harness::{BaseLayerRun, PLAYOUT_DELAY_S, build_audience, build_options, check_links};
-use crate::seeds::{SEEDS, check_seeds};
 
 #[test]
 fn downlink_below_the_base_layer_is_no_lack_of_capacity() {

@@ -1,10 +1,10 @@
 //! A lasting rise of the delay between an origin and its viewers.
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::records::PeerRole;
 use tollbridge_proto::{Duration, LAYER_COUNT};
 
 use crate::harness::{AllLayersRun, build_fiber_audience, build_options};
-use crate::seeds::{SEEDS, check_seeds};
 
 const STEP_S: f64 = 15.0;
 

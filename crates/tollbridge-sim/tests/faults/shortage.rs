@@ -1,12 +1,12 @@
 //! Too little uplink for everyone's base layer.
 
+use tollbridge_gate::{Checks, check_seeds};
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::{LinkId, Scenario};
 use tollbridge_proto::Phase;
 
 use crate::harness::{BaseLayerRun, build_audience, build_options, check_links, load_audience};
 use crate::logged_peer::BlockedSources;
-use crate::seeds::{Checks, check_seeds};
 
 /// The last is the scenario's own.
 const SEEDS: [u64; 8] = [1, 2, 3, 4, 5, 6, 7, 18];
@@ -15,19 +15,13 @@ const BASE_LINK_KBPS: u64 = 350;
 /// A viewer that loses its slot searches for 3 s before it concludes that none is left.
 const MAX_REPORT_DELAY_MS: u64 = 4_000;
 
-#[test]
-fn most_viewers_that_fit_play_steadily_and_the_others_report_no_capacity() {
-    check_seeds(&SEEDS, |seed, checks| check_shortage(seed, 0.8, checks));
-}
-
 /// Known issue: some slots serve no viewer steadily, rarely over a fifth of them.
 #[test]
-#[should_panic(expected = " x viewers without a skip per slot")]
-fn nearly_all_viewers_that_fit_play_steadily() {
-    check_seeds(&SEEDS, |seed, checks| check_shortage(seed, 0.95, checks));
+fn most_viewers_that_fit_play_steadily_and_the_others_report_no_capacity() {
+    check_seeds(&SEEDS, check_shortage);
 }
 
-fn check_shortage(seed: u64, min_served_share: f64, checks: &mut Checks) {
+fn check_shortage(seed: u64, checks: &mut Checks) {
     let text = include_str!("../../../../scenarios/base-shortage.toml");
     let mut scenario = load_audience(text, seed, 400, 50.0);
     scenario.origins.count = 2;
@@ -45,7 +39,8 @@ fn check_shortage(seed: u64, min_served_share: f64, checks: &mut Checks) {
         .partition(|&link| run.get_log(link).count_unplayed_chunks(&interval_s) == 0);
     checks.check_value("precondition: slots", slot_count, ..u64::from(scenario.viewers) * 3 / 4);
     let served_share = served.len() as f64 / slot_count as f64;
-    checks.check_value("viewers without a skip per slot", served_share, min_served_share..);
+    checks.check_value("viewers without a skip per slot", served_share, 0.8..);
+    checks.check_value("target: viewers without a skip per slot", served_share, 0.95..);
     check_links(checks, "has a recent base segment, or reports NoCapacity", &others, |link| {
         let status = run.get_status(link);
         let is_recent = status.base_age_ms.is_some_and(|age_ms| age_ms < MAX_REPORT_DELAY_MS);
@@ -71,6 +66,7 @@ fn check_unserved_skips(run: &mut BaseLayerRun, checks: &mut Checks, mut viewers
         (format!("link {}", link.0), run.get_log(link).iter_lines(&interval_s).count())
     });
     checks.check_each("reported skips", counts, 50..=50);
+    checks.require_latest_check();
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Viewers that join on the slowest links that the promises cover.
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::LinkClass;
@@ -8,7 +9,6 @@ use tollbridge_proto::Duration;
 use crate::harness::{
     AllLayersRun, PLAYOUT_DELAY_S, build_audience, build_join, build_options, describe_skips,
 };
-use crate::seeds::{SEEDS, check_seeds};
 
 const DOWNLINK_KBPS: u32 = 400;
 const UPLINK_KBPS: u32 = 200;

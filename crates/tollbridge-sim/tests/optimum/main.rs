@@ -4,7 +4,5 @@ mod audiences;
 mod known_answers;
 mod measurement;
 mod protocol;
-#[path = "../support/seeds.rs"]
-mod seeds;
 mod small_overlays;
 mod solver;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tollbridge_gate::get_replicate;
 use tollbridge_netem::records::{PeerRole, RunRecords, TimelineRow};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
 use tollbridge_sim::{Options, Simulation};
@@ -20,7 +21,7 @@ pub struct Measurement {
 
 /// Rates and prices are means over `scored_seconds`.
 pub fn measure_scenario(scenario: &Scenario, scored_seconds: Range<u32>) -> Measurement {
-    let options = Options { thread_count: 1, ..Options::default() };
+    let options = Options { thread_count: 1, replicate: get_replicate(), ..Options::default() };
     let mut simulation = Simulation::new(scenario, options).expect("the scenario is valid");
     // Without churn, a peer's number is that of its link.
     let viewers = scenario.origins.count..scenario.origins.count + scenario.viewers;

@@ -1,16 +1,16 @@
 //! The played rate and the order of the prices against the optimum's, in audiences with NATs.
 //!
-//! The protocol does not meet [`TARGETS`], so their test is expected to fail. The other tests assert
-//! regression floors, below the protocol's lowest scores. Passing them does not show
-//! that the protocol is optimal. `--show-output` prints every score.
+//! Each test checks the [`TARGETS`], and regression floors below the protocol's lowest scores. Known
+//! issue: the rate is over 5 % below the optimum unless all uplinks have one price.
 
 use std::collections::BTreeMap;
+
+use tollbridge_gate::{Checks, SEEDS, check_seeds};
 
 use crate::audiences::{
     Audience, BALANCED, SCARCE_OPEN_UPLINK, SCORED_SECONDS, SURPLUS_SYMMETRIC_UPLINK,
 };
 use crate::measurement::{Measurement, measure_scenario};
-use crate::seeds::{Checks, SEEDS, check_seeds};
 use crate::solver::{LAYER_WEIGHTS, Optimum, solve_optimum};
 
 /// The lower limit of each score.
@@ -39,7 +39,7 @@ fn scores_stay_above_regression_floors_in_a_balanced_audience() {
         base_layer_ratio: BASE_LAYER_FLOOR,
         ..TARGETS
     };
-    assert_scores(&[BALANCED], &floors);
+    assert_scores(&BALANCED, &floors);
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn scores_stay_above_regression_floors_with_scarce_open_uplink() {
         base_layer_ratio: BASE_LAYER_FLOOR,
         ..TARGETS
     };
-    assert_scores(&[SCARCE_OPEN_UPLINK], &floors);
+    assert_scores(&SCARCE_OPEN_UPLINK, &floors);
 }
 
 #[test]
@@ -61,34 +61,35 @@ fn scores_stay_above_regression_floors_with_surplus_symmetric_uplink() {
         base_layer_ratio: BASE_LAYER_FLOOR,
         ..TARGETS
     };
-    assert_scores(&[SURPLUS_SYMMETRIC_UPLINK], &floors);
+    assert_scores(&SURPLUS_SYMMETRIC_UPLINK, &floors);
 }
 
-/// Known issue: the rate is over 5 % below the optimum unless all uplinks have one price.
-#[test]
-#[should_panic(expected = "rate ratio: expected 0.95..")]
-fn protocol_meets_the_targets_in_every_audience() {
-    assert_scores(&[BALANCED, SCARCE_OPEN_UPLINK, SURPLUS_SYMMETRIC_UPLINK], &TARGETS);
+fn assert_scores(audience: &Audience, floors: &Limits) {
+    check_seeds(&SEEDS, |seed, checks| check_scores(audience, seed, floors, checks));
 }
 
-fn assert_scores(audiences: &[Audience], limits: &Limits) {
-    check_seeds(&SEEDS, |seed, checks| {
-        audiences.iter().for_each(|audience| check_scores(audience, seed, limits, checks));
-    });
-}
-
-fn check_scores(audience: &Audience, seed: u64, limits: &Limits, checks: &mut Checks) {
+fn check_scores(audience: &Audience, seed: u64, floors: &Limits, checks: &mut Checks) {
     let scenario = audience.build_scenario(seed);
     let measurement = measure_scenario(&scenario, SCORED_SECONDS);
     let optimum =
         solve_optimum(&measurement.nodes, &scenario.layer_kbps.map(f64::from), LAYER_WEIGHTS);
     let (played, best) = (measurement.rates, optimum.rates);
-    let mut check_score = |name: &str, score: f64, minimum: f64| {
-        checks.check_value(&format!("{}: {name}", audience.name), score, minimum..);
-    };
-    check_score("rate ratio", played.sum_rates() / best.sum_rates(), limits.rate_ratio);
-    check_score("value ratio", played.compute_value() / best.compute_value(), limits.value_ratio);
-    check_score("base-layer ratio", played.0[0] / best.0[0], limits.base_layer_ratio);
+    for (kind, limits) in [("floor", floors), ("target", &TARGETS)] {
+        let mut check_score = |name: &str, score: f64, minimum: f64| {
+            checks.check_value(
+                &format!("{}: {kind} of the {name}", audience.name),
+                score,
+                minimum..,
+            );
+        };
+        check_score("rate ratio", played.sum_rates() / best.sum_rates(), limits.rate_ratio);
+        check_score(
+            "value ratio",
+            played.compute_value() / best.compute_value(),
+            limits.value_ratio,
+        );
+        check_score("base-layer ratio", played.0[0] / best.0[0], limits.base_layer_ratio);
+    }
 
     let prices_by_dual = group_prices_by_dual(&measurement, &optimum);
     assert_eq!(prices_by_dual.len(), audience.dual_count, "duals: {:?}", prices_by_dual.keys());
@@ -96,7 +97,8 @@ fn check_scores(audience: &Audience, seed: u64, limits: &Limits, checks: &mut Ch
     for (&dual, prices) in &prices_by_dual {
         for (&lower_dual, lower_prices) in prices_by_dual.range(..dual) {
             let name = format!("concordance of duals {lower_dual} and {dual}");
-            check_score(&name, compute_concordance(lower_prices, prices), limits.concordance);
+            let concordance = compute_concordance(lower_prices, prices);
+            checks.check_value(&name, concordance, TARGETS.concordance..);
         }
     }
 }

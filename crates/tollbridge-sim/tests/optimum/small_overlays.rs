@@ -4,11 +4,11 @@
 
 use std::ops::Range;
 
+use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::Scenario;
 use tollbridge_proto::CHUNK_DURATION;
 
 use crate::measurement::measure_scenario;
-use crate::seeds::{SEEDS, check_seeds};
 use crate::solver::{LAYER_WEIGHTS, solve_optimum};
 
 const VIEWER_COUNT: usize = 10;
@@ -29,10 +29,8 @@ const SCARCE_UPLINK: Links =
 const SCARCE_LINKS: Links =
     Links { origin_uplink: 6_000, uplink: [500, 5_000], downlink: [600, 10_000] };
 
-/// Known issue: on about one seed in four, the played rate is up to 7 % below the optimum. With 48
-/// seeds, some fail whatever the course of a run.
+/// Known issue: on about one seed in four, the played rate is up to 7 % below the optimum.
 #[test]
-#[should_panic(expected = " x rate ratio")]
 fn played_rate_is_near_the_optimum_with_ample_uplink() {
     compare_with_optimum(&Vec::from_iter(1..=48), &AMPLE_UPLINK, 1.0);
 }

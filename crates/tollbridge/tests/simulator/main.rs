@@ -2,12 +2,10 @@
 
 mod audiences;
 mod evaluate;
-#[path = "../../../tollbridge-sim/tests/support/failures.rs"]
-mod failures;
 mod gates;
 mod known_issues;
 mod regression;
-mod saturated_origin;
+mod search;
 mod simulate;
 mod support;
 mod timing;

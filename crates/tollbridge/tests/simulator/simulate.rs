@@ -1,16 +1,8 @@
-//! `tollbridge simulate` and `tollbridge search`, with the real peer.
+//! `tollbridge simulate`, with the real peer.
 
 use std::process::Command;
 
-use rayon::prelude::*;
-use tollbridge_netem::Scenario;
-use tollbridge_netem::scenario::{EventKind, Operation};
-use tollbridge_sim::search::generate_schedule;
-
-use crate::support::{assert_refusal, run_to_text, run_tollbridge};
-
-/// Longer than the idle timeout of a connection.
-const LONG_PARTITION_S: f64 = 8.0;
+use crate::support::{assert_refusal, run_to_text};
 
 #[test]
 fn records_are_identical_at_any_thread_count_and_pass_the_check() {
@@ -61,39 +53,4 @@ fn bad_input_is_refused_by_name() {
         let output = directory.path().display();
         assert_refusal(&format!("simulate {arguments} --output {output}"), expected_text);
     }
-}
-
-#[test]
-fn first_fault_schedules_keep_the_promises_and_invariants() {
-    let directory = tempfile::tempdir().unwrap();
-    run_to_text(&format!("search --count 16 --output {}", directory.path().display()));
-}
-
-/// In each schedule, an origin ends its session with a viewer that is cut off from it.
-#[test]
-fn viewers_reach_an_origin_again_after_a_long_partition() {
-    // The seeds after those of the test above whose schedules have such a partition.
-    let further_seeds = (16..46).chain(47..).filter(|&seed| has_long_partition(seed)).take(5);
-    let seeds: Vec<u64> = [46, 1282, 1497].into_iter().chain(further_seeds).collect();
-    let find_failure = |seed: &u64| {
-        let directory = tempfile::tempdir().unwrap();
-        let output = directory.path().display();
-        let result =
-            run_tollbridge(&format!("search --first-seed {seed} --count 1 --output {output}"));
-        let [stdout, stderr] = [&result.stdout, &result.stderr].map(|s| String::from_utf8_lossy(s));
-        (!result.status.success()).then(|| format!("seed {seed}: {stdout}{stderr}"))
-    };
-    let failures: Vec<_> = seeds.par_iter().filter_map(find_failure).collect();
-    assert!(failures.is_empty(), "of the seeds {seeds:?}:\n{}", failures.concat());
-}
-
-fn has_long_partition(seed: u64) -> bool {
-    let scenario = Scenario::parse_text(&generate_schedule(seed, false));
-    scenario.expect("a schedule is valid").events.iter().any(|event| {
-        matches!(
-            event.kind,
-            EventKind::Apply { operation: Operation::Partition { duration_s, .. }, .. }
-                if duration_s >= LONG_PARTITION_S
-        )
-    })
 }

@@ -1,41 +1,35 @@
 //! What inexact arrival times and delay in the core cost, against the same audiences without them.
 
-use serde_json::Value;
+use tollbridge_gate::{Checks, SEEDS, check_seeds_and_summary};
 use tollbridge_netem::Scenario;
 
-use crate::support::run_tollbridge;
+use crate::gates::{evaluate_run, get_metric, load_scenario, write_scenario};
 
 const MAX_TIMESTAMP_LOSS: f64 = 0.01;
 const MAX_EPISODE_LOSS: f64 = 0.04;
 
-/// Returns the mean efficiency of `scenario` on seeds 1 to 8, with the further `arguments`.
-fn measure_efficiency(scenario: &Scenario, arguments: &str) -> f64 {
-    let file = tempfile::NamedTempFile::new().expect("a temporary file can be created");
-    std::fs::write(&file, scenario.format_text().expect("the scenario is valid"))
-        .expect("the file is writable");
-    let output = run_tollbridge(&format!(
-        "evaluate {} --count 8 --threads 8 --viewers 100 --no-origin-floor --json {arguments}",
-        file.path().display()
-    ));
-    let report: Value = serde_json::from_slice(&output.stdout)
-        .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
-    report["mean"]["quality_efficiency"].as_f64().expect("the report has a mean efficiency")
-}
-
 #[test]
 fn late_reads_and_episodes_of_delay_cost_little_efficiency() {
-    let text = include_str!("../../../../scenarios/delay-variation.toml");
-    let delayed = Scenario::parse_text(text).expect("the scenario is valid");
+    let delayed = load_scenario("delay-variation");
     let punctual = Scenario { delay_episodes: Vec::new(), ..delayed.clone() };
-    let reference = measure_efficiency(&punctual, "");
-    for (scenario, arguments, max_loss) in [
-        (&punctual, "--read-interval-ms 16 --timestamp-noise-ms 5", MAX_TIMESTAMP_LOSS),
-        (&delayed, "", MAX_EPISODE_LOSS),
-    ] {
-        let efficiency = measure_efficiency(scenario, arguments);
-        let line =
-            format!("efficiency is {efficiency}, expected {reference} less {max_loss} at most");
-        println!("{line}");
-        assert!(efficiency >= reference - max_loss, "{line}");
-    }
+    let measure_losses = |seed, checks: &mut Checks| {
+        let [reference, with_late_reads, with_episodes] = [
+            (&punctual, ""),
+            (&punctual, "--read-interval-ms 16 --timestamp-noise-ms 5"),
+            (&delayed, ""),
+        ]
+        .map(|(scenario, arguments)| {
+            let file = write_scenario(scenario);
+            let path = file.path().display();
+            let arguments = format!("{path} --viewers 100 --no-origin-floor {arguments}");
+            get_metric(&evaluate_run(&arguments, seed, checks), "quality_efficiency")
+        });
+        [reference - with_late_reads, reference - with_episodes]
+    };
+    check_seeds_and_summary(&SEEDS, measure_losses, |losses, checks| {
+        let compute_mean =
+            |index: usize| losses.iter().map(|loss| loss[index]).sum::<f64>() / losses.len() as f64;
+        checks.check_value("mean loss to late reads", compute_mean(0), ..=MAX_TIMESTAMP_LOSS);
+        checks.check_value("mean loss to episodes", compute_mean(1), ..=MAX_EPISODE_LOSS);
+    });
 }
