@@ -48,3 +48,35 @@ own copy. Chromium's native HLS reports no seekable range for a live playlist, s
 The test of a long pause failed under load. Playback had resumed at the oldest media of a full buffer, and the next append removed
 that media before the seek was complete. After 5 s without a picture, the player discarded the whole history. The same happened with any buffer
 when a burst overtook a rewound viewer, which the test now constructs. After each append, a position that was removed moves to the oldest media.
+
+## An iPhone's `ManagedMediaSource`
+
+The rules are from the Media Source Extensions draft, and from WebKit's `ManagedMediaSource.cpp`, `SourceBufferPrivate.cpp` and
+`VP9UtilitiesCocoa.mm`. No device was available. `web/player/test/managed-media-source.js` implements them over Chromium's `MediaSource`.
+
+| Rule | Consequence |
+|---|---|
+| The source opens only with remote playback disabled, or with a second `<source>` for AirPlay. | It is disabled while the peer plays. With an HLS alternative, WebKit would replace the media under the player, which no mock can show to work. |
+| Any range may be evicted. WebKit takes the played media first. | `bufferedchange` moves a rewound position to the remaining media. A reconnection after a total eviction continues at the playback position, not at time 0. |
+| `streaming` ends with 30 s buffered ahead, and starts again below 10 s. It advises when to fetch, and no append is refused. | Live playback is 0.42 s behind the newest media, so only a pause or a rewind ends it. |
+| On iOS, VP9 is supported only with a hardware decoder. | Other iPhones keep HLS. |
+
+There were three ways to answer the end of streaming:
+
+| Option | Cost |
+|---|---|
+| Stop at once | A live chunk cannot be fetched later, so a fan who rewinds a minute would lose the next 50 s of the match. |
+| Hold the chunks in JavaScript | The same memory, which the system could no longer evict, and a second history to seek in. |
+| **Stop when the history is full** | None: from then on, every new second would remove an unwatched one. The peer drops to the base layer meanwhile. |
+
+The player reads `streaming` after each append and each status, so it needs no listener for the two events. It also no longer relies on frame
+counts or on a canvas there, since a platform that withheld them would make it reconnect every 5 s.
+
+## The useful number of layers
+
+A page learns a layer's height only by receiving it, and heights change with the publisher's load. The limit therefore uses rates, which every
+chunk states: the top rate, scaled from 1,080 rows by the 0.75th power of the pixel count. That exponent is the usual rule of thumb, and was not
+measured here. Alone, it would also limit a 360p broadcast in a 720-row window, where every layer helps. So it applies only after a picture as high as the display.
+
+The core relays only what it receives, so a limited page forwards only its own layers. It then takes less from the overlay, and gives the same uplink to the lower layers,
+which every viewer needs. The effect on an audience in which most strong relays have small windows has not been measured.

@@ -56,6 +56,8 @@ class PeerSource {
   /** Aborts, with the cause, when the source is closed or has failed. */
   #lifetime = new AbortController();
   #isSharingEnabled = false;
+  /** @type {number | null} */
+  #maxLayerCount = null;
   /** @type {UploadLimits} */
   #uploadLimits = { allowsMobileData: false, quotaBytes: null };
   /** @type {{ resolve: (status: any) => void, reject: (error: Error) => void }[]} */
@@ -150,6 +152,12 @@ class PeerSource {
     this.#postPreferences();
   }
 
+  /** @param {number | null} layerCount */
+  setMaxLayerCount(layerCount) {
+    this.#maxLayerCount = layerCount;
+    this.#postPreferences();
+  }
+
   close() {
     this.#stop("the peer is closed");
   }
@@ -160,6 +168,7 @@ class PeerSource {
       isSharingEnabled: this.#isSharingEnabled,
       isMetered: link === "metered" || (link === "unknown" && !allowsMobileData),
       uploadQuotaBytes: quotaBytes,
+      maxLayerCount: this.#maxLayerCount,
     };
   }
 

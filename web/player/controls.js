@@ -2,6 +2,7 @@
 
 import { getElement, setHidden, setText } from "./dom.js";
 import { formatDuration } from "./format.js";
+import { getText } from "./texts.js";
 
 export const SEEK_STEP_S = 10;
 /** How much of an ended broadcast is played again. */
@@ -96,7 +97,11 @@ export class Controls {
     const shiftSeconds = timeShift?.getShiftSeconds() ?? 0;
     const mode = timeShift?.getMode();
     const isShifted = mode === "paused" || mode === "rewound";
-    this.#getButton("pause").setAttribute("aria-label", mode === "paused" ? "Play" : "Pause");
+    this.#getButton("pause").setAttribute(
+      "aria-label",
+      getText(mode === "paused" ? "play" : "pause"),
+    );
+    this.#getButton("pause").classList.toggle("paused", mode === "paused");
     // A disabled button would lose the focus.
     this.#getButton("forward").setAttribute("aria-disabled", String(!isShifted || !seekWindow));
     this.#getButton("rewind").setAttribute("aria-disabled", String(!seekWindow));
@@ -108,7 +113,9 @@ export class Controls {
     const slider = getElement(this.#root, "position", HTMLInputElement);
     slider.min = String(-Math.max(1, Math.ceil(seekWindow.live - seekWindow.start)));
     slider.valueAsNumber = -shiftSeconds;
-    const valueText = isShifted ? `${Math.round(shiftSeconds)} seconds behind live` : "Live";
+    const valueText = getText(isShifted ? "position_behind" : "position_live", {
+      seconds: Math.round(shiftSeconds),
+    });
     slider.setAttribute("aria-valuetext", valueText);
   }
 

@@ -3,6 +3,7 @@
 import { CHUNK_S } from "./delay-controller.js";
 import { createElement, createRow, getElement, setHidden, setText } from "./dom.js";
 import { formatBytes, formatRate } from "./format.js";
+import { getText } from "./texts.js";
 
 /** @import { Counters, Status, Stripe } from "./source.js" */
 /** @typedef {{ height: number, delaySeconds: number | null }} PlaybackFigures */
@@ -72,8 +73,9 @@ function formatPlayback({ played_layer_count: layerCount = 0 }, { height, delayS
   const delay = delaySeconds !== null && `${delaySeconds.toFixed(1)} s`;
   return {
     delay,
-    summary: delay ? `${height}p · ${delay} delay` : `${height}p`,
-    "played-layer": layerCount > 0 ? `Layer ${layerCount - 1} · ${height}p` : `${height}p`,
+    summary: delay ? getText("summary", { height, delay }) : `${height}p`,
+    "played-layer":
+      layerCount > 0 ? getText("played_layer", { layer: layerCount - 1, height }) : `${height}p`,
   };
 }
 
@@ -108,7 +110,7 @@ function buildLayerItems({ layer_kbps = [], played_layer_count = 0, target_layer
 
 /** @param {Stripe[]} stripes */
 function buildParentRows(stripes) {
-  if (stripes.length === 0) return [createRow("td", ["None"])];
+  if (stripes.length === 0) return [createRow("td", [getText("none")])];
   return [...new Set(stripes.map((stripe) => stripe.parent))].map((parent) => {
     const served = stripes.filter((stripe) => stripe.parent === parent);
     const cells = [

@@ -64,6 +64,11 @@ export class HlsPlayback {
     return seconds > 0 && seconds < 600 ? seconds : null;
   }
 
+  /** The HLS player paces its own requests. */
+  isSuspended() {
+    return false;
+  }
+
   /** Every connection starts with a new decoder. */
   discardMedia() {}
 
@@ -85,7 +90,11 @@ export class HlsPlayback {
     signal.throwIfAborted();
     if (!Hls.isSupported()) return "unsupported";
     // The playlist holds the history, so little of it stays in memory.
-    const library = new Hls({ liveDurationInfinity: true, backBufferLength: 30 });
+    const library = new Hls({
+      liveDurationInfinity: true,
+      backBufferLength: 30,
+      capLevelToPlayerSize: true,
+    });
     this.#library = library;
     try {
       library.loadSource(this.#source.getPlaylistUrl().href);

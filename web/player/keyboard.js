@@ -17,7 +17,7 @@ const SHORTCUTS = [
   [["f"], (controls) => controls.toggleFullscreen()],
   [["d"], (controls) => controls.togglePanel()],
 ];
-const BACK_KEYS = ["Escape", "GoBack", "BrowserBack"];
+export const BACK_KEYS = ["Escape", "GoBack", "BrowserBack"];
 /** @type {Record<string, [columnStep: number, rowStep: number] | undefined>} */
 const ARROW_STEPS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 

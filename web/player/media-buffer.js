@@ -8,8 +8,20 @@ const HISTORY_S = 90;
 /** Removal extends to the next keyframe, so it stays this far before the history. */
 const REMOVAL_MARGIN_S = 4;
 
+/**
+ * An iPhone has only `ManagedMediaSource`, which excludes AirPlay and may evict any media.
+ * @returns {typeof MediaSource | undefined}
+ */
+function getSourceClass() {
+  return globalThis.MediaSource ?? Reflect.get(globalThis, "ManagedMediaSource");
+}
+
+export function isBufferManaged() {
+  return getSourceClass() !== globalThis.MediaSource;
+}
+
 export function isWebmSupported() {
-  return globalThis.MediaSource?.isTypeSupported(STREAM_TYPE) ?? false;
+  return getSourceClass()?.isTypeSupported(STREAM_TYPE) ?? false;
 }
 
 export class MediaBuffer {
@@ -22,7 +34,9 @@ export class MediaBuffer {
    * @param {AbortSignal} signal
    */
   static async attachBuffer(video, signal) {
-    const source = new MediaSource();
+    const source = new /** @type {typeof MediaSource} */ (getSourceClass())();
+    // WebKit opens a managed source only if remote playback is disabled or has a URL of its own.
+    video.disableRemotePlayback = isBufferManaged();
     const url = URL.createObjectURL(source);
     video.src = url;
     await waitForEvent(source, "sourceopen", signal).finally(() => URL.revokeObjectURL(url));
@@ -46,14 +60,41 @@ export class MediaBuffer {
 
   /** @param {number} mediaTime */
   hasRemoved(mediaTime) {
+    if (this.#source.readyState === "closed") return false;
     const { buffered } = this.#buffer;
     return buffered.length > 0 && mediaTime < buffered.start(buffered.length - 1);
   }
 
-  /** Prepares for another WebM stream, whose time 0 follows the buffered media. */
-  startStream() {
+  /** Returns whether a managed source has signalled that it has enough media for now. */
+  isSaturated() {
+    return this.#source.readyState === "open" && Reflect.get(this.#source, "streaming") === false;
+  }
+
+  /**
+   * Returns whether further appends would remove the media at `mediaTime`.
+   * @param {number} mediaTime
+   */
+  isOldest(mediaTime) {
+    return (this.getRange()?.end ?? 0) - mediaTime >= HISTORY_S - REMOVAL_MARGIN_S;
+  }
+
+  /** @param {() => void} listener Is called whenever a managed buffer's ranges have changed. */
+  addChangeListener(listener) {
+    this.#buffer.addEventListener("bufferedchange", listener);
+  }
+
+  /** Returns the media time of the current WebM stream's time 0. */
+  getStreamStart() {
+    return this.#buffer.timestampOffset;
+  }
+
+  /**
+   * Prepares for another WebM stream, whose time 0 follows the buffered media.
+   * @param {number} position The playback position, at which it starts if all media was evicted.
+   */
+  startStream(position) {
     this.#buffer.abort();
-    this.#buffer.timestampOffset = this.getRange()?.end ?? 0;
+    this.#buffer.timestampOffset = this.getRange()?.end ?? position;
   }
 
   /**

@@ -29,8 +29,8 @@ export class PictureMonitor {
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {boolean} exposesFrames A platform that plays HLS need not count its frames or expose them
-   * to a canvas. If false, the frames are compared only once one that is not black has been read.
+   * @param {boolean} exposesFrames An iPhone, or a platform that plays HLS, need not count its frames
+   * or expose them to a canvas. If false, the frames are compared only after one that is not black.
    */
   constructor(video, exposesFrames) {
     this.#video = video;

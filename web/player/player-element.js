@@ -4,26 +4,30 @@ import { Controls } from "./controls.js";
 import { DetailsPanel } from "./details-panel.js";
 import { getElement, setHidden, setText } from "./dom.js";
 import { handleKey } from "./keyboard.js";
+import { MediaFacade } from "./media-facade.js";
+import { QualityMenu } from "./quality-menu.js";
 import { QuotaNotice } from "./quota-notice.js";
 import { Session } from "./session.js";
 import { CONSENT_ATTRIBUTE, isValidSiteConsent } from "./sharing-choice.js";
 import { SharingNotice } from "./sharing-notice.js";
 import { createHlsSource, hasHlsPlayer, selectSource } from "./source-selection.js";
 import { getFailureState, getJoiningState } from "./state.js";
-import { attachTemplate } from "./template.js";
+import { renderLabels } from "./template.js";
+import { loadTexts } from "./texts.js";
 
 /** @import { Source } from "./source.js" */
 
 /** The player changes to HLS at the second decoder failure within this time. */
 const DECODER_FAILURE_WINDOW_MS = 60_000;
 
-export class TollbridgePlayer extends HTMLElement {
-  static observedAttributes = ["src", "token", "mode", "hls-library", CONSENT_ATTRIBUTE];
+export class TollbridgePlayer extends MediaFacade {
+  static observedAttributes = ["src", "token", "mode", "hls-library", "muted", CONSENT_ATTRIBUTE];
 
-  #root = attachTemplate(this);
+  #root = /** @type {ShadowRoot} */ (this.shadowRoot);
   #video = getElement(this.#root, "video", HTMLVideoElement);
   #controls = new Controls(this.#root, () => this.#session?.timeShift);
   #details = new DetailsPanel(this.#root);
+  #quality = new QualityMenu(this.#root);
   #quota = new QuotaNotice(this.#root);
   #sharing = new SharingNotice(this.#root);
   #state = getJoiningState("");
@@ -34,6 +38,12 @@ export class TollbridgePlayer extends HTMLElement {
   /** Aborts when the element is removed or reconfigured. */
   #lifetime = new AbortController();
   #decoderFailedAtMs = -Infinity;
+  /** @type {object | null} The texts that the labels show. */
+  #renderedTexts = null;
+
+  constructor() {
+    super(() => this.#session?.timeShift);
+  }
 
   /** What the player tells the user. */
   get state() {
@@ -80,6 +90,7 @@ export class TollbridgePlayer extends HTMLElement {
     if (oldValue === newValue) return;
     const isConsent = name === CONSENT_ATTRIBUTE && [oldValue, newValue].every(isValidSiteConsent);
     if (isConsent) this.#sharing.applyChoices();
+    else if (name === "muted") this.muted = newValue !== null;
     else this.#restartPlayer();
   }
 
@@ -88,11 +99,13 @@ export class TollbridgePlayer extends HTMLElement {
     this.#session?.close();
     this.#session = null;
     this.#sharing.setSource(null);
+    this.#quality.setSession(null);
     const { signal } = (this.#lifetime = new AbortController());
     // Several changes in one task start one source.
     await Promise.resolve();
     if (signal.aborted || !this.isConnected) return;
     this.#addListeners(signal);
+    this.#updateTexts();
     this.#showState(getJoiningState(""));
     const showFailure = (/** @type {Error} */ error) => {
       if (!signal.aborted) this.#showState(getFailureState(error));
@@ -125,12 +138,14 @@ export class TollbridgePlayer extends HTMLElement {
     this.#sharing.setSource(source);
     const session = new Session(this.#video, source);
     this.#session = session;
+    this.#quality.setSession(session);
     session.addEventListener("change", () => this.#showState(session.getState()));
     session.addEventListener("status", () => {
       const status = session.failure ? null : session.status;
       const isPlaying = ["live", "still", "paused", "rewound"].includes(this.#state.name);
       const playback = { height: this.#video.videoHeight, delaySeconds: session.getDelaySeconds() };
       this.#details.showStatus(status, isPlaying ? playback : null);
+      this.#quality.applyLimit();
       this.#quota.showStatus(status);
       this.#sharing.showStatus(status);
     });
@@ -148,9 +163,17 @@ export class TollbridgePlayer extends HTMLElement {
     if (phase === "live" && session === this.#session) this.#startSession(fallback);
   }
 
+  #updateTexts() {
+    const texts = loadTexts();
+    if (texts !== this.#renderedTexts) renderLabels(this.#root);
+    this.#renderedTexts = texts;
+  }
+
   /** @param {import("./state.js").PlayerState} state */
   #showState(state) {
-    const hasChanged = state.badge !== this.#state.badge || !this.hasAttribute("state");
+    this.#updateTexts();
+    const hasChanged =
+      state.badge !== this.#state.badge || state.name !== this.getAttribute("state");
     this.#state = state;
     setText(this.#root, "badge", state.badge);
     setText(this.#root, "notice-title", state.title);

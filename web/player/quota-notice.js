@@ -2,6 +2,7 @@
 
 import { getElement, setHidden, setText } from "./dom.js";
 import { formatBytes } from "./format.js";
+import { getText } from "./texts.js";
 
 export class QuotaNotice {
   #root;
@@ -25,7 +26,7 @@ export class QuotaNotice {
     if (isReached !== this.#isReached) setHidden(this.#root, "quota-notice", !isReached);
     this.#isReached = isReached;
     if (!isReached) return;
-    const detail = `You have sent your ${formatBytes(quotaBytes)}, so you no longer pass the stream on. You can keep watching.`;
+    const detail = getText("quota_detail", { amount: formatBytes(quotaBytes) });
     setText(this.#root, "quota-detail", detail);
   }
 }

@@ -1,6 +1,7 @@
 // Runs one source: polls its status, and keeps its media playing.
 
 import { HlsPlayback } from "./hls-playback.js";
+import { isBufferManaged } from "./media-buffer.js";
 import { PictureMonitor } from "./picture-monitor.js";
 import { getPlayerState } from "./state.js";
 import { TimeShift } from "./time-shift.js";
@@ -48,7 +49,7 @@ export class Session extends EventTarget {
     this.#playback = isWebm
       ? new WebmPlayback(video, source, this.timeShift)
       : new HlsPlayback(video, source, this.timeShift);
-    this.#pictureMonitor = new PictureMonitor(video, isWebm);
+    this.#pictureMonitor = new PictureMonitor(video, isWebm && !isBufferManaged());
     // It has its own timer, because a status request to a suspended viewer takes seconds to fail.
     const timer = setInterval(() => this.#checkPicture(), PICTURE_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
@@ -78,11 +79,16 @@ export class Session extends EventTarget {
     return this.#playback.getDelaySeconds(this.status);
   }
 
+  isMediaSuspended() {
+    return this.#playback.isSuspended();
+  }
+
   close() {
     this.#lifetime.abort();
     this.#connection?.abort();
     this.source.close();
     this.#video.removeAttribute("src");
+    this.#video.disableRemotePlayback = false;
     this.#video.load();
   }
 

@@ -5,6 +5,7 @@ import { formatBytes } from "./format.js";
 import { CONSENT_ATTRIBUTE, getSharingConsent, loadAnswer, saveAnswer } from "./sharing-choice.js";
 import { SharingQuestion } from "./sharing-question.js";
 import { addSettingListener } from "./site-storage.js";
+import { getText } from "./texts.js";
 import {
   countUploadedBytes,
   loadUploadLimit,
@@ -13,17 +14,16 @@ import {
 } from "./upload-meter.js";
 
 /** @import { Source, Status } from "./source.js" */
+/** @import { TextId } from "./texts.js" */
 
-const RECEIVING_DETAIL = "Other viewers send you the stream and can see your IP address.";
-/** @satisfies {Record<string, [label: string, title: string, detail: string]>} */
-// prettier-ignore
+/** @satisfies {Record<string, [label: TextId, title: TextId, detail: TextId]>} */
 const TEXTS = {
-  on: ["Sharing", "You are sharing this stream.", "Your device uploads it to other viewers, and they can see your IP address."],
-  metered: ["Not uploading", "You are not uploading, because your connection is metered.", RECEIVING_DETAIL],
-  mobile: ["Not uploading", "You are not uploading, because that may use mobile data.", RECEIVING_DETAIL],
-  limited: ["Not uploading", "You have reached today’s upload limit.", RECEIVING_DETAIL],
-  off: ["Not sharing", "You are not sharing this stream.", "It comes straight from the broadcaster, and other viewers are not given your IP address."],
-  unavailable: ["Not sharing", "Your network does not allow sharing.", "Where it is possible, your device uploads the stream to other viewers, and they can see your IP address."],
+  on: ["sharing", "sharing_on_title", "sharing_on_detail"],
+  metered: ["not_uploading", "sharing_metered_title", "receiving_detail"],
+  mobile: ["not_uploading", "sharing_mobile_title", "receiving_detail"],
+  limited: ["not_uploading", "sharing_limited_title", "receiving_detail"],
+  off: ["not_sharing", "sharing_off_title", "sharing_off_detail"],
+  unavailable: ["not_sharing", "sharing_unavailable_title", "sharing_unavailable_detail"],
 };
 
 export class SharingNotice {
@@ -123,10 +123,14 @@ export class SharingNotice {
     this.#question.showQuestion(this.#isOpen ? null : topic, status.link ?? "unmetered");
 
     const [label, title, detail] = TEXTS[this.#getState(status, consent === true)];
-    setText(root, "sharing-label", label);
-    setText(root, "sharing-title", title);
-    setText(root, "sharing-detail", detail);
-    setText(root, "uploaded", `Uploaded today: ${formatBytes(countUploadedBytes())}`);
+    setText(root, "sharing-label", getText(label));
+    setText(root, "sharing-title", getText(title));
+    setText(root, "sharing-detail", getText(detail));
+    setText(
+      root,
+      "uploaded",
+      getText("uploaded_today", { amount: formatBytes(countUploadedBytes()) }),
+    );
     setHidden(root, "mobile-data-switch", !mayUseMobileData);
     root.getElementById("sharing-switch")?.setAttribute("aria-checked", String(!!consent));
     root.getElementById("mobile-data-switch")?.setAttribute("aria-checked", String(!!mobileAnswer));

@@ -2,22 +2,10 @@
 
 import { getElement, setHidden, setText } from "./dom.js";
 import { saveAnswer } from "./sharing-choice.js";
+import { getText } from "./texts.js";
 
 /** @import { Topic } from "./sharing-choice.js" */
 /** @import { Link } from "./source.js" */
-
-// prettier-ignore
-const TEXTS = {
-  sharing: { title: "Share this stream with other viewers?", yes: "Share", no: "Don’t share" },
-  "mobile-data": { title: "Upload this stream to other viewers?", yes: "Upload", no: "Don’t upload" },
-};
-// prettier-ignore
-const DETAILS = {
-  "mobile-data": "This browser does not tell whether you are on Wi-Fi, so uploading may use mobile data. You can watch either way.",
-  unmetered: "Your device uploads video to them, and they can see your IP address. You can watch either way.",
-  metered: "They can see your IP address, and your device uploads video to them, except on a metered connection. You can watch either way.",
-  unknown: "Your device uploads video to them, even on mobile data, and they can see your IP address. You can watch either way.",
-};
 
 export class SharingQuestion {
   /** @type {Topic | null} */
@@ -48,17 +36,16 @@ export class SharingQuestion {
     const root = this.#root;
     [this.#topic, this.#link] = [topic, link];
     setHidden(root, "sharing-question", !topic);
-    const texts = topic && TEXTS[topic];
+    const prefix = topic === "sharing" ? "ask_sharing" : "ask_upload";
+    const detail = getText(topic === "sharing" ? `ask_sharing_${link}` : "ask_upload_detail");
     // A screen reader announces the text when it changes.
-    setText(root, "sharing-question-title", texts?.title ?? "");
-    setText(
-      root,
-      "sharing-question-detail",
-      topic ? DETAILS[topic === "sharing" ? link : topic] : "",
-    );
-    const suffix = this.#soundPrompt.hidden ? "" : ", sound on";
-    setText(root, "sharing-yes", texts ? texts.yes + suffix : "");
-    setText(root, "sharing-no", texts ? texts.no + suffix : "");
+    setText(root, "sharing-question-title", topic ? getText(`${prefix}_title`) : "");
+    setText(root, "sharing-question-detail", topic ? detail : "");
+    for (const name of /** @type {const} */ (["yes", "no"])) {
+      const answer = getText(`${prefix}_${name}`);
+      const label = this.#soundPrompt.hidden ? answer : getText("answer_with_sound", { answer });
+      setText(root, `sharing-${name}`, label);
+    }
   }
 
   /** @param {boolean} isGranted */

@@ -6,6 +6,7 @@ import { isWebmSupported } from "./media-buffer.js";
 import { importPeerModule } from "./module-import.js";
 import { CONSENT_ATTRIBUTE, isValidSiteConsent } from "./sharing-choice.js";
 import { SourceError } from "./source.js";
+import { getText } from "./texts.js";
 
 const SETUP_ERROR_TITLE = "The player is not set up correctly";
 const RETRY_INTERVAL_MS = 2000;
@@ -33,7 +34,12 @@ export async function selectSource(element, signal, showFailure) {
       if (attempt > 0) {
         if (await isHlsUsable(fallback)) return fallback;
         const cause = error instanceof AggregateError ? error.errors[0] : error;
-        showFailure(new SourceError("The player cannot start", `It keeps trying. ${cause}`));
+        showFailure(
+          new SourceError(
+            getText("start_failure_title"),
+            getText("start_failure_detail", { cause }),
+          ),
+        );
       }
     }
     await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));

@@ -54,6 +54,8 @@
  * @property {() => Promise<Status>} fetchStatus Rejects while the source does not run.
  * @property {(isEnabled: boolean, limits: UploadLimits) => void} [setSharing] Until it is enabled,
  * the source talks only to the operator's servers. The player asks the user if this method exists.
+ * @property {(layerCount: number | null) => void} [setMaxLayerCount] The player shows its quality
+ * menu if this method exists.
  * @property {() => void} close
  */
 
@@ -80,6 +82,7 @@
  * @typedef {object} Playback
  * @property {(signal: AbortSignal) => Promise<PlaybackProblem>} playMedia Settles when the
  * connection to the source ends. A further call reconnects.
+ * @property {() => boolean} isSuspended Whether the browser has asked for no further media.
  * @property {() => SeekWindow | null} getSeekWindow `null` while seeking is impossible.
  * @property {() => void} discardMedia Makes the next connection start with a new decoder.
  * @property {() => void} finishMedia Lets the video element play to the end of the broadcast.

@@ -1,6 +1,9 @@
 // Decides what the player tells the user.
 
 import { SourceError } from "./source.js";
+import { getText, isTextId } from "./texts.js";
+
+/** @import { TextId } from "./texts.js" */
 
 /**
  * @typedef {object} PlayerState
@@ -10,40 +13,29 @@ import { SourceError } from "./source.js";
  * @property {string} detail
  */
 
-/** @type {Record<string, string>} */
-const SKIP_DETAILS = {
-  late: "The video did not arrive in time. The feed or your connection was interrupted.",
-  disconnected: "No origin or other viewer answers. Check your network connection.",
-  no_capacity: "The network has no capacity left for another viewer. The viewer keeps trying.",
-  mtu_too_small: "Your network drops large packets. Turn off any VPN, or use another network.",
-  no_feed: "The feed is interrupted. Playback resumes when it returns.",
-  suspended: "This computer was paused or overloaded. The viewer is catching up.",
-  epoch_change: "The broadcast has moved to another publisher. Playback resumes in a moment.",
-};
-
 /**
  * The states with a fixed text, by the viewer's phase or another cause.
- * @satisfies {Record<string, [PlayerState["name"], badge: string, title: string, detail: string]>}
+ * @satisfies {Record<string, [PlayerState["name"], badge: TextId, title?: TextId, detail?: TextId]>}
  */
 // prettier-ignore
 const STATES = {
-  live: ["live", "Live", "", ""],
-  still: ["still", "Still picture", "", ""],
-  paused: ["paused", "Paused", "", ""],
-  rewound: ["rewound", "Replay", "", ""],
-  frozen: ["frozen", "Frozen", "The picture has stopped", "Playback resumes by itself."],
-  waiting: ["waiting", "Not started", "The broadcast has not started yet", "Keep this page open. Playback starts by itself."],
-  interrupted: ["waiting", "Interrupted", "The broadcast is interrupted", "Keep this page open. Playback starts when the feed returns."],
-  ended: ["ended", "Ended", "The broadcast has ended", "Thank you for watching."],
-  ended_at_peer: ["ended", "Ended", "The broadcast has ended", "Thank you for watching. Reload this page to watch the next broadcast."],
-  draining: ["error", "Not playing", "The viewer is stopping", "Start “tollbridge view” again. This page reconnects."],
-  unreachable: ["error", "Not playing", "No origin answers", "Check your network connection, and that your firewall allows outgoing UDP. The viewer keeps trying."],
-  unreachable_from_browser: ["error", "Not playing", "The broadcast cannot be reached", "Check your network connection. The player keeps trying."],
-  unauthorized: ["error", "Not playing", "Access was refused", "This broadcast needs a valid, unexpired viewer token."],
-  displaced: ["error", "Not playing", "Your ticket is in use on another device", "A ticket plays in one place at a time."],
-  revoked: ["error", "Not playing", "Your ticket is no longer valid", "The broadcaster has revoked it."],
-  unsupported: ["error", "Not playing", "This browser cannot play the stream", "Open it in a current version of Chrome, Edge or Firefox."],
-  no_video: ["error", "Not playing", "This stream has no video", "It carries synthetic data for tests."],
+  live: ["live", "badge_live"],
+  still: ["still", "badge_still_picture"],
+  paused: ["paused", "badge_paused"],
+  rewound: ["rewound", "badge_replay"],
+  frozen: ["frozen", "badge_frozen", "frozen_title", "frozen_detail"],
+  waiting: ["waiting", "badge_not_started", "waiting_title", "waiting_detail"],
+  interrupted: ["waiting", "badge_interrupted", "interrupted_title", "interrupted_detail"],
+  ended: ["ended", "badge_ended", "ended_title", "ended_detail"],
+  ended_at_peer: ["ended", "badge_ended", "ended_title", "ended_at_peer_detail"],
+  draining: ["error", "badge_not_playing", "draining_title", "draining_detail"],
+  unreachable: ["error", "badge_not_playing", "unreachable_title", "unreachable_detail"],
+  unreachable_from_browser: ["error", "badge_not_playing", "unreachable_from_browser_title", "unreachable_from_browser_detail"],
+  unauthorized: ["error", "badge_not_playing", "unauthorized_title", "unauthorized_detail"],
+  displaced: ["error", "badge_not_playing", "displaced_title", "displaced_detail"],
+  revoked: ["error", "badge_not_playing", "revoked_title", "revoked_detail"],
+  unsupported: ["error", "badge_not_playing", "unsupported_title", "unsupported_detail"],
+  no_video: ["error", "badge_not_playing", "no_video_title", "no_video_detail"],
 };
 
 /**
@@ -79,8 +71,8 @@ export function getPlayerState(observation) {
  * @returns {PlayerState}
  */
 export function getFailureState(failure) {
-  const title = failure instanceof SourceError ? failure.title : "Playback has stopped";
-  return { name: "error", badge: "Not playing", title, detail: failure.message };
+  const title = failure instanceof SourceError ? failure.title : getText("failure_title");
+  return { name: "error", badge: getText("badge_not_playing"), title, detail: failure.message };
 }
 
 /**
@@ -88,7 +80,12 @@ export function getFailureState(failure) {
  * @returns {PlayerState}
  */
 export function getJoiningState(detail) {
-  return { name: "joining", badge: "Joining", title: "Joining the broadcast", detail };
+  return {
+    name: "joining",
+    badge: getText("badge_joining"),
+    title: getText("joining_title"),
+    detail,
+  };
 }
 
 /**
@@ -99,7 +96,7 @@ function getLiveState({ status, failure, problem, picture }) {
   if (failure) return getFailureState(failure);
   const { phase } = status;
   if (phase === "displaced" && !status.transport) {
-    return { ...buildState(phase), detail: "Start “tollbridge view” again to watch here." };
+    return { ...buildState(phase), detail: getText("displaced_viewer_detail") };
   }
   if (
     phase === "unauthorized" ||
@@ -125,15 +122,21 @@ function getLiveState({ status, failure, problem, picture }) {
   if (isOutage && (!hasPlayed || picture === "none")) return buildState("interrupted");
 
   const reason = phase === "no_capacity" || phase === "mtu_too_small" ? phase : status.skip_reason;
-  const detail = reason && (SKIP_DETAILS[reason] ?? reason);
+  const reasonId = `skip_${reason}`;
+  const detail = isTextId(reasonId) ? getText(reasonId) : reason;
   if (picture === "none" || (phase === "joining" && !detail)) {
     const isSearching = status.stripes?.length === 0;
     return getJoiningState(
-      detail || (isSearching ? "Finding peers." : "Waiting for the first picture."),
+      detail || getText(isSearching ? "joining_search_detail" : "joining_picture_detail"),
     );
   }
-  if (detail) return { name: "skipping", badge: "Skipping", title: "Skipping video", detail };
-  return buildState("frozen");
+  if (!detail) return buildState("frozen");
+  return {
+    name: "skipping",
+    badge: getText("badge_skipping"),
+    title: getText("skipping_title"),
+    detail,
+  };
 }
 
 /**
@@ -141,6 +144,7 @@ function getLiveState({ status, failure, problem, picture }) {
  * @returns {PlayerState}
  */
 function buildState(cause) {
-  const [name, badge, title, detail] = STATES[cause];
+  const [name, ...ids] = STATES[cause];
+  const [badge, title = "", detail = ""] = ids.map((id) => getText(id));
   return { name, badge, title, detail };
 }

@@ -22,6 +22,7 @@ export class WebmPlayback {
   #buffer = null;
   /** Whether the next connection continues `#buffer`, which keeps the history and a pause. */
   #isBufferReusable = false;
+  #hasStoppedAppending = false;
 
   /**
    * @param {HTMLVideoElement} video
@@ -54,6 +55,8 @@ export class WebmPlayback {
    */
   async playMedia(signal) {
     if (!isWebmSupported()) return "unsupported";
+    if (this.isSuspended()) return null;
+    this.#hasStoppedAppending = false;
     const reader = (await this.#source.openMedia(signal))?.getReader();
     if (!reader) return "no_video";
     // The previous picture stays on screen until there is a new one.
@@ -63,7 +66,7 @@ export class WebmPlayback {
     this.#controller.startConnection();
     this.#video.addEventListener("waiting", () => this.#handleWaiting(), { signal });
     this.#video.addEventListener("playing", () => this.#controller.recordResumption(), { signal });
-    const streamStart = buffer.getRange()?.end ?? 0;
+    const streamStart = buffer.getStreamStart();
     this.#arrivals.startStream(streamStart);
     let chunkCount = 0;
     for (; !part.done; part = await reader.read()) {
@@ -71,13 +74,21 @@ export class WebmPlayback {
         this.discardMedia();
         throw error;
       });
-      if (buffer.hasRemoved(this.#video.currentTime)) this.#timeShift.leaveRemovedMedia();
+      this.#leaveRemovedMedia();
+      // An earlier stop would leave a gap in what a paused or rewound user can still watch.
+      this.#hasStoppedAppending = buffer.isSaturated() && buffer.isOldest(this.#video.currentTime);
+      if (this.isSuspended()) return null;
       // A chunk can arrive in several parts, and only its last one shows the buffer.
       const seconds = (buffer.getRange()?.end ?? 0) - streamStart + END_TOLERANCE_S;
       if (Math.floor(seconds / CHUNK_S) > chunkCount) this.#holdDelay();
       chunkCount = Math.floor(seconds / CHUNK_S);
     }
     return null;
+  }
+
+  isSuspended() {
+    const isWaiting = this.#hasStoppedAppending && this.#isBufferReusable;
+    return isWaiting && !this.#timeShift.isLive && !!this.#buffer?.isSaturated();
   }
 
   getSeekWindow() {
@@ -103,14 +114,19 @@ export class WebmPlayback {
   /** @param {AbortSignal} signal */
   async #prepareBuffer(signal) {
     if (this.#buffer && this.#isBufferReusable && !this.#video.error) {
-      this.#buffer.startStream();
+      this.#buffer.startStream(this.#video.currentTime);
     } else {
       this.#buffer = await MediaBuffer.attachBuffer(this.#video, signal);
+      this.#buffer.addChangeListener(() => this.#leaveRemovedMedia());
       this.#isBufferReusable = true;
       this.#arrivals = new ArrivalLog();
       this.#timeShift.returnToLive();
     }
     return this.#buffer;
+  }
+
+  #leaveRemovedMedia() {
+    if (this.#buffer?.hasRemoved(this.#video.currentTime)) this.#timeShift.leaveRemovedMedia();
   }
 
   #handleWaiting() {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 
 import { clickButton, launchBrowser, waitForState } from "./browser.js";
+import { assertPeer, setStatus } from "./mock-page.js";
 import { MockSite } from "./mock-site.js";
 
 /** @import { Page } from "playwright-core" */
@@ -39,32 +40,6 @@ async function createProfile(context, initScript = "") {
     await waitForState(page, "live");
     return page;
   };
-}
-
-/**
- * Waits until `expression`, in which `peer` is the player's source, equals `expected`.
- * @param {Page} page
- * @param {string} expression
- * @param {unknown} expected
- */
-async function assertPeer(page, expression, expected) {
-  const script = `(({ source: peer }) => ${expression})(document.querySelector("tollbridge-player"))`;
-  const deadlineMs = performance.now() + 10_000;
-  const isExpected = async () => String(await page.evaluate(script)) === String(expected);
-  while (!(await isExpected()) && performance.now() < deadlineMs) await page.waitForTimeout(50);
-  assert.deepEqual(await page.evaluate(script), expected);
-}
-
-/**
- * @param {Page} page
- * @param {Partial<import("../source.js").Status> | Record<string, unknown>} fields
- */
-function setStatus(page, fields) {
-  return page.$eval(
-    "tollbridge-player",
-    (player, fields) => void Object.assign(Reflect.get(player, "source").status, fields),
-    fields,
-  );
 }
 
 /** @param {Page} page */

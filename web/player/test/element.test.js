@@ -10,12 +10,17 @@ import {
   openPage,
   waitForState,
 } from "./browser.js";
+import {
+  assertPlayback,
+  pressKeys,
+  setStatus,
+  waitForPeer,
+  waitForRewindWindow,
+  waitForTimes,
+} from "./mock-page.js";
 import { MockSite } from "./mock-site.js";
 
-/** @import { JSHandle, Page } from "playwright-core" */
-
 const TEST_OPTIONS = { timeout: 180_000 };
-const WAIT_TIMEOUT_MS = 60_000;
 const site = await MockSite.create({ after });
 const LIBRARY_ATTRIBUTES = `mode="hls" hls-library="${site.originUrl}hls.js?library"`;
 const CONSENT_ATTRIBUTE = 'sharing-consent="granted"';
@@ -31,72 +36,6 @@ async function openPlayer(context, attributes = "", pageBrowser = browser) {
   context.after(() => page.close());
   await page.goto(site.getPageUrl(attributes));
   return { page, errors };
-}
-
-/**
- * Waits until the mock peer plays, and returns it.
- * @param {Page} page
- * @returns {Promise<JSHandle<import("./mock-peer.js").MockPeer>>}
- */
-async function waitForPeer(page) {
-  const player = await waitForState(page, "live");
-  return /** @type {Promise<JSHandle>} */ (player.getProperty("source"));
-}
-
-/**
- * Waits until the video element's times satisfy `predicate`, and returns them.
- * @param {Page} page
- * @param {(times: { position: number, start: number, end: number }) => boolean} predicate
- */
-async function waitForTimes(page, predicate = () => true) {
-  const deadlineMs = performance.now() + WAIT_TIMEOUT_MS;
-  for (;;) {
-    const times = await page.$eval("video", ({ currentTime, buffered, seeking }) =>
-      buffered.length > 0 && !seeking
-        ? {
-            position: currentTime,
-            start: buffered.start(0),
-            end: buffered.end(buffered.length - 1),
-          }
-        : null,
-    );
-    if (times && predicate(times)) return times;
-    assert.ok(performance.now() < deadlineMs, `not ${predicate}: ${JSON.stringify(times)}`);
-    await page.waitForTimeout(50);
-  }
-}
-
-/**
- * Waits until the slider, which is rendered later than the media is buffered, spans `seconds`.
- * @param {Page} page
- * @param {number} seconds
- */
-async function waitForRewindWindow(page, seconds) {
-  const deadlineMs = performance.now() + WAIT_TIMEOUT_MS;
-  while (Number(await page.getByLabel("Position").getAttribute("min")) > -seconds) {
-    assert.ok(performance.now() < deadlineMs, `the slider spans less than ${seconds} s`);
-    await page.waitForTimeout(50);
-  }
-}
-
-/**
- * Waits until the player has played a further second, and asserts its state.
- * @param {Page} page
- * @param {"live" | "rewound"} expectedState
- */
-async function assertPlayback(page, expectedState) {
-  const first = await waitForTimes(page);
-  await waitForTimes(page, ({ position }) => position > first.position + 1);
-  await waitForState(page, expectedState);
-  return first;
-}
-
-/**
- * @param {Page} page
- * @param {string[]} keys
- */
-async function pressKeys(page, ...keys) {
-  for (const key of keys) await page.keyboard.press(key);
 }
 
 describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
@@ -174,6 +113,8 @@ describe("the element on a peer", { ...TEST_OPTIONS, concurrency: 4 }, () => {
   test("every control fits a phone, and text grows for a TV", async (context) => {
     const { page } = await openPlayer(context);
     await waitForPeer(page);
+    await setStatus(page, { layer_kbps: [300, 700, 1400, 2600, 4500] });
+    await page.locator("#quality-toggle").waitFor();
     await clickButton(page, "Pause");
     await page.getByText("Back to live").waitFor();
     for (const [width, height, minFontPx] of [

@@ -12,6 +12,8 @@ export class MockPeer {
   sharingHistory = [];
   /** @type {import("../source.js").UploadLimits | null} */
   uploadLimits = null;
+  /** @type {number | null} */
+  maxLayerCount = null;
   isClosed = false;
   isCorrupt = false;
   #startMs = 0;
@@ -51,6 +53,11 @@ export class MockPeer {
   setSharing(isEnabled, limits) {
     if (isEnabled !== this.sharingHistory.at(-1)) this.sharingHistory.push(isEnabled);
     this.uploadLimits = limits;
+  }
+
+  /** @param {number | null} layerCount */
+  setMaxLayerCount(layerCount) {
+    this.maxLayerCount = layerCount;
   }
 
   close() {
