@@ -49,6 +49,13 @@ test(
       return urls.filter((url) => /player\/.*\.js$/.test(url) && !listed.includes(url));
     });
     assert.deepEqual(unlisted, [], "watch.html does not preload these modules");
+    const bodies = ["br", "gzip", "identity"].map(async (encoding) => {
+      const headers = { "accept-encoding": encoding };
+      const response = await fetch(`${publicUrl}player/texts.js`, { headers });
+      assert.equal(response.headers.get("content-encoding") ?? "identity", encoding);
+      return response.text();
+    });
+    assert.equal(new Set(await Promise.all(bodies)).size, 1);
     context.diagnostic(`the page has downloaded ${downloadBytes} bytes`);
     assert.ok(
       downloadBytes > 100_000 && downloadBytes < MAX_DOWNLOAD_BYTES,

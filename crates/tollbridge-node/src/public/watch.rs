@@ -9,6 +9,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
+use brotli::CompressorReader;
 use flate2::Compression;
 use flate2::read::GzEncoder;
 use rust_embed::{Embed, EmbeddedFile};
@@ -26,6 +27,21 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; script-src 'self' 'wa
 
 /// The size of a response's head, with the acknowledgements of its request.
 const HEAD_BYTES: usize = 800;
+
+/// The module is 9 % smaller than with gzip. Quality 11 saves as much again, but would block the
+/// listener's thread for 3 s.
+const BROTLI_QUALITY: u32 = 6;
+const BROTLI_WINDOW_BITS: u32 = 22;
+
+type CreateEncoder = fn(&[u8]) -> Box<dyn Read + '_>;
+
+/// The content encodings, the preferred one first. Browsers accept Brotli only in a secure context.
+const ENCODINGS: [(&str, CreateEncoder); 2] = [
+    ("br", |bytes| {
+        Box::new(CompressorReader::new(bytes, 4_096, BROTLI_QUALITY, BROTLI_WINDOW_BITS))
+    }),
+    ("gzip", |bytes| Box::new(GzEncoder::new(bytes, Compression::best()))),
+];
 
 #[derive(Embed)]
 #[folder = "../../web/peer"]
@@ -69,7 +85,7 @@ fn add_files<Files: Embed>(
     router
 }
 
-/// Returns the route of `file`, which is compressed once, at its first request. `tag_suffix`
+/// Returns the route of `file`, which is compressed once for each encoding, at its first request. `tag_suffix`
 /// distinguishes the entity tag of a file that differs from the embedded one.
 fn serve_file(file: EmbeddedFile, tag_suffix: &str) -> MethodRouter<Arc<FilePacer>> {
     let content_type = match file.metadata.mimetype() {
@@ -86,24 +102,27 @@ fn serve_file(file: EmbeddedFile, tag_suffix: &str) -> MethodRouter<Arc<FilePace
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY.into()),
     ];
     let contents = Bytes::from_owner(file.data);
-    let uncompressed = contents.clone();
-    let compressed = Arc::new(LazyLock::new(move || compress_bytes(&uncompressed)));
+    let encodings = Arc::new(ENCODINGS.map(|(name, create_encoder)| {
+        let contents = contents.clone();
+        (name, LazyLock::new(move || compress_bytes(create_encoder(&contents))))
+    }));
     get(async move |State(pacer): State<Arc<FilePacer>>, request: HeaderMap| -> Response {
         pacer.wait_for_turn(HEAD_BYTES).await;
         if has_list_item(&request, header::IF_NONE_MATCH, &tag) {
             return (StatusCode::NOT_MODIFIED, headers).into_response();
         }
-        let is_compressed = has_list_item(&request, header::ACCEPT_ENCODING, "gzip");
-        let body = if is_compressed { Bytes::clone(&compressed) } else { contents };
-        let encoding = is_compressed.then_some([(header::CONTENT_ENCODING, "gzip")]);
+        let accepted = encodings
+            .iter()
+            .find(|(name, _)| has_list_item(&request, header::ACCEPT_ENCODING, name));
+        let body = accepted.map_or(contents, |(_, compressed)| Bytes::clone(compressed));
+        let encoding = accepted.map(|&(name, _)| [(header::CONTENT_ENCODING, name)]);
         let length = [(header::CONTENT_LENGTH, body.len())];
         (headers, encoding, length, pacer.pace_body(body)).into_response()
     })
 }
 
-fn compress_bytes(contents: &[u8]) -> Bytes {
+fn compress_bytes(mut encoder: Box<dyn Read + '_>) -> Bytes {
     let mut compressed = Vec::new();
-    let mut encoder = GzEncoder::new(contents, Compression::best());
     encoder.read_to_end(&mut compressed).expect("reading from memory does not fail");
     compressed.into()
 }
