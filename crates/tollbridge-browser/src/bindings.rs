@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_skip_line};
-use tollbridge_proto::transport::Carrier;
+use tollbridge_proto::transport::{Carrier, Reachability};
 use tollbridge_proto::{Duration, Event, Instant, SkipReason, Status};
 use wasm_bindgen::prelude::*;
 
@@ -116,6 +116,7 @@ struct StatusBody {
     sharing: Sharing,
     transport: &'static str,
     connections: ConnectionCounts,
+    nat: &'static str,
     #[serde(flatten)]
     status: Status,
 }
@@ -260,6 +261,11 @@ impl BrowserViewer {
             sharing: selector.get_sharing(),
             transport: if selector.needs_websocket() { "websocket" } else { "webrtc" },
             connections: self.driver.connections.count_connections(),
+            nat: match self.driver.connections.nat_test.get_reachability() {
+                Reachability::Open => "open",
+                Reachability::Cone => "cone",
+                Reachability::Symmetric => "symmetric",
+            },
             status: self.driver.peer.get_status(read_clock()),
         })?)
     }

@@ -99,9 +99,10 @@ impl<H: Host> Driver<H> {
     /// Handles the local description of `id`, which is reported again with each new candidate.
     pub fn handle_offer(&mut self, now: Instant, id: ConnectionId, sdp: &str) {
         let Some(mut ticket) = parse_offer(sdp) else { return };
-        for address in iter_mapped_addresses(sdp) {
+        for (local_port, address) in iter_mapped_addresses(sdp) {
             self.selector.record_stun_answer();
-            self.connections.nat_test.record_mapped_address(now, id.into(), address);
+            let socket_id = u64::from(id) << u16::BITS | u64::from(local_port);
+            self.connections.nat_test.record_mapped_address(now, socket_id, address);
         }
         ticket.candidates.retain(|address| self.peer.is_address_allowed(*address));
         ticket.candidates = select_addresses(&ticket.candidates, Ticket::MAX_CANDIDATE_COUNT / 2);

@@ -25,15 +25,20 @@ pub fn parse_offer(offer: &str) -> Option<Ticket> {
     })
 }
 
-/// Returns the addresses at which the STUN servers have seen the connection of `offer`.
-pub fn iter_mapped_addresses(offer: &str) -> impl Iterator<Item = SocketAddr> {
+/// Returns the addresses at which the STUN servers have seen the sockets of `offer`, each with its
+/// socket's local port. A browser that hides that port uses only one network interface.
+pub fn iter_mapped_addresses(offer: &str) -> impl Iterator<Item = (u16, SocketAddr)> {
     let values = offer.lines().filter_map(|line| line.strip_prefix("a=candidate:"));
-    values.filter(|value| value.contains(" typ srflx")).filter_map(parse_candidate)
+    values.filter(|value| value.contains(" typ srflx")).filter_map(|value| {
+        let local_port = value.split(' ').skip_while(|field| *field != "rport").nth(1);
+        Some((local_port.and_then(|port| port.parse().ok()).unwrap_or(0), parse_candidate(value)?))
+    })
 }
 
+/// Component 2 is Firefox's second socket for RTCP, which the answer's `a=rtcp-mux` leaves unused.
 fn parse_candidate(value: &str) -> Option<SocketAddr> {
     let fields: Vec<_> = value.split(' ').collect();
-    let [_foundation, _component, transport, _priority, ip, port, ..] = fields[..] else {
+    let [_foundation, "1", transport, _priority, ip, port, ..] = fields[..] else {
         return None;
     };
     let address = SocketAddr::new(ip.parse().ok()?, port.parse().ok()?);
@@ -96,13 +101,17 @@ mod tests {
              a=candidate:0 1 UDP 9 4c1f.local 5000 typ host\r\n\
              a=candidate:1 1 TCP 8 203.0.113.5 9 typ host tcptype active\r\n\
              a=candidate:2 1 UDP 7 203.0.113.5 5001 typ srflx raddr 0.0.0.0 rport 0\r\n\
-             a=candidate:3 1 udp 6 2001:db8::5 5002 typ srflx raddr :: rport 0\r\n",
+             a=candidate:2 2 UDP 7 203.0.113.5 5003 typ srflx raddr 0.0.0.0 rport 0\r\n\
+             a=candidate:3 1 udp 6 2001:db8::5 5002 typ srflx raddr :: rport 77\r\n",
             ["AB"; 32].join(":")
         );
         let ticket = parse_offer(&offer).unwrap();
         let expected = ["203.0.113.5:5001", "[2001:db8::5]:5002"].map(|text| text.parse().unwrap());
         assert_eq!(ticket.candidates, expected);
-        assert_eq!(Vec::from_iter(iter_mapped_addresses(&offer)), expected);
+        assert_eq!(
+            Vec::from_iter(iter_mapped_addresses(&offer)),
+            [(0, expected[0]), (77, expected[1])]
+        );
         assert_eq!((&*ticket.ufrag, &*ticket.password), ("abcd", "secret"));
         assert_eq!(ticket.fingerprint, [0xab; 32]);
         assert_eq!(parse_offer(&offer.replace("sha-256", "sha-1")), None);

@@ -83,6 +83,7 @@ test("RTP from an origin and a Chromium", TEST_OPTIONS, async (context) => {
         // The last subtest relays to Chromium.
         if (name === "firefox") await waitForRelayedMedia();
         await assertPlaying(site.lines);
+        assert.notEqual(status.nat, "symmetric");
         assert.equal(status.connections.sending_rtp > 0, name === "chromium");
         assert.deepEqual([report.jitterBufferEmittedCount, report.totalAudioEnergy], [0, 0]);
         assert.deepEqual(

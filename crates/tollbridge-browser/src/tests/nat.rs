@@ -19,6 +19,7 @@ fn format_offer(candidates: &[&str]) -> String {
 fn two_mapped_ports_show_a_symmetric_nat() {
     for (second, expected) in [
         ("198.51.100.7 5001 typ srflx", Reachability::Symmetric),
+        ("198.51.100.7 5001 typ srflx raddr 10.0.1.2 rport 5001", Reachability::Cone),
         ("198.51.100.7 5001 typ host", Reachability::Cone),
     ] {
         let host = RecordingHost::default();
