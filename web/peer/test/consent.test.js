@@ -24,11 +24,14 @@ const PHONE_USER_AGENT = "Mozilla/5.0 (Android 14; Mobile; rv:130.0) Gecko/130.0
 /** Records the remote ports to which the page may send. */
 const PORT_SCRIPT = `{
   window.remotePorts = new Set();
-  const { setRemoteDescription } = RTCPeerConnection.prototype;
-  RTCPeerConnection.prototype.setRemoteDescription = function (description) {
-    for (const [, port] of description.sdp.matchAll(/ (\\d+) typ /g)) remotePorts.add(port);
-    return setRemoteDescription.call(this, description);
-  };
+  for (const name of ["setRemoteDescription", "addIceCandidate"]) {
+    const method = RTCPeerConnection.prototype[name];
+    RTCPeerConnection.prototype[name] = function (remote) {
+      const text = remote.sdp ?? remote.candidate;
+      for (const [, port] of text.matchAll(/ (\\d+) typ /g)) remotePorts.add(port);
+      return method.call(this, remote);
+    };
+  }
 }`;
 
 /**
@@ -66,6 +69,7 @@ test("a page meets other viewers only while its fan agrees", TEST_OPTIONS, async
 
   await clickButton(page, "Share");
   await waitForStatus(page, ({ counters }) => counters.sent.media > 100_000);
+  assert.ok(await page.evaluate("remotePorts.size > 1"));
   await clickButton(page, "Sharing");
   await page.getByText(/Uploaded today: ([1-9]\d\d kB|.* MB)/).waitFor();
 
