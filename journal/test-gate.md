@@ -1,0 +1,47 @@
+# The test gate
+
+All figures are from the simulator.
+
+## Problem
+
+[A review](studies/structure-review.md#2-tests) discarded one random number per peer. That failed all six tried tests that pinned seeds, and 3 of 46
+ordinary ones. In the other direction, 29 expected failures accepted any count: `--disable pull` took `uplinks-below-one-stripe` from 3 to 70 violators,
+and its test passed.
+
+## Decision
+
+A replicate salts the peers' random generators alone. Each check is compared with the same check over the replicates of `767cf0d`, by the rules in
+[the manual](../docs/test-gate.md). Replicate 0 reproduced all ten pinned marks, with their seeds and counts.
+
+Tests still judge themselves, so one of them can be run alone and gives the verdict that CI gives. A separate judge of the whole suite could pool the workloads,
+and would see a small loss that is spread over all of them. `compare` shows that instead.
+
+## The rules, and what failed
+
+| Rule | Finding |
+|---|---|
+| No violator where the baseline has none | Unusable. Replicates 1 and 2 had violators in workloads that replicate 0 passes, such as `home-networks` and `relay-loss`. |
+| The sum of violators within six standard deviations, with a variance of at least 1 | One rare fault has many violators: 9 in a run of `uplinks-below-one-stripe`, whose other runs have 0 to 2, and 24 in `scarce-uplinks`. That workload alone gave 9.6 % false alarms at six replicates. |
+| The same, plus 20 violators | Kept. It bounds only how bad one fault may be. |
+| Ranks within each seed, by an exact permutation test | Kept. It needs no distribution, so long tails do not disturb it, and a seed that always fails excuses no other. It orders violating runs by their worst value too, which bounds a known issue whose count cannot grow. |
+| The same at a level of 0.002 | 5.4 % false alarms for the suite. At 0.001, the same baseline gave 2.9 %. |
+| Ranks alone | A check with one value per replicate has a least p-value of 1/153, so it could never fail. Those use Student's prediction bound. |
+| Student's bound on a count without any spread | One violator in `home-networks` was a false alarm in a third of the splits. A count has a standard deviation of at least 0.5. |
+| Failing on a worse value within the limit | Not built. It would refuse every trade of one metric for another. `compare` prints those changes. |
+| Tightening whenever a new mean is lower | Not built. It keeps the luckiest sample, and false alarms then rise with each change. |
+
+The rate of false alarms comes from 1,000 random splits of each baseline: as many runs of each seed as CI makes are judged against the others.
+A kind of fault that the baseline has never shown is represented by those that it shows once.
+
+## What the gate gives up
+
+The old tests failed on one violator in a clean workload, and so on most changes, good or bad. The gate needs four failing runs of 16 with a baseline of
+16 replicates, or five of eight with a baseline of three. A fault that appears on one seed of eight thus passes CI. Only more runs can tell it from
+chance, and `compare` makes them.
+
+## Cost
+
+One replicate of all workloads takes about 10,000 core-seconds in a profile-guided release build, which is 26 % faster than a plain one and gives
+identical results. The 20 largest workloads take half of that. Sixteen replicates of all are thus 44 core-hours.
+
+Tests that repeated one simulation with other limits are merged, and those that looped over scenarios are one workload per scenario.
