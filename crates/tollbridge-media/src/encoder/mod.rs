@@ -15,6 +15,7 @@ mod downmix;
 mod error;
 mod ingest;
 mod ladder;
+mod lateness_limit;
 mod layer;
 mod lead_time;
 mod load;

@@ -8,6 +8,7 @@ use tollbridge_proto::CHUNK_DURATION;
 
 use super::ingest::{FeedRead, Ingest};
 use super::ladder::MAX_STANDARD_PICTURE_COUNT;
+use super::lateness_limit::LatenessLimit;
 use super::lead_time::LeadTime;
 use super::load::{LoadGovernor, OutputFormat};
 use super::{
@@ -15,11 +16,6 @@ use super::{
     lock_mutex, sleep_until,
 };
 
-/// The worker waits for late media until this long after its chunk is due.
-const MEDIA_TIMEOUT: Duration = Duration::from_millis(160);
-/// A slow chunk is published up to this long after it is due, before any picture is repeated. The
-/// playout delay absorbs that.
-const MAX_LATENESS: Duration = Duration::from_millis(300);
 /// The outputs that may wait for their due time.
 pub(super) const QUEUE_LENGTH: usize = 3;
 const CHUNK_INTERVAL: Duration = Duration::from_micros(CHUNK_DURATION.as_micros());
@@ -48,6 +44,7 @@ pub(super) struct Worker {
     encoder: ChunkEncoder,
     governor: LoadGovernor,
     lead_time: LeadTime,
+    lateness_limit: LatenessLimit,
     controls: Arc<Mutex<Controls>>,
 }
 
@@ -64,6 +61,7 @@ impl Worker {
             encoder: ChunkEncoder::new(config.get_core_count(), config.keyframe_interval_chunks)?,
             governor: LoadGovernor::new(config.get_max_height(), config.is_high_frame_rate()),
             lead_time: LeadTime::new(config.get_max_height()),
+            lateness_limit: LatenessLimit::default(),
             controls,
         })
     }
@@ -72,9 +70,11 @@ impl Worker {
     pub(super) fn run(mut self, outputs: &SyncSender<Result<(Instant, Output), EncoderError>>) {
         let mut chunk = self.clock.first_chunk;
         loop {
-            chunk = chunk.max(self.clock.get_due_chunk(Instant::now() - MAX_LATENESS));
+            chunk = chunk
+                .max(self.clock.get_due_chunk(Instant::now() - self.lateness_limit.get_duration()));
             let due_time = self.clock.get_due_time(chunk);
             let output = self.produce_output(chunk, due_time);
+            self.lateness_limit.record_output(Instant::now());
             let is_last = matches!(output, Ok(Output::End) | Err(_));
             if outputs.send(output.map(|output| (due_time, output))).is_err() || is_last {
                 return;
@@ -89,7 +89,8 @@ impl Worker {
         if lock_mutex(&self.controls).is_end_requested {
             self.ingest.close_source();
         }
-        self.ingest.wait_for_chunk(due_time + MEDIA_TIMEOUT);
+        let media_delay = self.ingest.wait_for_chunk(read_time);
+        self.lateness_limit.record_media_delay(media_delay);
         let output = match self.ingest.read_chunk(read_time)? {
             FeedRead::Chunk(raw) => Output::Chunk(self.encode_chunk(&raw, chunk, due_time)?),
             FeedRead::Underrun => Output::NoFeed,
@@ -127,7 +128,7 @@ impl Worker {
                 is_high_frame_rate: self.governor.get_format().is_high_frame_rate,
                 speed_level: self.governor.get_speed_level(),
                 ingest_delay_ms: self.ingest.get_delay_ms(due_time),
-                deadline: Some(due_time + MAX_LATENESS),
+                deadline: Some(self.lateness_limit.get_deadline(due_time)),
             }
         };
         let start_time = Instant::now();

@@ -34,7 +34,12 @@ const DECODE_TIMEOUT_MS: i64 = 3000;
 /// An underrun waits for a video decoder whose delay falls by at least this much per chunk. A slower
 /// decoder, or one that holds a sparse picture or lacks a keyframe, must not stop the sound.
 const MIN_DECODER_GAIN_MS: i64 = CHUNK_MS / 2;
-/// The worker performs a read at most this long after its scheduled time.
+/// A read waits this long for media that is overdue. Its chunk is published that much later, within the
+/// playout delay, and still within the `EPOCH_TIMEOUT` of the previous one.
+const MEDIA_TIMEOUT_MS: i64 = 480;
+/// The same at a low frame rate, at which a picture is pending in many chunks.
+const SPARSE_PICTURE_TIMEOUT_MS: i64 = 240;
+/// The usual bound on the time from the scheduled time of a read to the read.
 const MAX_READ_DELAY_MS: i64 = 800;
 /// A picture that is repeated for this long counts as frozen.
 const FROZEN_PICTURE_MS: i64 = 2000;
@@ -245,17 +250,28 @@ impl FeedBuffer {
             // The first media has also waited for the decoder to start.
             self.lateness.clear_earlier_batches(kind, now_ms);
         }
-        self.lateness.record_sample(kind, clock.latest_ms - time_ms, now_ms);
+        let is_hidden = !self.is_filling && !self.has_missed_media;
+        self.lateness.record_sample(kind, clock.latest_ms - time_ms, is_hidden, now_ms);
     }
 
-    /// Returns whether a track of a live feed has not paused, but lacks part of the next chunk, or
-    /// the whole feed has stalled and its backlog may be about to arrive.
-    pub(super) fn is_media_pending(&self) -> bool {
+    /// Returns the time until which the read that is scheduled at `read_ms` waits for media, if any is
+    /// pending: a track has not paused but lacks part of the chunk, or the whole feed has stalled.
+    pub(super) fn get_media_deadline(&self, read_ms: i64) -> Option<i64> {
+        if !self.is_live || self.is_filling || !self.is_connected {
+            return None;
+        }
         let pending_ms = (self.position_ms - CHUNK_MS).max(CHUNK_MS)..=self.position_ms + CHUNK_MS;
-        self.is_live
-            && !self.is_filling
-            && (self.media.get_complete_times().iter().any(|time_ms| pending_ms.contains(time_ms))
-                || (self.is_connected && self.media.get_end_time() < self.position_ms))
+        let [is_picture_pending, is_sound_pending] =
+            self.media.get_complete_times().map(|time_ms| pending_ms.contains(&time_ms));
+        if !(is_picture_pending || is_sound_pending || self.media.get_end_time() < self.position_ms)
+        {
+            return None;
+        }
+        let is_overdue = is_sound_pending || !self.media.has_sparse_pictures();
+        let timeout_ms = if is_overdue { MEDIA_TIMEOUT_MS } else { SPARSE_PICTURE_TIMEOUT_MS };
+        // A standby takes over only after the last chunk of a feed that has failed.
+        let last_ms = self.arrivals.get_last_arrival()?.max(self.last_input_ms);
+        Some((read_ms + timeout_ms).min(last_ms + STALL_TIMEOUT_MS + CHUNK_MS))
     }
 
     /// Returns the time up to which a file may be decoded.
@@ -355,7 +371,7 @@ impl FeedBuffer {
         }
         if !self.lateness.has_track(TrackKind::Audio) {
             // Sound that has not been measured may start with a batch.
-            self.lateness.record_sample(TrackKind::Audio, MAX_AUDIO_BATCH_MS, now_ms);
+            self.lateness.record_sample(TrackKind::Audio, MAX_AUDIO_BATCH_MS, false, now_ms);
         }
         let level_ms = self.get_level();
         let target_ms = clock.latest_ms - level_ms;
@@ -405,6 +421,9 @@ impl FeedBuffer {
                 self.is_skipping = true;
                 return None;
             }
+            // Unless the backlog comes at once, the later reads would wait as long as this one has.
+            let wait_ms = (self.arrivals.get_last_arrival()? - now_ms).max(0);
+            self.position_ms = self.position_ms.min(self.input_end_ms - wait_ms - CHUNK_MS);
         }
         self.media.discard_before(self.position_ms);
         if self.position_ms - end_ms > DECODE_TIMEOUT_MS {

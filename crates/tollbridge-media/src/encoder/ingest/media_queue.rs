@@ -108,6 +108,11 @@ impl MediaQueue {
         [self.picture_end_ms + interval_ms * 3 / 2 - 1, self.sound_end_ms - 1]
     }
 
+    /// Returns whether the last picture came long after its predecessor.
+    pub(super) fn has_sparse_pictures(&self) -> bool {
+        self.last_interval_ms > MAX_MOTION_INTERVAL_MS
+    }
+
     /// Returns how many milliseconds of `span_ms` from `position_ms` have samples, rounded up.
     pub(super) fn measure_sound(&self, position_ms: i64, span_ms: i64) -> i64 {
         let sample_counts = self.segments.iter().map(|segment| {

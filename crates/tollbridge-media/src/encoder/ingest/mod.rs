@@ -165,9 +165,17 @@ impl Ingest {
         &self.feed.source
     }
 
-    /// Blocks while media of the next chunk is still to come, until `deadline` at most.
-    pub(super) fn wait_for_chunk(&self, deadline: Instant) {
-        while Instant::now() < deadline && lock_mutex(&self.feed.buffer).is_media_pending() {
+    /// Blocks while media of the chunk to be read at `read_time` is still to come, up to a timeout.
+    /// Returns for how long after `read_time` it has seen the media pending.
+    pub(super) fn wait_for_chunk(&self, read_time: Instant) -> Duration {
+        let (read_ms, mut pending_time) = (self.feed.get_arrival_time(read_time), read_time);
+        loop {
+            let (deadline_ms, now) =
+                (lock_mutex(&self.feed.buffer).get_media_deadline(read_ms), Instant::now());
+            if deadline_ms <= Some(self.feed.get_arrival_time(now)) {
+                return pending_time - read_time;
+            }
+            pending_time = now;
             thread::sleep(MEDIA_POLL_INTERVAL);
         }
     }

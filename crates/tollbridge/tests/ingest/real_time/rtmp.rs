@@ -267,3 +267,20 @@ fn refused_encoder_may_keep_sending_before_it_reads_the_cause() {
     }
     assert!(client.read_remaining_text().contains("`vvc1` is not supported"));
 }
+
+#[test]
+fn sender_that_stalls_briefly_holds_no_picture() {
+    let mut encoder = start_encoder("rtmp://:0", None).unwrap();
+    let sender =
+        Sender::start(&format!("-tune zerolatency -f flv {}/live/key", encoder.get_source()));
+    read_chunks(&mut encoder, 10);
+    let previous_count = encoder.get_status().ingest.missing_picture_count;
+    let script = format!("kill -STOP {0}; sleep 0.42; kill -CONT {0}", sender.0.id());
+    let mut stall = Command::new("sh").args(["-c", &script]).spawn().unwrap();
+    let chunks = read_chunks(&mut encoder, 10);
+    assert!(stall.wait().unwrap().success());
+    assert_eq!(chunks[9].chunk - chunks[0].chunk, 9);
+    // The correction of drift repeats single pictures.
+    let repeat_count = encoder.get_status().ingest.missing_picture_count - previous_count;
+    assert!(repeat_count <= 2, "{repeat_count} pictures were repeated");
+}

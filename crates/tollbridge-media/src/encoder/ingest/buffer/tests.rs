@@ -13,6 +13,8 @@ const LEVEL_MS: i64 = CHUNK_MS + JITTER_MS;
 #[derive(Debug, Clone, Copy)]
 struct OutputFrame {
     read_ms: i64,
+    /// How long after `read_ms` the read took place.
+    wait_ms: i64,
     picture_index: i64,
     /// `None` for silence.
     audio_index: Option<i64>,
@@ -44,15 +46,18 @@ fn play_feed_with_buffer(
     let mut buffer = FeedBuffer::new(true, min_jitter_ms);
     buffer.start_session(0);
     let mut monitor = FeedMonitor::default();
-    let (mut output, mut underrun_count) = (Vec::new(), 0);
+    let (mut output, mut underrun_count, mut now_ms) = (Vec::new(), 0, 0);
     for read_ms in (0..duration_ms).step_by(CHUNK_MS as usize) {
+        now_ms = now_ms.max(read_ms);
         // The worker waits for pending media.
-        while let Some((arrival_ms, kind, index)) =
-            arrivals.next_if(|next| next.0 <= read_ms + 160 * i64::from(buffer.is_media_pending()))
+        while let Some((arrival_ms, kind, index)) = arrivals
+            .next_if(|next| next.0 <= now_ms.max(buffer.get_media_deadline(read_ms).unwrap_or(0)))
         {
+            now_ms = now_ms.max(arrival_ms);
             buffer.record_input(kind, index * FRAME_MS, arrival_ms);
             push_frame(&mut buffer, kind, index, arrival_ms);
         }
+        now_ms = now_ms.max(buffer.get_media_deadline(read_ms).unwrap_or(0));
         let FeedRead::Chunk(raw) = read_monitored_chunk(&mut buffer, &mut monitor, read_ms) else {
             underrun_count += usize::from(!output.is_empty());
             continue;
@@ -62,7 +67,14 @@ fn play_feed_with_buffer(
             let picture_index = i64::from_le_bytes(*picture.get_data().first_chunk().unwrap());
             let audio_index = (samples[960][0] != 0).then(|| i64::from(samples[960][0]) - 1);
             let is_in_sync = samples.as_flattened().contains(&encode_index(picture_index));
-            output.push(OutputFrame { read_ms, picture_index, audio_index, is_in_sync, fault });
+            output.push(OutputFrame {
+                read_ms,
+                wait_ms: now_ms - read_ms,
+                picture_index,
+                audio_index,
+                is_in_sync,
+                fault,
+            });
         }
     }
     (output, underrun_count)
@@ -118,8 +130,10 @@ fn clock_drift_causes_no_underrun_or_skip_in_an_hour() {
 
 #[test]
 fn small_buffer_grows_to_the_lateness_of_the_feed_and_then_repeats_nothing() {
-    // The sound comes in batches, and the network stalls every 5 s.
-    for (batch_ms, stall_ms, expected_delay_ms) in [(1, 0, 220), (320, 0, 520), (1, 400, 600)] {
+    // The sound comes in batches, and the network stalls every 5 s. Reads wait for the shorter stall.
+    for (batch_ms, stall_ms, expected_delay_ms) in
+        [(1, 0, 220), (320, 0, 520), (1, 400, 220), (1, 720, 800)]
+    {
         let (output, underrun_count) = play_feed_with_buffer(20, 90_000, |kind, time_ms| {
             let batch_ms = if kind == TrackKind::Audio { batch_ms } else { 1 };
             let stall_end_ms = if time_ms < 5000 { 0 } else { time_ms / 5000 * 5000 + stall_ms };
@@ -141,9 +155,9 @@ fn small_buffer_grows_to_the_lateness_of_the_feed_and_then_repeats_nothing() {
 #[test]
 fn small_buffer_shrinks_again_after_a_single_stall() {
     let (output, _) = play_feed_with_buffer(20, 200_000, |_, time_ms| {
-        Some(if time_ms < 3000 { time_ms } else { time_ms.max(3500) })
+        Some(if time_ms < 3000 { time_ms } else { time_ms.max(3700) })
     });
-    assert_final_state(&output[..500], 700);
+    assert_final_state(&output[..500], 800);
     assert_final_state(&output, 220);
 }
 
@@ -443,14 +457,63 @@ fn late_picture_within_a_batch_of_sound_is_no_backlog() {
     assert!(buffer.backlog_start.is_none());
 }
 
-/// Known issue: the default jitter buffer grows only after a stall has exceeded it.
 #[test]
-#[should_panic(expected = "the first stall repeats a picture")]
 fn first_short_stall_repeats_no_picture() {
     let (output, _) = play_feed(8000, |_, time_ms| {
         Some(if time_ms < 3000 { time_ms } else { time_ms.max(3400) })
     });
     assert_eq!(list_picture_steps(&output), [1], "the first stall repeats a picture");
+}
+
+#[test]
+fn stall_of_up_to_half_a_second_changes_neither_picture_nor_sound_nor_delay() {
+    // The batches of sound, and how late each track is sent.
+    for (batch_ms, delays_ms) in [(1, [0, 0]), (320, [0, 0]), (1, [0, 700]), (1, [700, 0])] {
+        for (stall_ms, start_ms) in
+            (0..50).map(|index| (100 + index % 5 * 100, 8000 + index / 5 * 20))
+        {
+            let play_stall = |stall_ms: i64| {
+                let (output, underrun_count) = play_feed(14_000, |kind, time_ms| {
+                    let batch_ms = if kind == TrackKind::Audio { batch_ms } else { 1 };
+                    let send_ms = (time_ms / batch_ms + 1) * batch_ms + delays_ms[kind as usize];
+                    Some(if send_ms < start_ms {
+                        send_ms
+                    } else {
+                        send_ms.max(start_ms + stall_ms)
+                    })
+                });
+                assert!(
+                    underrun_count == 0 && output.last().unwrap().wait_ms <= DRIFT_TOLERANCE_MS
+                );
+                Vec::from_iter(output.iter().map(|frame| (frame.picture_index, frame.audio_index)))
+            };
+            assert!(
+                play_stall(stall_ms) == play_stall(0),
+                "{stall_ms} ms at {start_ms} ms, {batch_ms}, {delays_ms:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn frequent_stalls_grow_the_buffer_until_no_read_waits() {
+    let (output, _) = play_feed(120_000, |_, time_ms| {
+        Some(if time_ms < 4000 { time_ms } else { time_ms.max(time_ms / 2000 * 2000 + 400) })
+    });
+    let is_frozen = |frames: &[OutputFrame]| frames[0].picture_index == frames[2].picture_index;
+    assert!(!output.windows(3).any(is_frozen) && output.iter().all(|frame| frame.is_in_sync));
+    assert!(output[2500..].iter().all(|frame| frame.wait_ms <= DRIFT_TOLERANCE_MS));
+}
+
+#[test]
+fn reads_wait_less_for_sparse_pictures_and_for_a_feed_that_has_failed() {
+    let (output, _) = play_feed(12_000, |kind, time_ms| {
+        (kind == TrackKind::Audio || time_ms < 2000 || time_ms % 1000 == 0).then_some(time_ms)
+    });
+    assert!(output[100..].iter().all(|frame| frame.wait_ms <= SPARSE_PICTURE_TIMEOUT_MS));
+    let (output, _) = play_feed(8000, |_, time_ms| (time_ms <= 4000).then_some(time_ms));
+    let last = output.last().unwrap();
+    assert!(last.read_ms + last.wait_ms <= 4000 + STALL_TIMEOUT_MS + CHUNK_MS, "{last:?}");
 }
 
 #[test]
