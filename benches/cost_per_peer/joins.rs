@@ -6,7 +6,7 @@ use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use tollbridge_node::{
-    DatagramBatch, DatagramSocket, Node, UdpSocket, create_viewer_config, read_clock,
+    DatagramBatch, DatagramSocket, Node, RtpSupport, UdpSocket, create_viewer_config, read_clock,
 };
 use tollbridge_proto::{Instant, StreamDescriptor};
 
@@ -16,6 +16,13 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds the file descriptors while an origin refuses joins. A later join waits for its turn.
 const MAX_JOINERS_PER_WORKER: usize = 150;
 const FIRST_IP: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+
+/// What a viewer runs.
+#[derive(Clone, Copy)]
+pub enum Client {
+    Native,
+    Browser(RtpSupport),
+}
 
 /// A socket for which the node never waits, so that one thread can drive many nodes.
 pub struct PolledSocket(UdpSocket);
@@ -30,7 +37,12 @@ struct Joiner {
 /// Offers joins at a fixed rate, and returns the time of each one that met [`JOIN_TIMEOUT`].
 ///
 /// A join is the handshake, the query for relays and the clock exchange.
-pub fn run_joins(descriptor: &StreamDescriptor, rate: u32, duration: Duration) -> Vec<Duration> {
+pub fn run_joins(
+    descriptor: &StreamDescriptor,
+    client: Client,
+    rate: u32,
+    duration: Duration,
+) -> Vec<Duration> {
     let started_at = std::time::Instant::now();
     let run_worker = |worker| {
         let indices = (worker..rate * duration.as_secs() as u32).step_by(WORKER_COUNT as usize);
@@ -44,7 +56,7 @@ pub fn run_joins(descriptor: &StreamDescriptor, rate: u32, duration: Duration) -
             while joiners.len() < MAX_JOINERS_PER_WORKER
                 && let Some((index, due_at)) = schedule.next_if(|(_, due_at)| *due_at <= now)
             {
-                joiners.push(Joiner::new(descriptor, index, due_at));
+                joiners.push(Joiner::new(descriptor, client, index, due_at));
             }
             joiners.retain_mut(|joiner| joiner.advance_join(&mut join_times));
             std::thread::sleep(POLL_INTERVAL.saturating_sub(now.elapsed()));
@@ -59,16 +71,29 @@ pub fn run_joins(descriptor: &StreamDescriptor, rate: u32, duration: Duration) -
 }
 
 /// Returns a viewer of the base layer that does not relay.
-pub fn create_polled_viewer(descriptor: &StreamDescriptor, ip: Ipv4Addr) -> Node<PolledSocket> {
+pub fn create_polled_viewer(
+    descriptor: &StreamDescriptor,
+    client: Client,
+    ip: Ipv4Addr,
+) -> Node<PolledSocket> {
     let mut config = create_viewer_config(descriptor.clone()).unwrap();
     (config.limits.relay, config.limits.max_layer_count) = (false, 1);
-    Node::new(config, PolledSocket(UdpSocket::bind((ip, 0).into()).unwrap())).unwrap()
+    let socket = PolledSocket(UdpSocket::bind((ip, 0).into()).unwrap());
+    match client {
+        Client::Native => Node::new(config, socket).unwrap(),
+        Client::Browser(rtp) => Node::new_browser(config, socket, rtp).unwrap(),
+    }
 }
 
 impl Joiner {
-    fn new(descriptor: &StreamDescriptor, index: u32, due_at: std::time::Instant) -> Self {
+    fn new(
+        descriptor: &StreamDescriptor,
+        client: Client,
+        index: u32,
+        due_at: std::time::Instant,
+    ) -> Self {
         let ip = Ipv4Addr::from_bits(FIRST_IP.to_bits() + index);
-        Self { node: create_polled_viewer(descriptor, ip), due_at, is_leaving: false }
+        Self { node: create_polled_viewer(descriptor, client, ip), due_at, is_leaving: false }
     }
 
     /// Runs one iteration, and returns whether the node still runs.

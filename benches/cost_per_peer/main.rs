@@ -1,5 +1,6 @@
 //! CPU and memory of real node processes on loopback:
-//! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]`.
+//! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]
+//! [rush-rtp] [rush-channel]`.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
 #![allow(clippy::unwrap_used)]
@@ -15,6 +16,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use harness::{NodeProcess, Stream};
+use joins::Client;
+use tollbridge_node::RtpSupport;
 use tollbridge_node::files::Descriptor;
 use tollbridge_proto::StreamDescriptor;
 
@@ -23,6 +26,9 @@ const MEASUREMENT_TIME: Duration = Duration::from_secs(20);
 const JOINS_PER_SECOND: u32 = 1_000;
 const RUSH_VIEWER_COUNT: u32 = 4_000;
 const RUSH_JOINS_PER_SECOND: u32 = 2_000;
+/// A browser's connection outlasts its join by 10 s, so these and the viewers are 32,000 at once.
+const BROWSER_JOINS_PER_SECOND: u32 = 4_000;
+const BROWSER_JOIN_TIME: Duration = Duration::from_secs(7);
 
 /// The totals of one process at one moment.
 struct Sample {
@@ -58,7 +64,7 @@ fn main() {
     println!(
         "case                    nodes  in Mbit/s out Mbit/s  CPU %  wait %  wakes/s  peak MiB  anon MiB  skips"
     );
-    let cases: [(&str, fn()); 6] = [
+    let cases: [(&str, fn()); 8] = [
         ("viewer", measure_viewers),
         ("relay", measure_relay),
         ("origin", || measure_origin(205, false)),
@@ -66,7 +72,9 @@ fn main() {
         // viewers.
         ("joins", || measure_origin(50, true)),
         ("overload", || measure_origin(205, true)),
-        ("rush", measure_rush),
+        ("rush", || measure_rush(Client::Native, RUSH_JOINS_PER_SECOND, MEASUREMENT_TIME)),
+        ("rush-rtp", || measure_browser_rush(RtpSupport::BOTH)),
+        ("rush-channel", || measure_browser_rush(RtpSupport::NONE)),
     ];
     for (name, measure_case) in cases {
         if names.is_empty() || names.iter().any(|selected| selected == name) {
@@ -119,21 +127,22 @@ fn measure_origin(viewer_count: u8, has_joins: bool) {
     let descriptor = load_descriptor(&stream);
     let mut join_times = Vec::new();
     let usages = measure_nodes(&nodes, || {
-        join_times = joins::run_joins(&descriptor, JOINS_PER_SECOND, MEASUREMENT_TIME)
+        join_times =
+            joins::run_joins(&descriptor, Client::Native, JOINS_PER_SECOND, MEASUREMENT_TIME)
     });
     print_mean("origin during joins", &usages[..1]);
     print_mean("its children", &usages[1..]);
-    print_joins(join_times, JOINS_PER_SECOND);
+    print_joins(join_times, JOINS_PER_SECOND, MEASUREMENT_TIME);
 }
 
 /// One origin sends 1 Gbit/s to 4,000 viewers, first alone and then while more come and go. It
 /// needs about 8 cores and 16,000 file descriptors.
-fn measure_rush() {
+fn measure_rush(client: Client, join_rate: u32, join_time: Duration) {
     let stream = Stream::create(&["127.0.0.1"], "");
     let origin = stream.start_origin(0, "");
     let _publisher = stream.start_publisher("--layer-kbps 225,700,1400,2600,4500");
     let descriptor = load_descriptor(&stream);
-    crowd::run_crowd(&descriptor, RUSH_VIEWER_COUNT, |counts| {
+    crowd::run_crowd(&descriptor, client, RUSH_VIEWER_COUNT, |counts| {
         let measure_origin = |name: &str, run_load: &dyn Fn()| {
             let first_threads = read_threads(&origin);
             counts.played_count.store(0, Ordering::Relaxed);
@@ -150,10 +159,15 @@ fn measure_rush() {
         std::thread::sleep(WARM_UP_TIME);
         measure_origin("origin of 4,000", &wait_for_measurement);
         measure_origin("the same during joins", &|| {
-            let join_times = joins::run_joins(&descriptor, RUSH_JOINS_PER_SECOND, MEASUREMENT_TIME);
-            print_joins(join_times, RUSH_JOINS_PER_SECOND);
+            let join_times = joins::run_joins(&descriptor, client, join_rate, join_time);
+            print_joins(join_times, join_rate, join_time);
         });
     });
+}
+
+/// The same with real ICE, DTLS, SRTP and SCTP.
+fn measure_browser_rush(rtp: RtpSupport) {
+    measure_rush(Client::Browser(rtp), BROWSER_JOINS_PER_SECOND, BROWSER_JOIN_TIME);
 }
 
 fn load_descriptor(stream: &Stream) -> StreamDescriptor {
@@ -161,9 +175,9 @@ fn load_descriptor(stream: &Stream) -> StreamDescriptor {
     descriptor.resolve_origins().unwrap()
 }
 
-fn print_joins(mut join_times: Vec<Duration>, rate: u32) {
+fn print_joins(mut join_times: Vec<Duration>, rate: u32, duration: Duration) {
     join_times.sort();
-    let offered_count = rate * MEASUREMENT_TIME.as_secs() as u32;
+    let offered_count = rate * duration.as_secs() as u32;
     let get_percentile = |percent| join_times.get(join_times.len() * percent / 100);
     println!(
         "{} of {offered_count} joins admitted, at {rate} a second: p50 {:.0?}, p99 {:.0?}",

@@ -5,7 +5,7 @@
 use std::sync::{Arc, LazyLock};
 
 use tollbridge_proto::{Duration, Instant};
-use tollbridge_webrtc::{Certificate, Channel, ChannelEvent, ChannelProfile, DtlsRole};
+use tollbridge_webrtc::{Behaviour, Certificate, Channel, ChannelEvent, ChannelProfile, DtlsRole};
 
 static CERTIFICATE: LazyLock<Arc<Certificate>> =
     LazyLock::new(|| Arc::new(Certificate::from_seed([1; 32])));
@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
     let mut now = Instant::ZERO;
     let [mut client, mut server] = [DtlsRole::Client, DtlsRole::Server].map(|role| {
         let certificate = Arc::clone(&CERTIFICATE);
-        Channel::new(now, &ChannelProfile { role, certificate, sack_packet_count: 2 })
+        Channel::new(now, &ChannelProfile { role, certificate, behaviour: Behaviour::Native })
     });
     let mut to_client: Vec<Vec<u8>> = Vec::new();
     for (injected, offset, mask) in steps.into_iter().take(16) {
@@ -41,7 +41,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
 
 fn record_event(event: ChannelEvent<'_>, packets: &mut Vec<Vec<u8>>) {
     match event {
-        ChannelEvent::Packet(packet) => packets.push(packet.to_vec()),
+        ChannelEvent::Packet(own) | ChannelEvent::DataPacket(own) => packets.push(own.to_vec()),
         ChannelEvent::Datagram(datagram) => assert_eq!(datagram, b"genuine"),
     }
 }

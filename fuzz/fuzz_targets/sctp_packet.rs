@@ -3,10 +3,11 @@
 #![no_main]
 
 use tollbridge_proto::{Duration, Instant, MAX_DATAGRAM_BYTES};
-use tollbridge_webrtc::sctp::{Association, Output};
+use tollbridge_webrtc::sctp::{Association, Behaviour, Output};
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, &[u8])>)| {
-    let (mut association, mut now) = (Association::new(7), Instant::ZERO);
+    let behaviour = if input.0 { Behaviour::Browser } else { Behaviour::Native };
+    let (mut association, mut now) = (Association::new(behaviour), Instant::ZERO);
     if input.0 {
         association.start_handshake(now);
     }
@@ -21,6 +22,10 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<(u8, &[u8])>)| {
             }
         });
         assert!(association.poll_timeout() > now);
-        (0..delay_ms % 8).for_each(|_| association.encode_datagram(b"datagram", &mut Vec::new()));
+        for _ in 0..delay_ms % 8 {
+            association.queue_datagram(vec![0; MAX_DATAGRAM_BYTES]);
+            association.poll_queued_datagram(now);
+            association.encode_datagram(b"datagram", &mut Vec::new());
+        }
     }
 });

@@ -52,7 +52,12 @@ pub use public::{ListenerUrl, ProxyNetwork, PublicClient, PublicConfig, PublicLi
 pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};
 pub use socket::{DatagramBatch, DatagramSocket, Sealer, SendThreads, UdpSocket};
+#[doc(hidden)]
+pub use socket::{create_port_alias, resolve_port_alias};
 pub use tollbridge_proto as proto;
+#[cfg(feature = "webrtc")]
+#[doc(hidden)]
+pub use transport::RtpSupport;
 
 /// Returns the configuration of a viewer of `descriptor`: a new key, no token and no limits.
 pub fn create_viewer_config(

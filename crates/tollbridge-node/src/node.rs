@@ -122,6 +122,25 @@ impl<S: DatagramSocket> Node<S> {
         })
     }
 
+    /// Creates a viewer that stands for a browser with `rtp`, for a testbed. It has only WebRTC.
+    #[cfg(feature = "webrtc")]
+    #[doc(hidden)]
+    pub fn new_browser(
+        mut config: PeerConfig,
+        socket: S,
+        rtp: crate::RtpSupport,
+    ) -> io::Result<Self> {
+        for origin in &mut config.descriptor.origins {
+            let address = origin.locator.get_address();
+            origin.locator = tollbridge_proto::Locator::new(TransportId::WEBRTC, address);
+        }
+        let connects_viewers = !config.limits.is_servers_only;
+        let mut node = Self::new(config, socket)?;
+        node.transports =
+            Transports::for_browser(&node.socket, &mut node.peer, rtp, connects_viewers)?;
+        Ok(node)
+    }
+
     /// Returns a handle that other threads can use.
     pub fn get_handle(&self) -> NodeHandle {
         self.handle.clone()

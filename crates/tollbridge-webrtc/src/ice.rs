@@ -56,12 +56,11 @@ impl IceAgent {
         Self { password, remote_address: None, checker: None }
     }
 
-    /// Makes it a full agent, whose first checks to `candidates` are due at once.
+    /// Makes it a full agent, without candidates.
     pub fn start_checks(
         &mut self,
         local_ufrag: &str,
         remote: &IceCredentials,
-        candidates: Vec<SocketAddr>,
         is_controlling: bool,
     ) {
         self.checker = Some(Box::new(Checker {
@@ -69,8 +68,8 @@ impl IceAgent {
             remote_ufrag: remote.ufrag.clone(),
             remote_password: Password::new(&remote.password),
             is_controlling,
-            candidates,
-            check_at: Instant::ZERO,
+            candidates: Vec::new(),
+            check_at: Instant::NEVER,
         }));
     }
 
@@ -90,10 +89,9 @@ impl IceAgent {
         if !check.is_signed_with(&self.password) {
             return None;
         }
-        match &mut self.checker {
+        match self.checker {
             None => _ = self.remote_address.get_or_insert(source),
-            Some(checker) if self.remote_address.is_none() => checker.add_candidate(source),
-            Some(_) => {}
+            Some(_) => self.add_candidate(source),
         }
         Some(stun::encode_response(check.transaction_id, source, Some(&self.password)))
     }
@@ -113,9 +111,16 @@ impl IceAgent {
         is_valid
     }
 
-    /// Returns the addresses that a full agent checks.
-    pub fn get_candidates(&self) -> &[SocketAddr] {
-        self.checker.as_ref().map_or(&[], |checker| &checker.candidates)
+    /// Makes a full agent that has no path yet check `address`, at once and from then on.
+    pub fn add_candidate(&mut self, address: SocketAddr) {
+        if let Some(checker) = self.checker.as_mut().filter(|_| self.remote_address.is_none()) {
+            if !checker.candidates.contains(&address)
+                && checker.candidates.len() < MAX_CANDIDATE_COUNT
+            {
+                checker.candidates.push(address);
+            }
+            checker.check_at = Instant::ZERO;
+        }
     }
 
     /// Returns when [`Self::handle_timeout`] is due.
@@ -136,15 +141,5 @@ impl IceAgent {
             send(destination, stun::encode_check(id, ufrags, password, checker.is_controlling));
         }
         checker.check_at = now + interval;
-    }
-}
-
-impl Checker {
-    /// Learns a peer-reflexive candidate, and triggers a check.
-    fn add_candidate(&mut self, address: SocketAddr) {
-        if !self.candidates.contains(&address) && self.candidates.len() < MAX_CANDIDATE_COUNT {
-            self.candidates.push(address);
-        }
-        self.check_at = Instant::ZERO;
     }
 }

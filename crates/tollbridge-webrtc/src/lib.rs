@@ -4,8 +4,8 @@
 //! - [`Channel`] is DTLS with one SCTP data channel. Its handshake yields the SRTP keys.
 //! - [`SrtpSender`] and [`SrtpReceiver`] carry one datagram in each RTP packet.
 //!
-//! The parts are separate values, so that each can run on another thread. None has a congestion
-//! window or retransmits a datagram: the caller controls its own rate. None writes a log.
+//! The parts are separate values, so that each can run on another thread. None retransmits a
+//! datagram or writes a log. Only an end that stands for a browser has a congestion window.
 //! `docs/transports.md` describes the formats, and `journal/native-rtp.md` the choices.
 
 mod certificate;
@@ -22,6 +22,7 @@ pub use certificate::Certificate;
 pub use channel::{Channel, ChannelError, ChannelEvent, ChannelProfile, DtlsRole, SessionKeys};
 pub use dimpl::SrtpProfile;
 pub use ice::{IceAgent, IceCredentials};
+pub use sctp::Behaviour;
 pub use srtp::{SrtpReceiver, SrtpSender, create_contexts};
 
 /// No packet of a connection is longer. A longer one is dropped unread.

@@ -1,5 +1,6 @@
 //! The datagram socket beneath the event loop.
 
+mod port_alias;
 mod reply_addresses;
 mod sealer;
 mod send_threads;
@@ -11,6 +12,8 @@ use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
+#[doc(hidden)]
+pub use port_alias::{create_port_alias, resolve_port_alias};
 pub use sealer::Sealer;
 pub(crate) use sealer::seal_batch;
 pub use send_threads::SendThreads;
@@ -51,6 +54,12 @@ pub trait DatagramSocket {
     /// Returns whether a browser can reach this socket. Otherwise the node does without WebRTC.
     fn is_reachable_by_browsers(&self) -> bool {
         true
+    }
+
+    /// Returns whether it understands the addresses of [`create_port_alias`], as a testbed's may.
+    #[doc(hidden)]
+    fn takes_port_aliases(&self) -> bool {
+        false
     }
 
     /// Ends one iteration's calls to [`send`](Self::send).

@@ -20,6 +20,8 @@ use tollbridge_proto::transport::{Signal, TransportProperties};
 use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
 #[cfg(feature = "public")]
 pub(crate) use tollbridge_webrtc::Certificate;
+#[cfg(feature = "webrtc")]
+pub use webrtc::RtpSupport;
 #[cfg(feature = "public")]
 pub(crate) use websocket::{WebSocketEvent, WebSocketQueue, WebSocketTransport};
 
@@ -85,6 +87,8 @@ pub(crate) struct Transports {
     transports: Vec<Box<dyn Transport>>,
     /// While it is false, no transport is called. Calls on cold caches cost a viewer 3 % of its CPU time.
     is_active: bool,
+    /// Whether the node stands for a browser, which has no UDP socket.
+    lacks_udp: bool,
 }
 
 impl Transports {
@@ -103,7 +107,7 @@ impl Transports {
         {
             let stream_key = node.get_public_keys().verifying_key;
             transports.add_transport(
-                webrtc::WebRtcTransport::new(stream_key, role == Role::Origin),
+                webrtc::NativeTransport::new(stream_key, role == Role::Origin),
                 peer,
             );
         }
@@ -117,6 +121,19 @@ impl Transports {
         _peer: &mut Peer<StandardSuite>,
     ) -> Self {
         Self::default()
+    }
+
+    /// Returns only a page's end of WebRTC, and tells `peer` of it.
+    #[cfg(feature = "webrtc")]
+    pub fn for_browser(
+        socket: &dyn DatagramSocket,
+        peer: &mut Peer<StandardSuite>,
+        rtp: RtpSupport,
+        connects_viewers: bool,
+    ) -> io::Result<Self> {
+        let transport = webrtc::BrowserTransport::new(peer, socket, rtp, connects_viewers)?;
+        peer.set_transports(&[transport.get_properties()]);
+        Ok(Self { transports: vec![Box::new(transport)], is_active: true, lacks_udp: true })
     }
 
     /// Adds `transport`, and tells `peer` of it.
@@ -142,7 +159,7 @@ impl Transports {
     ) -> io::Result<()> {
         socket.receive(now, &mut |arrival, source, packet| {
             self.receive_until(arrival, handle_datagram);
-            if !is_webrtc(packet) {
+            if !is_webrtc(packet) && !self.lacks_udp {
                 return handle_datagram(arrival, source.into(), packet);
             }
             self.is_active = true;

@@ -5,12 +5,14 @@
 use std::net::SocketAddrV4;
 
 use bytes::{Buf, BufMut, BytesMut, TryGetError};
-use tollbridge_proto::{Instant, MAX_DATAGRAM_BYTES};
+use tollbridge_proto::Instant;
 
 /// The number of packets in a bundle at most.
 pub const MAX_PACKET_COUNT: usize = 40;
+/// Every packet of a node, with the headers of WebRTC, fits a path MTU of 1,280 over IPv6.
+const MAX_PAYLOAD_BYTES: usize = 1_232;
 /// The size of a bundle at most: its header, and a time and a length with each packet.
-pub const MAX_BUNDLE_BYTES: usize = 36 + MAX_PACKET_COUNT * (10 + MAX_DATAGRAM_BYTES);
+pub const MAX_BUNDLE_BYTES: usize = 36 + MAX_PACKET_COUNT * (10 + MAX_PAYLOAD_BYTES);
 
 /// What the packets of one bundle have in common.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

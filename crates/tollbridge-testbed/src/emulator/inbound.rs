@@ -6,13 +6,13 @@ use std::net::{SocketAddr, UdpSocket};
 
 use bytes::BytesMut;
 use tollbridge_netem::trace::TraceCursor;
-use tollbridge_netem::{Link, LinkId, LinkMode, LinkSettings, Nat, SeedPurpose, derive_seed};
+use tollbridge_netem::{Link, LinkId, LinkMode, LinkSettings, SeedPurpose, derive_seed};
 use tollbridge_node::read_clock;
 use tollbridge_proto::inbox::MAX_READ_COUNT;
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
 use super::bundle::{Header, MAX_BUNDLE_BYTES, decode_packet};
-use super::{EmulatorConfig, EmulatorHealth, Packet, SharedMemory};
+use super::{EmulatorConfig, EmulatorHealth, Packet, PortTable, SharedMemory};
 
 /// Further packets stay in the real socket's buffer.
 const MAX_HELD_PACKET_COUNT: usize = 32_768;
@@ -31,8 +31,8 @@ pub struct Inbound {
     received_count: u64,
     /// Whether the last read stopped at its limit.
     has_unread_bundles: bool,
-    /// The packet's arrival at the queue is later than it should be by this duration.
-    downlink: Link<(Packet, Duration)>,
+    /// Each packet's source and payload, and by how much its arrival at the queue is late.
+    downlink: Link<(SocketAddr, BytesMut, Duration)>,
     /// The latest time passed to `downlink`.
     now: Instant,
     /// The next expected sequence number, by source link.
@@ -103,25 +103,32 @@ impl Inbound {
         &mut self,
         (now, due_at): (Instant, Instant),
         side: u32,
-        nat: &Nat,
+        nat: &PortTable,
         handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
     ) {
         while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((arrival, _), HeldPacket { packet, side: source_side }) = entry.remove_entry();
             self.now = self.now.max(arrival);
             if source_side.is_none_or(|source_side| source_side == side)
-                && nat.accepts_inbound(self.now, packet.source, packet.destination)
+                && let Some(source) =
+                    nat.translate_inbound(self.now, packet.source, packet.destination)
             {
                 let wire_bytes = packet.get_wire_bytes();
-                self.downlink.push_packet(self.now, wire_bytes, (packet, self.now - arrival));
+                self.downlink.push_packet(
+                    self.now,
+                    wire_bytes,
+                    (source, packet.payload, self.now - arrival),
+                );
             }
         }
         self.now = self.now.max(now);
-        while let Some((arrival, (mut packet, lateness))) = self.downlink.poll_packet(self.now) {
+        while let Some((arrival, (source, mut payload, lateness))) =
+            self.downlink.poll_packet(self.now)
+        {
             let lateness_ms =
                 (lateness + (now - arrival.max(due_at))).as_millis().min(MAX_LATENESS_MS);
             self.health.lateness_ms.add_sample(lateness_ms as u32);
-            handle_datagram(arrival, packet.source.into(), &mut packet.payload);
+            handle_datagram(arrival, source, &mut payload);
         }
     }
 

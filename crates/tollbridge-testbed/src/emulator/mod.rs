@@ -12,6 +12,7 @@ mod directory;
 mod inbound;
 mod loopback;
 mod outbound;
+mod ports;
 mod shared;
 #[cfg(test)]
 mod tests;
@@ -25,12 +26,13 @@ pub use directory::HostDirectory;
 use inbound::Inbound;
 use loopback::LoopbackSocket;
 use outbound::Outbound;
+use ports::PortTable;
 use serde::{Deserialize, Serialize};
 pub use shared::{LinkState, SharedMemory, Slot};
 use tollbridge_netem::records::Histogram;
 use tollbridge_netem::trace::{TraceCursor, TraceSource};
-use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, Nat, PlaintextHook};
-use tollbridge_node::{DatagramBatch, DatagramSocket, read_clock, sleep_until};
+use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, PlaintextHook};
+use tollbridge_node::{DatagramBatch, DatagramSocket, read_clock, resolve_port_alias, sleep_until};
 use tollbridge_proto::{Duration, Instant};
 
 /// The IPv4 and UDP headers, which count toward a link's capacity.
@@ -55,6 +57,8 @@ pub struct EmulatorConfig {
     pub directory: HostDirectory,
     /// The same on every host of one run. Datagrams of other runs are ignored.
     pub run_id: u64,
+    /// Whether some peers of the run stand for browsers, so that all others need WebRTC.
+    pub has_browsers: bool,
     /// Determines loss and jitter.
     pub seed: u64,
     /// The longest time between two reads of the real socket and the shared memory.
@@ -115,7 +119,7 @@ pub struct EmulatedSocket {
     shared: SharedMemory,
     slot_index: usize,
     state: LinkState,
-    nat: Nat,
+    nat: PortTable,
     outbound: Outbound,
     inbound: Inbound,
     /// The time of the last [`receive`](DatagramSocket::receive).
@@ -144,7 +148,7 @@ impl EmulatedSocket {
         let state =
             LinkState { modes: Default::default(), ..shared.get_slot(slot_index).load_state() };
         Ok(Self {
-            nat: Nat::new(config.profile.nat_kind, state.public_ip),
+            nat: PortTable::new(config.profile.nat_kind, state.public_ip),
             outbound: Outbound::new(&config, state.uplink, uplink_trace),
             inbound: Inbound::new(&config, state.downlink, downlink_trace),
             woke_at: Instant::ZERO,
@@ -196,7 +200,7 @@ impl EmulatedSocket {
             self.inbound.set_capacity(state.downlink, downlink_mode);
         }
         if state.public_ip != self.state.public_ip {
-            self.nat = Nat::new(self.config.profile.nat_kind, state.public_ip);
+            self.nat = PortTable::new(self.config.profile.nat_kind, state.public_ip);
         }
         self.state = state;
     }
@@ -234,8 +238,10 @@ impl DatagramSocket for EmulatedSocket {
         if self.loopback.as_mut().is_some_and(|loopback| loopback.send_batch(now, batch)) {
             return;
         }
-        let SocketAddr::V4(destination) = batch.destination else { return };
-        let source = self.nat.translate_outbound(now, destination);
+        let Some((port_number, destination)) = resolve_port_alias(batch.destination) else {
+            return;
+        };
+        let source = self.nat.translate_outbound(now, port_number, destination);
         let mut sent_bytes = 0;
         let mut contents = BytesMut::from(batch.contents);
         for datagram in batch.iter_datagrams() {
@@ -246,9 +252,13 @@ impl DatagramSocket for EmulatedSocket {
         self.shared.get_slot(self.slot_index).add_sent_bytes(sent_bytes as u64);
     }
 
-    /// A browser that is offered a virtual address would send real packets to it.
+    /// A real browser that is offered a virtual address would send real packets to it.
     fn is_reachable_by_browsers(&self) -> bool {
-        self.loopback.is_some()
+        self.loopback.is_some() || self.config.has_browsers
+    }
+
+    fn takes_port_aliases(&self) -> bool {
+        true
     }
 
     fn flush(&mut self, now: Instant) {

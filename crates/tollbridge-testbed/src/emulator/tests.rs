@@ -57,6 +57,7 @@ impl Network {
                 };
                 let (core, directory) = (CoreNetwork::new(&scenario), directory.clone());
                 let config = EmulatorConfig {
+                    has_browsers: false,
                     link,
                     profile,
                     trace: None,

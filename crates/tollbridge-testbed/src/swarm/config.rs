@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tollbridge_netem::chunk_sizes::ChunkSizes;
+use tollbridge_netem::scenario::LinkClass;
 use tollbridge_netem::{Host, LinkId, Placement, Scenario};
 use tollbridge_node::{read_clock, read_unix_time};
 use tollbridge_proto::stream::{Layout, SyntheticSource, get_chunk_at};
@@ -107,11 +108,18 @@ impl SwarmConfig {
         let HostSet { addresses, own_index, origin_host_count, .. } = &self.hosts;
         let host_count = addresses.len();
         let reject = |cause| Err(SwarmError::InvalidSettings(cause));
-        if let Some(class) = self.scenario.find_browser_class() {
-            return reject(format!(
-                "the class `{}` has browsers, which only `simulate` and `evaluate` run",
-                class.name
-            ));
+        if let Some(LinkClass { name, .. }) = self.scenario.find_browser_class() {
+            if !cfg!(feature = "webrtc") {
+                return reject(format!(
+                    "the browsers of the class `{name}` need the feature `webrtc`"
+                ));
+            }
+            // A real browser would be offered their virtual addresses, and send packets to them.
+            if !matches!(self.feed, Feed::Synthetic) {
+                return reject(format!(
+                    "the class `{name}` has browsers, which the demo cannot run"
+                ));
+            }
         }
         if host_count > SharedMemory::MAX_HOST_COUNT {
             return reject(format!("{host_count} hosts exceed {}", SharedMemory::MAX_HOST_COUNT));

@@ -10,6 +10,7 @@ use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use tollbridge_netem::LinkId;
 use tollbridge_netem::records::OriginLoadRow;
+use tollbridge_netem::scenario::Client;
 use tollbridge_node::publisher::{
     ChunkSource, PacedSyntheticSource, Publisher, Schedule, SourceError, SourceOutput,
 };
@@ -109,7 +110,7 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
             send_message(&PeerMessage::PublicListener(address))?;
             node
         }
-        _ => Node::new(config, socket)?,
+        _ => create_node(config, socket, specification.emulator.profile.client)?,
     };
     let service = start_service(&node)?;
     if role == Role::Viewer {
@@ -139,6 +140,20 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
     drop(node);
     service.wait_until_finished();
     Ok(())
+}
+
+fn create_node(
+    config: PeerConfig,
+    socket: EmulatedSocket,
+    client: Client,
+) -> io::Result<Node<EmulatedSocket>> {
+    match client {
+        #[cfg(feature = "webrtc")]
+        Client::Browser => Node::new_browser(config, socket, tollbridge_node::RtpSupport::BOTH),
+        #[cfg(feature = "webrtc")]
+        Client::BrowserSctp => Node::new_browser(config, socket, tollbridge_node::RtpSupport::NONE),
+        _ => Node::new(config, socket),
+    }
 }
 
 fn run_publisher(
@@ -226,7 +241,11 @@ fn build_peer_config(specification: &PeerSpecification, role: Role) -> io::Resul
             Role::Origin | Role::Publisher { .. } => keys::derive_secret_key(stream, emulator.link),
         },
         token: None,
-        limits: ViewerLimits { relay: emulator.profile.relay, ..ViewerLimits::default() },
+        limits: ViewerLimits {
+            relay: emulator.profile.relay,
+            is_servers_only: emulator.profile.is_declining,
+            ..ViewerLimits::default()
+        },
         mechanisms: Mechanisms::default(),
     })
 }

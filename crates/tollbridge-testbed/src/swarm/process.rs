@@ -79,6 +79,7 @@ impl Launcher {
                 core: CoreNetwork::new(scenario),
                 directory: self.directory.clone(),
                 run_id: scenario.seed ^ self.config.hosts.start_time.as_micros(),
+                has_browsers: scenario.find_browser_class().is_some(),
                 seed: scenario.seed,
                 tick: self.config.tick,
             },

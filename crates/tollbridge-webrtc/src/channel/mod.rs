@@ -10,7 +10,7 @@ use dimpl::{Config, Dtls, DtlsCertificate, Output, ProtocolVersion};
 use sha2::{Digest, Sha256};
 use tollbridge_proto::{Duration, Instant};
 
-use crate::sctp::{self, Association, State};
+use crate::sctp::{self, Association, Behaviour, State};
 use crate::srtp::create_contexts;
 use crate::{Certificate, MAX_PACKET_BYTES, SrtpReceiver, SrtpSender};
 
@@ -50,8 +50,8 @@ pub struct ChannelProfile {
     pub role: DtlsRole,
     /// Its certificate.
     pub certificate: Arc<Certificate>,
-    /// It acknowledges at least every this many packets.
-    pub sack_packet_count: u32,
+    /// Its SCTP.
+    pub behaviour: Behaviour,
 }
 
 /// What a complete DTLS handshake has established.
@@ -65,8 +65,10 @@ pub struct SessionKeys {
 /// What a [`Channel`] produces.
 #[derive(Debug)]
 pub enum ChannelEvent<'a> {
-    /// A packet to send.
+    /// A packet of DTLS or SCTP to send.
     Packet(&'a [u8]),
+    /// The packet of a queued datagram, to send.
+    DataPacket(&'a [u8]),
     /// A received datagram.
     Datagram(&'a [u8]),
 }
@@ -118,7 +120,7 @@ impl Channel {
             dtls_timeout: now,
             is_connected: false,
             keys: None,
-            association: Association::new(profile.sack_packet_count),
+            association: Association::new(profile.behaviour),
         }
     }
 
@@ -173,7 +175,8 @@ impl Channel {
         self.drain_output(now, emit)
     }
 
-    /// Appends the packet of `datagram` to `output`, if the channel is open.
+    /// Appends the packet of `datagram` to `output`, if the channel is open. It ignores a
+    /// congestion window.
     pub fn seal_datagram(&mut self, datagram: &[u8], output: &mut Vec<u8>) {
         if !self.is_open() {
             return;
@@ -189,6 +192,42 @@ impl Channel {
                 _ => 0,
             };
             output.truncate(start + length);
+        }
+    }
+
+    /// Sends `datagram` when the congestion window of [`Behaviour::Browser`] has room.
+    pub fn queue_datagram(
+        &mut self,
+        now: Instant,
+        datagram: Vec<u8>,
+        emit: &mut impl FnMut(ChannelEvent<'_>),
+    ) {
+        self.association.queue_datagram(datagram);
+        self.send_queued_datagrams(now, emit);
+    }
+
+    /// Returns the bytes of the datagrams that wait for the congestion window.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.association.get_buffered_bytes()
+    }
+
+    /// Tells the remote end that this one has closed.
+    pub fn close(
+        &mut self,
+        now: Instant,
+        emit: &mut impl FnMut(ChannelEvent<'_>),
+    ) -> Result<(), ChannelError> {
+        self.dtls.close()?;
+        self.drain_output(now, emit)
+    }
+
+    fn send_queued_datagrams(&mut self, now: Instant, emit: &mut impl FnMut(ChannelEvent<'_>)) {
+        while let Some(datagram) = self.association.poll_queued_datagram(now) {
+            let mut packet = Vec::new();
+            self.seal_datagram(&datagram, &mut packet);
+            if !packet.is_empty() {
+                emit(ChannelEvent::DataPacket(&packet));
+            }
         }
     }
 
@@ -208,6 +247,7 @@ impl Channel {
                 Output::Timeout(deadline) => {
                     let delay = Duration::from(deadline.saturating_duration_since(self.epoch.1));
                     self.dtls_timeout = (self.epoch.0 + delay).min(now + MAX_TIMER_DELAY);
+                    self.send_queued_datagrams(now, emit);
                     return Ok(());
                 }
                 other => {

@@ -17,7 +17,7 @@ struct Pair {
 
 fn create_profile(role: DtlsRole) -> ChannelProfile {
     let certificate = Arc::new(Certificate::from_seed([role as u8 + 1; 32]));
-    ChannelProfile { role, certificate, sack_packet_count: 2 }
+    ChannelProfile { role, certificate, behaviour: Behaviour::Native }
 }
 
 impl Pair {
@@ -51,7 +51,9 @@ impl Pair {
             for index in [CLIENT, SERVER] {
                 let input = std::mem::take(&mut self.packets[index]);
                 let mut emit = |event: ChannelEvent<'_>| match event {
-                    ChannelEvent::Packet(own) => self.packets[1 - index].push(own.to_vec()),
+                    ChannelEvent::Packet(own) | ChannelEvent::DataPacket(own) => {
+                        self.packets[1 - index].push(own.to_vec())
+                    }
                     ChannelEvent::Datagram(own) => self.datagrams[index].push(own.to_vec()),
                 };
                 let _ = self.ends[index].handle_timeout(self.now, &mut emit);
@@ -118,7 +120,7 @@ fn reordered_and_replayed_packets_deliver_each_datagram_once() {
 #[test]
 fn plaintext_records_deliver_nothing_and_leave_the_channel_working() {
     let mut sctp_packet = Vec::new();
-    Association::new(2).encode_datagram(b"forged", &mut sctp_packet);
+    Association::new(Behaviour::Native).encode_datagram(b"forged", &mut sctp_packet);
     for version in VERSIONS {
         let mut pair = Pair::open(version);
         for (content_type, epoch) in (20..=26).flat_map(|own| [(own, 0), (own, 1), (own, 3)]) {

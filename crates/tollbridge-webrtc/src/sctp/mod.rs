@@ -2,19 +2,23 @@
 //!
 //! It is public only for the fuzz target.
 
+mod acknowledger;
 mod packet;
 mod receiver;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod window;
 
+use acknowledger::WINDOW_BYTES;
 use packet::{
     ABORT, COOKIE_ACK, COOKIE_ECHO, DATA, FORWARD_TSN, HEADER_BYTES, HEARTBEAT, HEARTBEAT_ACK,
-    INIT, INIT_ACK, SACK, SHUTDOWN, encode_packet, iter_fields,
+    INIT, INIT_ACK, SACK, SHUTDOWN, Sack, encode_packet, iter_fields,
 };
-use receiver::{Receiver, WINDOW_BYTES};
+use receiver::Receiver;
 use sender::{INITIAL_TSN, Sender};
 use tollbridge_proto::{Duration, Instant, MAX_DATAGRAM_BYTES};
+use window::SendWindow;
 
 /// The common header and that of a DATA chunk.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 16;
@@ -26,6 +30,16 @@ const COOKIE_PARAMETER: &[u8] = b"\0\x07\0\x08toll";
 const EXTENSION_PARAMETERS: &[u8] = b"\xc0\0\0\x04\x80\x08\0\x05\xc0";
 /// The interval at which an initiator repeats its INIT.
 const INIT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How an end controls its rate, and what it acknowledges.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Behaviour {
+    /// It has no congestion window. It acknowledges everything up to the highest TSN, received or not,
+    /// so a browser's window shrinks only after a retransmission timeout.
+    Native,
+    /// It has a congestion window, reports gaps, and acknowledges every second packet.
+    Browser,
+}
 
 /// What an [`Association`] produces.
 #[derive(Debug)]
@@ -50,21 +64,22 @@ pub enum State {
 /// One end of an association. It answers an INIT, as every browser sends one.
 pub struct Association {
     state: State,
-    /// A SACK follows this many packets at once.
-    sack_packet_count: u32,
+    behaviour: Behaviour,
     remote_tag: [u8; 4],
     init_at: Instant,
     sender: Sender,
+    window: Option<Box<SendWindow>>,
     /// `None` until the remote end has named its first TSN.
     receiver: Option<Receiver>,
 }
 
 impl Association {
-    /// Creates an end that acknowledges at least every `sack_packet_count` packets.
-    pub fn new(sack_packet_count: u32) -> Self {
+    /// Creates an end that waits for an INIT.
+    pub fn new(behaviour: Behaviour) -> Self {
         Self {
             state: State::Connecting,
-            sack_packet_count,
+            behaviour,
+            window: (behaviour == Behaviour::Browser).then(|| Box::new(SendWindow::new())),
             remote_tag: [0; 4],
             init_at: Instant::NEVER,
             sender: Sender::default(),
@@ -86,7 +101,11 @@ impl Association {
     pub fn poll_timeout(&self) -> Instant {
         match (self.state, &self.receiver) {
             (State::Connecting, _) => self.init_at,
-            (State::Open, Some(receiver)) => receiver.get_sack_time(),
+            (State::Open, Some(receiver)) => {
+                let window_timeout =
+                    self.window.as_ref().map_or(Instant::NEVER, |own| own.poll_timeout());
+                receiver.acknowledger.get_sack_time().min(window_timeout)
+            }
             _ => Instant::NEVER,
         }
     }
@@ -96,7 +115,24 @@ impl Association {
         self.sender.encode_datagram(packet, self.remote_tag, datagram);
     }
 
-    /// Sends an INIT or a SACK, if one is due.
+    /// Queues `datagram` for the congestion window of [`Behaviour::Browser`].
+    pub fn queue_datagram(&mut self, datagram: Vec<u8>) {
+        if let Some(window) = &mut self.window {
+            window.push_datagram(datagram);
+        }
+    }
+
+    /// Returns the next queued datagram that may leave. Pass it to [`Self::encode_datagram`].
+    pub fn poll_queued_datagram(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.window.as_mut()?.pop_datagram(now, self.sender.get_next_tsn())
+    }
+
+    /// Returns the bytes of the queued datagrams.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.window.as_ref().map_or(0, |window| window.get_buffered_bytes())
+    }
+
+    /// Runs the timers that are due, which may send an INIT or a SACK.
     pub fn handle_timeout(&mut self, now: Instant, emit: &mut impl FnMut(Output<'_>)) {
         if now < self.poll_timeout() {
             return;
@@ -109,8 +145,13 @@ impl Association {
                 &[build_init_fields().as_flattened(), EXTENSION_PARAMETERS],
                 emit,
             );
-        } else if let Some(receiver) = &mut self.receiver {
+        } else if let Some(receiver) = &mut self.receiver
+            && now >= receiver.acknowledger.get_sack_time()
+        {
             emit_chunk(self.remote_tag, SACK, &[receiver.take_sack().as_flattened()], emit);
+        }
+        if self.window.as_mut().is_some_and(|window| window.handle_timeout(now)) {
+            self.sender.abandon_chunks();
         }
     }
 
@@ -134,9 +175,9 @@ impl Association {
                 }
                 (FORWARD_TSN, &[tsn, ..], Some(receiver)) => {
                     needs_sack = true;
-                    receiver.record_tsn(u32::from_be_bytes(tsn));
+                    receiver.handle_forward_tsn(u32::from_be_bytes(tsn));
                 }
-                (SACK, ..) => self.sender.handle_sack(value),
+                (SACK, ..) => self.handle_sack(now, value),
                 (ABORT | SHUTDOWN, ..) => self.state = State::Closed,
                 (COOKIE_ACK, _, Some(_)) => self.state = State::Open,
                 _ if !has_answered => has_answered = self.answer_chunk(kind, value, emit).is_some(),
@@ -144,9 +185,17 @@ impl Association {
             }
         }
         if let Some(receiver) = self.receiver.as_mut().filter(|_| needs_sack) {
-            receiver.record_packet(now, packet.len(), self.sack_packet_count);
+            receiver.acknowledger.record_packet(now, packet.len());
         }
         self.handle_timeout(now, emit);
+    }
+
+    fn handle_sack(&mut self, now: Instant, value: &[u8]) {
+        let Some(sack) = Sack::parse(value) else { return };
+        self.sender.handle_sack(&sack);
+        if let Some(window) = &mut self.window {
+            window.handle_sack(now, &sack);
+        }
     }
 
     fn answer_chunk(
@@ -185,7 +234,7 @@ impl Association {
     fn learn_remote_end(&mut self, tag: [u8; 4], initial_tsn: [u8; 4]) {
         if self.state == State::Connecting {
             self.remote_tag = tag;
-            self.receiver = Some(Receiver::new(u32::from_be_bytes(initial_tsn)));
+            self.receiver = Some(Receiver::new(u32::from_be_bytes(initial_tsn), self.behaviour));
         }
     }
 }

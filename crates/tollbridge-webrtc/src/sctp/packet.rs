@@ -52,3 +52,40 @@ pub fn iter_fields(mut bytes: &[u8]) -> impl Iterator<Item = ([u8; 2], &[u8])> {
         Some(([first, second], value))
     })
 }
+
+/// Compares two TSNs by serial number arithmetic (RFC 1982).
+pub fn is_after(tsn: u32, other: u32) -> bool {
+    tsn.wrapping_sub(other).cast_signed() > 0
+}
+
+/// The value of a SACK chunk.
+pub struct Sack<'a> {
+    pub cumulative_tsn: u32,
+    blocks: &'a [[u8; 4]],
+}
+
+impl<'a> Sack<'a> {
+    pub fn parse(value: &'a [u8]) -> Option<Self> {
+        let (&[tsn, _, [high, low, _, _]], rest) = value.as_chunks().0.split_first_chunk()?;
+        let blocks = rest.get(..u16::from_be_bytes([high, low]).into())?;
+        Some(Self { cumulative_tsn: u32::from_be_bytes(tsn), blocks })
+    }
+
+    /// Returns the first and the last offset from the cumulative TSN of each run beyond a gap.
+    pub fn iter_blocks(&self) -> impl DoubleEndedIterator<Item = [u32; 2]> {
+        self.blocks
+            .iter()
+            .map(|&block| u32::from_be_bytes(block))
+            .map(|own| [own >> 16, own & 0xffff])
+    }
+
+    pub fn get_highest_tsn(&self) -> u32 {
+        self.cumulative_tsn.wrapping_add(self.iter_blocks().next_back().map_or(0, |[_, end]| end))
+    }
+
+    pub fn contains_tsn(&self, tsn: u32) -> bool {
+        let offset = tsn.wrapping_sub(self.cumulative_tsn);
+        !is_after(tsn, self.cumulative_tsn)
+            || self.iter_blocks().any(|[start, end]| (start..=end).contains(&offset))
+    }
+}

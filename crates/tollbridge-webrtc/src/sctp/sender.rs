@@ -1,7 +1,8 @@
-//! The sending half of an association: no window, no retransmission and no state per chunk.
+//! The sending half of an association: no retransmission, and no state per chunk.
 
 use super::packet::{
-    ChunkParts, DATA, FLAG_BEGIN, FLAG_END, FLAG_UNORDERED, FORWARD_TSN, encode_packet,
+    ChunkParts, DATA, FLAG_BEGIN, FLAG_END, FLAG_UNORDERED, FORWARD_TSN, Sack, encode_packet,
+    is_after,
 };
 
 pub const INITIAL_TSN: u32 = 1;
@@ -24,7 +25,7 @@ pub struct Sender {
 
 impl Sender {
     pub fn encode_datagram(&mut self, packet: &mut Vec<u8>, tag: [u8; 4], datagram: &[u8]) {
-        self.sent_tsn = self.sent_tsn.wrapping_add(1);
+        self.sent_tsn = self.get_next_tsn();
         let flags = FLAG_UNORDERED | FLAG_BEGIN | FLAG_END;
         let [forward_tsn, tsn] = [self.forward_tsn, self.sent_tsn].map(u32::to_be_bytes);
         let chunks: [ChunkParts<'_>; 2] =
@@ -32,16 +33,18 @@ impl Sender {
         encode_packet(packet, tag, &chunks[usize::from(self.companion_tsn != self.sent_tsn)..]);
     }
 
-    pub fn handle_sack(&mut self, value: &[u8]) {
-        let &[cumulative_tsn, _, [high, low, _, _], ref blocks @ ..] = value.as_chunks::<4>().0
-        else {
-            return;
-        };
-        let last_block = blocks.iter().take(u16::from_be_bytes([high, low]).into()).next_back();
-        let [start, end] = last_block.map_or([1, 0], |&[start @ .., high, low]| {
-            [start, [high, low]].map(|offset| u32::from(u16::from_be_bytes(offset)))
-        });
-        let cumulative_tsn = u32::from_be_bytes(cumulative_tsn);
+    pub fn get_next_tsn(&self) -> u32 {
+        self.sent_tsn.wrapping_add(1)
+    }
+
+    /// Abandons every chunk that has been sent.
+    pub fn abandon_chunks(&mut self) {
+        (self.forward_tsn, self.companion_tsn) = (self.sent_tsn, self.get_next_tsn());
+    }
+
+    pub fn handle_sack(&mut self, sack: &Sack<'_>) {
+        let [start, end] = sack.iter_blocks().next_back().unwrap_or_default();
+        let cumulative_tsn = sack.cumulative_tsn;
         let unacknowledged_count = self.sent_tsn.wrapping_sub(cumulative_tsn);
         if unacknowledged_count.cast_signed() < 0 || start.max(end) > unacknowledged_count {
             return;
@@ -54,14 +57,9 @@ impl Sender {
         // A FORWARD TSN that advances nothing provokes a SACK, so none is repeated while in flight.
         let forward_tsn = cumulative_tsn.wrapping_add(skipped_count);
         let is_new = is_after(forward_tsn, self.forward_tsn);
-        let was_lost = !is_after(self.companion_tsn, cumulative_tsn.wrapping_add(end));
+        let was_lost = !is_after(self.companion_tsn, sack.get_highest_tsn());
         if skipped_count > 0 && (is_new || was_lost) {
-            (self.forward_tsn, self.companion_tsn) = (forward_tsn, self.sent_tsn.wrapping_add(1));
+            (self.forward_tsn, self.companion_tsn) = (forward_tsn, self.get_next_tsn());
         }
     }
-}
-
-/// Serial number arithmetic (RFC 1982).
-fn is_after(tsn: u32, other: u32) -> bool {
-    tsn.wrapping_sub(other).cast_signed() > 0
 }

@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use proptest::prelude::*;
 
 use super::packet::{FLAG_BEGIN, FLAG_END, write_checksum};
@@ -51,7 +53,11 @@ fn build_sack(cumulative_tsn: u32, blocks: &[[u16; 2]]) -> Vec<u8> {
 
 /// Returns an open end whose remote end starts at `initial_tsn`.
 fn open_association(initial_tsn: u32) -> Association {
-    let mut association = Association::new(7);
+    open_with_behaviour(initial_tsn, Behaviour::Native)
+}
+
+fn open_with_behaviour(initial_tsn: u32, behaviour: Behaviour) -> Association {
+    let mut association = Association::new(behaviour);
     let init = build_packet(&[(INIT, 0, &[&[1; 12], &initial_tsn.to_be_bytes()])]);
     deliver_packets(&mut association, &[init, build_packet(&[(COOKIE_ECHO, 0, &[b"toll"])])]);
     assert_eq!(association.get_state(), State::Open);
@@ -89,7 +95,7 @@ fn checksum_matches_rfc_3720() {
 #[test]
 fn handshake_survives_the_loss_of_any_packet() {
     for lost_index in 0..5 {
-        let mut ends = [Association::new(2), Association::new(7)];
+        let mut ends = [Association::new(Behaviour::Browser), Association::new(Behaviour::Native)];
         ends[0].start_handshake(START);
         let mut packet_index = 0;
         for round in 0..2 {
@@ -189,6 +195,64 @@ fn malformed_packet_yields_at_most_one_datagram_and_two_packets() {
         let outputs = deliver_packets(&mut open_association(1), &[packet]);
         assert!(outputs.datagrams.len() <= 1 && outputs.packets.len() <= 2);
     }
+}
+
+/// Offers 500 datagrams a second for 60 s over a path of 100 ms that loses `loss_percent` each way.
+/// Returns the percentage that arrives, and the SACKs per 100 datagrams that arrive.
+fn measure_flow(behaviours: [Behaviour; 2], loss_percent: u32) -> (usize, usize) {
+    let mut ends = behaviours.map(|behaviour| open_with_behaviour(INITIAL_TSN, behaviour));
+    let mut paths: [VecDeque<(Instant, Vec<u8>)>; 2] = Default::default();
+    let (mut random, mut datagram_count, mut sack_count) = (fastrand::Rng::with_seed(1), 0, 0);
+    for millis in 0..60_000 {
+        let now = START + Duration::from_millis(millis);
+        for (index, end) in ends.iter_mut().enumerate() {
+            let Outputs { mut packets, datagrams } = Outputs::collect(|mut emit| {
+                while let Some((_, packet)) = paths[index].pop_front_if(|own| own.0 <= now) {
+                    end.handle_packet(now, &packet, &mut emit);
+                }
+                end.handle_timeout(now, &mut emit);
+            });
+            (datagram_count, sack_count) =
+                (datagram_count + datagrams.len(), sack_count + packets.len());
+            let mut ready =
+                vec![vec![0; 1_100]; if index == 0 && millis % 10 == 0 { 5 } else { 0 }];
+            if behaviours[index] == Behaviour::Browser {
+                ready.drain(..).for_each(|datagram| end.queue_datagram(datagram));
+            }
+            while let Some(datagram) = ready.pop().or_else(|| end.poll_queued_datagram(now)) {
+                end.encode_datagram(&datagram, packets.push_mut(Vec::new()));
+            }
+            packets.retain(|_| random.u32(..100) >= loss_percent);
+            let arrival = now + Duration::from_millis(50);
+            paths[1 - index].extend(packets.into_iter().map(|packet| (arrival, packet)));
+        }
+    }
+    (datagram_count * 100 / 30_000, sack_count * 100 / datagram_count)
+}
+
+/// The ranges contain what Chromium delivers on such a path: 100, 98, 98 and 15 to 19 %.
+#[test]
+fn loss_limits_a_flow_only_between_two_browsers() {
+    use Behaviour::{Browser, Native};
+    for (behaviours, loss_percent, expected) in [
+        ([Browser, Browser], 0, 98..=100),
+        ([Native, Browser], 2, 97..=98),
+        ([Browser, Native], 2, 96..=98),
+        ([Browser, Browser], 2, 14..=24),
+    ] {
+        let (percent, _) = measure_flow(behaviours, loss_percent);
+        assert!(expected.contains(&percent), "{behaviours:?}, {loss_percent} % loss: {percent} %");
+    }
+}
+
+#[test]
+fn browser_returns_to_rarer_sacks_once_a_gap_is_abandoned() {
+    let [lossless, lossy] =
+        [0, 1].map(|own| measure_flow([Behaviour::Native, Behaviour::Browser], own).1);
+    assert!(
+        (49..=50).contains(&lossless) && (51..80).contains(&lossy),
+        "{lossless} and {lossy} SACKs"
+    );
 }
 
 proptest! {

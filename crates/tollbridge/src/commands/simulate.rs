@@ -65,7 +65,7 @@ pub struct ScenarioOverrides {
     /// keyframe interval replaces the scenario's
     #[arg(long, value_name = "SOURCE")]
     chunk_sizes: Option<PathBuf>,
-    /// Make this share of each class, from 0 to 1, browsers; a swarm cannot run them
+    /// Make this share of each class, from 0 to 1, browsers
     #[arg(long, value_name = "SHARE")]
     browser_share: Option<f64>,
 }

@@ -79,7 +79,6 @@ fn invalid_settings_are_refused_before_any_peer_starts() {
         (format!("{two_hosts} --host-index 0 --start-time 99999999999"), "more than a day"),
         (format!("{two_hosts} --host-index 0 --start-time 1 --origin-hosts 2"), "leave none"),
         ("--hosts 127.0.0.2,127.0.0.2 --host-index 0 --start-time 1".to_owned(), "twice"),
-        ("--browser-share 0.5".to_owned(), "the class `fiber` has browsers"),
         ("--base-port 65500".to_owned(), "more ports than follow 65500"),
     ];
     for (flags, expected) in cases {

@@ -2,20 +2,19 @@
 
 use std::net::SocketAddr;
 
-use tollbridge_proto::transport::{Carrier, ConnectionProperties, Fingerprints};
+use tollbridge_proto::transport::{Carrier, ConnectionProperties};
 use tollbridge_proto::{Duration, Instant, Locator};
 use tollbridge_webrtc::stun::Message;
-use tollbridge_webrtc::{ChannelError, ChannelProfile, IceAgent, IceCredentials};
+use tollbridge_webrtc::{ChannelError, IceAgent, IceCredentials};
 
-use super::carriers::{Carriers, RtpSupport};
+use super::carriers::Carriers;
 use super::control_limiter::PacketClass;
 use super::handshake::{Completion, Handshake, Job, JobQueue};
 use super::outlet::Outlet;
+use super::settings::Settings;
 use crate::DatagramSocket;
 
-/// A connection closes when it has received no datagram for this long.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same before its first datagram.
+/// A connection closes when its first datagram takes this long.
 pub(super) const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The datagrams that wait for the channel to open.
 const MAX_HELD_COUNT: usize = 4;
@@ -23,7 +22,8 @@ const MAX_HELD_COUNT: usize = 4;
 pub(super) struct Connection {
     pub local: IceCredentials,
     pub remote_ufrag: String,
-    ice: IceAgent,
+    pub ice: IceAgent,
+    settings: Settings,
     phase: Phase,
     held_datagrams: Vec<Vec<u8>>,
     expires_at: Instant,
@@ -31,7 +31,6 @@ pub(super) struct Connection {
     reported_selection: Option<[Carrier; 2]>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "the large variant lasts, and each packet reads it")]
 enum Phase {
     Handshake(Handshake),
     Established(Carriers),
@@ -42,13 +41,14 @@ impl Connection {
         now: Instant,
         (local, remote_ufrag): (IceCredentials, String),
         ice: IceAgent,
-        profile: ChannelProfile,
+        settings: Settings,
     ) -> Self {
         Self {
             local,
             remote_ufrag,
             ice,
-            phase: Phase::Handshake(Handshake::new(profile)),
+            phase: Phase::Handshake(Handshake::new(settings.build_profile())),
+            settings,
             held_datagrams: Vec::new(),
             expires_at: now + SETUP_TIMEOUT,
             reported_selection: None,
@@ -109,7 +109,7 @@ impl Connection {
         };
         let result = carriers.handle_packet(now, source, packet, outlet, &mut |datagram| {
             self.ice.set_remote_address(source);
-            self.expires_at = now + IDLE_TIMEOUT;
+            self.expires_at = now + self.settings.local_end.idle_timeout;
             deliver(datagram);
         });
         self.check_result(result);
@@ -166,17 +166,11 @@ impl Connection {
         let Phase::Established(carriers) = &self.phase else { return None };
         let selection = carriers.get_selection();
         (self.reported_selection.replace(selection) != Some(selection))
-            .then(|| carriers.get_properties())
+            .then(|| carriers.get_properties(&self.settings))
     }
 
     /// Sends the output of `job`, and returns whether it has completed the handshake.
-    pub fn finish_job(
-        &mut self,
-        now: Instant,
-        mut job: Job,
-        (support, local_fingerprint): (RtpSupport, [u8; 32]),
-        outlet: &mut Outlet,
-    ) -> bool {
+    pub fn finish_job(&mut self, now: Instant, mut job: Job, outlet: &mut Outlet) -> bool {
         let (Phase::Handshake(handshake), Some(remote)) =
             (&mut self.phase, self.ice.get_remote_address())
         else {
@@ -193,9 +187,7 @@ impl Connection {
         else {
             return false;
         };
-        let fingerprints =
-            Fingerprints { local: local_fingerprint, remote: keys.remote_fingerprint };
-        self.phase = Phase::Established(Carriers::new(*channel, keys.srtp, support, fingerprints));
+        self.phase = Phase::Established(Carriers::new(*channel, *keys, &self.settings));
         // These are SCTP's handshake and a probe. No datagram is sent before that is answered.
         for mut packet in later_packets {
             self.handle_packet(now, remote, &mut packet, outlet, &mut |_| {});
@@ -217,7 +209,30 @@ impl Connection {
         }
     }
 
-    fn is_open(&self) -> bool {
+    /// See [`Carriers::close`].
+    pub fn close(mut self, now: Instant, outlet: &mut Outlet) {
+        if let (Phase::Established(carriers), Some(remote)) =
+            (&mut self.phase, self.ice.get_remote_address())
+        {
+            carriers.close(now, remote, outlet);
+        }
+    }
+
+    /// See [`Carriers::get_buffered_bytes`].
+    pub fn get_buffered_bytes(&self) -> usize {
+        match &self.phase {
+            Phase::Handshake(_) => 0,
+            Phase::Established(carriers) => carriers.get_buffered_bytes(),
+        }
+    }
+
+    /// Makes [`Self::poll_properties`] report again.
+    pub fn reset_report(&mut self) {
+        self.reported_selection = None;
+    }
+
+    /// Returns whether datagrams can be sent.
+    pub fn is_open(&self) -> bool {
         matches!(&self.phase, Phase::Established(carriers) if carriers.is_open())
     }
 

@@ -14,6 +14,8 @@ const MIN_BURST_BYTES: u64 = 2_000;
 /// What a packet is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum PacketClass {
+    /// It carries a datagram, which the peer has counted.
+    Datagram,
     /// An acknowledgement or the answer to a check, on an open channel, or a probe of RTP.
     Maintenance,
     /// Any other, which anybody can provoke.
@@ -35,7 +37,11 @@ impl ControlLimiter {
 
     /// Returns whether a packet of `wire_bytes` may leave. A dropped one is a loss to its protocol.
     pub fn admit_packet(&mut self, now: Instant, class: PacketClass, wire_bytes: usize) -> bool {
-        let share = class as usize;
+        let share = match class {
+            PacketClass::Datagram => return true,
+            PacketClass::Maintenance => 0,
+            PacketClass::Setup => 1,
+        };
         if let Some(rate) = self.max_upload.map(|limit| limit / SHARE_DIVISORS[share]) {
             let paid_at = &mut self.paid_at[share];
             if *paid_at - now > BURST.max(rate.get_transfer_time(MIN_BURST_BYTES)) {
@@ -61,15 +67,15 @@ mod tests {
     fn floods_take_under_half_of_the_limit_and_displace_no_other_class() {
         let (mut limiter, limit) = (ControlLimiter::default(), Bitrate::from_kbps(240));
         limiter.set_max_upload(Some(limit));
-        let classes = [PacketClass::Setup, PacketClass::Maintenance];
-        let mut kilobytes = [0; 2];
+        let classes = [PacketClass::Setup, PacketClass::Maintenance, PacketClass::Datagram];
+        let mut kilobytes = [0; 3];
         for millis in 0..100_000 {
             let now = Instant::ZERO + Duration::from_millis(millis);
             for (count, class) in kilobytes.iter_mut().zip(classes) {
                 *count += usize::from(limiter.admit_packet(now, class, 1_000));
             }
         }
-        assert_eq!(kilobytes, [375 + 2, 1_000 + 2]);
+        assert_eq!(kilobytes, [375 + 2, 1_000 + 2, 100_000]);
         assert_eq!(limiter.take_unreported_bytes(), 1_379_000);
     }
 }

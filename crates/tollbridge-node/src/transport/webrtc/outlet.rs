@@ -12,7 +12,7 @@ use crate::{DatagramBatch, DatagramSocket};
 
 #[derive(Default)]
 pub(super) struct Outlet {
-    control_packets: Vec<(SocketAddr, Vec<u8>, PacketClass)>,
+    packets: Vec<(SocketAddr, Vec<u8>, PacketClass)>,
     limiter: ControlLimiter,
     /// The payloads of `sealer` that have not been passed to the socket.
     payloads: Batcher,
@@ -22,25 +22,24 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    /// Queues `packet` until [`Self::send_control_packets`].
+    /// Queues `packet` until [`Self::send_packets`].
     pub fn queue_packet(&mut self, destination: SocketAddr, packet: Vec<u8>, class: PacketClass) {
-        self.control_packets.push((destination, packet, class));
+        self.packets.push((destination, packet, class));
     }
 
-    /// Sends the queued packets that the upload limit admits, and reports their bytes to `peer`.
-    pub fn send_control_packets(
-        &mut self,
-        socket: &mut dyn DatagramSocket,
-        now: Instant,
-        peer: &mut Peer<StandardSuite>,
-    ) {
-        self.limiter.set_max_upload(peer.get_max_upload());
-        for (destination, packet, class) in self.control_packets.drain(..) {
+    /// Sends the queued packets that the upload limit admits.
+    pub fn send_packets(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
+        for (destination, packet, class) in self.packets.drain(..) {
             if self.limiter.admit_packet(now, class, count_wire_bytes(destination, packet.len())) {
                 let (contents, datagram_bytes) = (&packet, packet.len());
                 socket.send(now, DatagramBatch { destination, contents, datagram_bytes });
             }
         }
+    }
+
+    /// Takes the upload limit of `peer`, and reports to it the bytes that it has not counted.
+    pub fn update_limit(&mut self, now: Instant, peer: &mut Peer<StandardSuite>) {
+        self.limiter.set_max_upload(peer.get_max_upload());
         peer.record_transport_bytes(now, self.limiter.take_unreported_bytes());
     }
 

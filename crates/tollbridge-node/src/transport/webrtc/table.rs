@@ -146,6 +146,15 @@ impl ConnectionTable {
         Some(entry.connection)
     }
 
+    /// Gives the connection to `old` the locator `new`, which must have none.
+    pub fn rename_connection(&mut self, old: Locator, new: Locator) {
+        let addresses = self.entries.get(&old).map(|entry| entry.addresses.clone());
+        let Some(mut connection) = self.remove_connection(old) else { return };
+        connection.reset_report();
+        self.insert_connection(new, connection);
+        addresses.into_iter().flatten().for_each(|address| self.add_address(new, address));
+    }
+
     /// Returns the number of connections of each client.
     #[cfg(test)]
     pub fn list_client_counts(&self) -> Vec<usize> {

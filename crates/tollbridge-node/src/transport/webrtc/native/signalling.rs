@@ -7,9 +7,9 @@ use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
 use tollbridge_webrtc::stun::{self, Password};
 use tollbridge_webrtc::{IceAgent, IceCredentials};
 
-use super::connection::Connection;
-use super::control_limiter::PacketClass;
-use super::{MAX_VIEWER_CONNECTION_COUNT, WebRtcTransport};
+use super::{MAX_VIEWER_CONNECTION_COUNT, NativeTransport};
+use crate::transport::webrtc::connection::Connection;
+use crate::transport::webrtc::control_limiter::PacketClass;
 
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 const SIGNAL_COUNT: u32 = 6;
@@ -28,7 +28,7 @@ impl Dial {
     }
 }
 
-impl WebRtcTransport {
+impl NativeTransport {
     pub(super) fn start_dial(&mut self, now: Instant, locator: Locator, datagram: &[u8]) {
         if self.dials.len() < MAX_VIEWER_CONNECTION_COUNT {
             self.dials.entry(locator).or_insert_with(|| Dial {
@@ -62,8 +62,11 @@ impl WebRtcTransport {
         if is_answer && ticket.answered_ufrag.as_ref() != dialled_ufrag {
             return;
         }
-        let is_new =
-            self.table.get_connection(locator).is_none_or(|own| own.remote_ufrag != ticket.ufrag);
+        let is_new = self
+            .connections
+            .table
+            .get_connection(locator)
+            .is_none_or(|own| own.remote_ufrag != ticket.ufrag);
         if is_new {
             if !self.admit_connection(now, peer, locator) {
                 return;
@@ -73,17 +76,19 @@ impl WebRtcTransport {
             let local = local.unwrap_or_else(IceCredentials::generate);
             let ice = IceAgent::new(Arc::new(Password::new(&local.password)));
             let mut connection =
-                Connection::new(now, (local, ticket.ufrag.clone()), ice, self.get_profile());
+                Connection::new(now, (local, ticket.ufrag.clone()), ice, self.build_settings());
             first_datagram.into_iter().for_each(|datagram| connection.hold_datagram(datagram));
-            self.table.insert_connection(locator, connection);
+            self.connections.table.insert_connection(locator, connection);
         }
-        let Some(Connection { local, .. }) = self.table.get_connection(locator) else { return };
+        let Some(Connection { local, .. }) = self.connections.table.get_connection(locator) else {
+            return;
+        };
         // A check opens the local NAT, and shows the browser the address that a symmetric NAT has chosen.
         let (ufrags, password) = ((&*ticket.ufrag, &*local.ufrag), Password::new(&ticket.password));
         for &address in ticket.candidates.iter().filter(|&&own| peer.is_address_allowed(own)) {
             let check =
                 stun::encode_check(stun::generate_transaction_id(), ufrags, &password, false);
-            self.outlet.queue_packet(address, check, PacketClass::Setup);
+            self.connections.outlet.queue_packet(address, check, PacketClass::Setup);
         }
         if !is_answer {
             self.send_ticket(now, peer, locator, local, Some(ticket.ufrag));
@@ -101,7 +106,7 @@ impl WebRtcTransport {
         let ticket = Ticket {
             ufrag: local.ufrag.clone(),
             password: local.password.clone(),
-            fingerprint: self.get_certificate().1,
+            fingerprint: self.get_local_end().fingerprint,
             is_ice_lite: true,
             candidates: Vec::new(),
             answered_ufrag,

@@ -1,9 +1,9 @@
 use tollbridge_webrtc::stun::generate_transaction_id;
 
-use super::table::GUARANTEED_CONNECTION_COUNT;
 use super::*;
 use crate::read_clock;
 use crate::test_config::{STREAM_KEY, build_config};
+use crate::transport::webrtc::table::GUARANTEED_CONNECTION_COUNT;
 
 fn create_peer(now: Instant) -> Peer<StandardSuite> {
     Peer::new(build_config(([192, 0, 2, 99], 1000).into()), [3; 32], now)
@@ -11,7 +11,7 @@ fn create_peer(now: Instant) -> Peer<StandardSuite> {
 
 /// Offers a browser's ticket from `address`, and returns whether it has a connection afterwards.
 fn offer_ticket(
-    transport: &mut WebRtcTransport,
+    transport: &mut NativeTransport,
     now: Instant,
     peer: &mut Peer<StandardSuite>,
     address: SocketAddr,
@@ -20,7 +20,7 @@ fn offer_ticket(
     let ticket =
         Ticket { is_ice_lite: false, ..Ticket::for_origin("abcd".into(), [0; 32], address) };
     transport.handle_ticket(now, peer, locator, ticket);
-    transport.table.get_connection(locator).is_some()
+    transport.connections.table.get_connection(locator).is_some()
 }
 
 fn encode_check(local_ufrag: &str, password: &str) -> Vec<u8> {
@@ -31,7 +31,7 @@ fn encode_check(local_ufrag: &str, password: &str) -> Vec<u8> {
 #[test]
 fn one_client_address_holds_at_most_a_fifth_of_the_connections() {
     let mut now = read_clock();
-    let (mut peer, mut transport) = (create_peer(now), WebRtcTransport::new(STREAM_KEY, false));
+    let (mut peer, mut transport) = (create_peer(now), NativeTransport::new(STREAM_KEY, false));
     let mut count_admitted = |format_address: fn(usize) -> String| {
         let is_admitted = |&index: &usize| {
             now += Duration::from_secs(1);
@@ -43,19 +43,19 @@ fn one_client_address_holds_at_most_a_fifth_of_the_connections() {
     assert_eq!(count_admitted(|index| format!("[2001:db8::{index}]:1000")), 41);
     // New addresses get the free connections, and then all but four of each address above.
     assert_eq!(count_admitted(|index| format!("[2001:db8:{index}::1]:1000")), 163 + 48 + 37);
-    assert_eq!(transport.table.get_connection_count(), MAX_VIEWER_CONNECTION_COUNT);
-    let largest_count = transport.table.list_client_counts().into_iter().max();
+    assert_eq!(transport.connections.table.get_connection_count(), MAX_VIEWER_CONNECTION_COUNT);
+    let largest_count = transport.connections.table.list_client_counts().into_iter().max();
     assert_eq!(largest_count, Some(GUARANTEED_CONNECTION_COUNT));
-    for locator in transport.table.take_due_locators(now + SETUP_TIMEOUT) {
-        transport.remove_connection(&mut peer, locator);
+    for locator in transport.connections.table.take_due_locators(now + SETUP_TIMEOUT) {
+        transport.connections.close_connection(now, &mut peer, locator);
     }
-    assert!(transport.table.list_client_counts().is_empty());
+    assert!(transport.connections.table.list_client_counts().is_empty());
 }
 
 #[test]
 fn idle_connections_of_a_few_addresses_leave_room_for_a_new_client() {
     let mut now = read_clock();
-    let (mut peer, mut transport) = (create_peer(now), WebRtcTransport::new(STREAM_KEY, false));
+    let (mut peer, mut transport) = (create_peer(now), NativeTransport::new(STREAM_KEY, false));
     let mut connect_client = |host, port| {
         now += Duration::from_millis(5);
         offer_ticket(&mut transport, now, &mut peer, ([192, 0, 2, host], port).into())
@@ -71,7 +71,7 @@ fn check_from_the_address_of_another_connection_does_not_take_it() {
     let [first, second]: [SocketAddr; 2] =
         ["192.0.2.1:1000", "192.0.2.2:1000"].map(|text| text.parse().unwrap());
     let now = read_clock();
-    let (mut peer, mut transport) = (create_peer(now), WebRtcTransport::new(STREAM_KEY, true));
+    let (mut peer, mut transport) = (create_peer(now), NativeTransport::new(STREAM_KEY, true));
     let checks = [(first, "aaaaaaaa"), (second, "bbbbbbbb")].map(|(source, ufrag)| {
         let check = encode_check(ufrag, Ticket::ORIGIN_PASSWORD);
         transport.accept_first_check(now, &mut peer, source, &check);
@@ -80,7 +80,7 @@ fn check_from_the_address_of_another_connection_does_not_take_it() {
     transport.handle_stun(now, first, &checks[1]);
     for source in [first, second] {
         let expected = Locator::new(TransportId::WEBRTC, source);
-        assert_eq!(transport.table.find_by_address(source), Some(expected));
+        assert_eq!(transport.connections.table.find_by_address(source), Some(expected));
     }
 }
 
@@ -88,19 +88,19 @@ fn check_from_the_address_of_another_connection_does_not_take_it() {
 fn connectivity_check_is_accepted_only_with_the_password() {
     let (now, source) = (read_clock(), "192.0.2.1:32853".parse().unwrap());
     let mut peer = create_peer(now);
-    let mut viewer = WebRtcTransport::new(STREAM_KEY, false);
+    let mut viewer = NativeTransport::new(STREAM_KEY, false);
     assert!(offer_ticket(&mut viewer, now, &mut peer, source));
     let locator = Locator::new(TransportId::WEBRTC, source);
-    let local = viewer.table.get_connection(locator).unwrap().local.clone();
+    let local = viewer.connections.table.get_connection(locator).unwrap().local.clone();
     for (password, expected) in [(Ticket::ORIGIN_PASSWORD, None), (&local.password, Some(locator))]
     {
         viewer.handle_stun(now, source, &encode_check(&local.ufrag, password));
-        assert_eq!(viewer.table.find_by_address(source), expected);
+        assert_eq!(viewer.connections.table.find_by_address(source), expected);
     }
 
-    let mut origin = WebRtcTransport::new(STREAM_KEY, true);
+    let mut origin = NativeTransport::new(STREAM_KEY, true);
     for (password, expected_count) in [(&*local.password, 0), (Ticket::ORIGIN_PASSWORD, 1)] {
         origin.accept_first_check(now, &mut peer, source, &encode_check("aaaaaaaa", password));
-        assert_eq!(origin.table.get_connection_count(), expected_count);
+        assert_eq!(origin.connections.table.get_connection_count(), expected_count);
     }
 }
