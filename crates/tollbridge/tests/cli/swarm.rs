@@ -15,6 +15,8 @@ use crate::harness::wait_until;
 
 const SMOKE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
 const EVENTS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/every-event.toml");
+#[cfg(feature = "webrtc")]
+const BROWSERS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/browsers.toml");
 const TAKEOVER_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/takeover.toml");
 
 /// A runner, which is killed when this value is dropped.
@@ -121,6 +123,37 @@ mod real_time {
         let loads = &records.origin_loads;
         assert!(loads.iter().map(|row| row.handshake_count).sum::<u64>() >= viewer_count as u64);
         assert!(loads.iter().any(|row| row.loop_cpu_share > 0.0 && row.datagram_count > 0));
+    }
+
+    #[test]
+    #[cfg(feature = "webrtc")]
+    fn browsers_of_both_kinds_play_and_relay() {
+        use tollbridge_netem::scenario::Client;
+        use tollbridge_netem::{LinkProfile, Scenario};
+
+        let directory = TempDir::new().unwrap();
+        assert!(start_runner(BROWSERS_PATH, directory.path(), "").0.wait().unwrap().success());
+        let records = assert_integrity(directory.path());
+        let scenario =
+            Scenario::parse_text(&std::fs::read_to_string(BROWSERS_PATH).unwrap()).unwrap();
+        let get_client = |peer| LinkProfile::derive_for_link(&scenario, LinkId(peer)).client;
+        for client in [Client::Browser, Client::BrowserSctp] {
+            let rows = records
+                .counters
+                .iter()
+                .filter(|row| row.peer < 14 && get_client(row.peer) == client);
+            let media_bytes: u64 = rows.map(|row| row.media_bytes).sum();
+            assert!(media_bytes > 500_000, "{client:?} has relayed {media_bytes} bytes");
+        }
+        assert_eq!(records.playback.len(), 12);
+        for row in &records.playback {
+            assert!(
+                !row.layers.ends_with("00000"),
+                "viewer {} has played {}",
+                row.peer,
+                row.layers
+            );
+        }
     }
 
     #[test]
