@@ -1,6 +1,7 @@
 //! CPU and memory of real node processes on loopback:
 //! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]
-//! [rush-rtp] [rush-channel]`.
+//! [rush-rtp] [rush-channel] [--scale=FACTOR]`. The factor multiplies a rush's viewers and joins, for a
+//! machine with fewer cores.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
 #![allow(clippy::unwrap_used)]
@@ -138,11 +139,15 @@ fn measure_origin(viewer_count: u8, has_joins: bool) {
 /// One origin sends 1 Gbit/s to 4,000 viewers, first alone and then while more come and go. It
 /// needs about 8 cores and 16,000 file descriptors.
 fn measure_rush(client: Client, join_rate: u32, join_time: Duration) {
+    let scale =
+        std::env::args().find_map(|own| Some(own.strip_prefix("--scale=")?.parse().unwrap()));
+    let [viewer_count, join_rate] =
+        [RUSH_VIEWER_COUNT, join_rate].map(|own| (f64::from(own) * scale.unwrap_or(1.0)) as u32);
     let stream = Stream::create(&["127.0.0.1"], "");
     let origin = stream.start_origin(0, "");
     let _publisher = stream.start_publisher("--layer-kbps 225,700,1400,2600,4500");
     let descriptor = load_descriptor(&stream);
-    crowd::run_crowd(&descriptor, client, RUSH_VIEWER_COUNT, |counts| {
+    crowd::run_crowd(&descriptor, client, viewer_count, |counts| {
         let measure_origin = |name: &str, run_load: &dyn Fn()| {
             let first_threads = read_threads(&origin);
             counts.played_count.store(0, Ordering::Relaxed);
@@ -157,7 +162,7 @@ fn measure_rush(client: Client, join_rate: u32, join_time: Duration) {
             println!("{:?} chunks played, {:?} skipped", counts.played_count, counts.skipped_count);
         };
         std::thread::sleep(WARM_UP_TIME);
-        measure_origin("origin of 4,000", &wait_for_measurement);
+        measure_origin(&format!("origin of {viewer_count}"), &wait_for_measurement);
         measure_origin("the same during joins", &|| {
             let join_times = joins::run_joins(&descriptor, client, join_rate, join_time);
             print_joins(join_times, join_rate, join_time);
