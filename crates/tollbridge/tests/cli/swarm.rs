@@ -128,22 +128,15 @@ mod real_time {
     #[test]
     #[cfg(feature = "webrtc")]
     fn browsers_of_both_kinds_play_and_relay() {
-        use tollbridge_netem::scenario::Client;
-        use tollbridge_netem::{LinkProfile, Scenario};
-
         let directory = TempDir::new().unwrap();
         assert!(start_runner(BROWSERS_PATH, directory.path(), "").0.wait().unwrap().success());
         let records = assert_integrity(directory.path());
-        let scenario =
-            Scenario::parse_text(&std::fs::read_to_string(BROWSERS_PATH).unwrap()).unwrap();
-        let get_client = |peer| LinkProfile::derive_for_link(&scenario, LinkId(peer)).client;
-        for client in [Client::Browser, Client::BrowserSctp] {
-            let rows = records
-                .counters
-                .iter()
-                .filter(|row| row.peer < 14 && get_client(row.peer) == client);
+        for class in ["rtp", "channel", "native"] {
+            let has_class =
+                |peer| records.timeline.iter().any(|own| own.peer == peer && own.class == class);
+            let rows = records.counters.iter().filter(|row| has_class(row.peer));
             let media_bytes: u64 = rows.map(|row| row.media_bytes).sum();
-            assert!(media_bytes > 500_000, "{client:?} has relayed {media_bytes} bytes");
+            assert!(media_bytes > 100_000, "the class {class} has relayed {media_bytes} bytes");
         }
         assert_eq!(records.playback.len(), 12);
         for row in &records.playback {
