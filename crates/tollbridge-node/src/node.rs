@@ -357,7 +357,9 @@ impl<S: DatagramSocket> Node<S> {
                     &buffer[start..],
                 );
                 buffer.truncate(start);
-                self.peer.set_buffered_bytes(destination, buffered_bytes);
+                if let Some(buffered_bytes) = buffered_bytes {
+                    self.peer.set_buffered_bytes(destination, buffered_bytes);
+                }
             }
             self.has_unsent_datagrams = read_clock() - now > MAX_ROUND_TIME;
         }

@@ -55,14 +55,15 @@ pub(crate) trait Transport: Send {
         false
     }
 
-    /// Sends, holds or drops `datagram`, and returns the bytes that wait in its connection.
+    /// Sends, holds or drops `datagram`, and returns the bytes that wait in its connection. An open
+    /// connection without a congestion window need not report them.
     fn send_datagram(
         &mut self,
         socket: &mut dyn DatagramSocket,
         now: Instant,
         destination: Locator,
         datagram: &[u8],
-    ) -> usize;
+    ) -> Option<usize>;
 
     /// Ends one round of calls to [`Self::send_datagram`].
     fn flush_datagrams(&mut self, _socket: &mut dyn DatagramSocket, _now: Instant) {}
@@ -178,13 +179,13 @@ impl Transports {
         now: Instant,
         destination: Locator,
         datagram: &[u8],
-    ) -> usize {
+    ) -> Option<usize> {
         self.is_active = true;
         (self
             .transports
             .iter_mut()
             .find(|own| own.get_properties().id == destination.get_transport()))
-        .map_or(0, |transport| transport.send_datagram(socket, now, destination, datagram))
+        .map_or(Some(0), |transport| transport.send_datagram(socket, now, destination, datagram))
     }
 
     /// See [`Transport::flush_datagrams`].

@@ -71,14 +71,14 @@ impl Transport for WebSocketTransport {
         _now: Instant,
         destination: Locator,
         datagram: &[u8],
-    ) -> usize {
-        let Some(queue) = self.queues.get(&destination) else { return 0 };
+    ) -> Option<usize> {
+        let Some(queue) = self.queues.get(&destination) else { return Some(0) };
         if let Ok(permit) = queue.datagrams.try_reserve() {
             queue.byte_count.fetch_add(datagram.len(), Ordering::Relaxed);
             permit.send(datagram.to_vec());
         }
         self.buffering.insert(destination);
-        queue.byte_count.load(Ordering::Relaxed)
+        Some(queue.byte_count.load(Ordering::Relaxed))
     }
 
     fn update_connections(

@@ -20,6 +20,10 @@ const MTU_BYTES: usize = 1_200;
 const MAX_QUEUED_PACKET_COUNT: usize = 12;
 /// `dimpl` panics if the remote end's certificate exceeds the buffer for its output.
 const MAX_CERTIFICATE_BYTES: usize = MAX_QUEUED_PACKET_COUNT * MAX_PACKET_BYTES;
+/// A sender without a window learns nothing from a SACK without gaps, and opening one costs twice as
+/// much as sealing a datagram. After one, packets of its size are dropped for this long. None has room
+/// for a datagram. A HEARTBEAT may have that size, and is repeated.
+const PLAIN_SACK_INTERVAL: Duration = Duration::from_secs(1);
 /// `dimpl` names a distant deadline when it has none.
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(3_600);
 
@@ -94,6 +98,9 @@ pub enum ChannelError {
 pub struct Channel {
     dtls: Dtls,
     role: DtlsRole,
+    behaviour: Behaviour,
+    /// The size of the packet with the last plain SACK, and until when that size is dropped.
+    ignored_sacks: (usize, Instant),
     /// One moment on both clocks.
     epoch: (Instant, SystemInstant),
     now: Instant,
@@ -115,6 +122,8 @@ impl Channel {
         Self {
             dtls,
             role: profile.role,
+            behaviour: profile.behaviour,
+            ignored_sacks: (0, Instant::ZERO),
             epoch: (now, system_now),
             now,
             dtls_timeout: now,
@@ -153,6 +162,9 @@ impl Channel {
         packet: &[u8],
         emit: &mut impl FnMut(ChannelEvent<'_>),
     ) -> Result<(), ChannelError> {
+        if packet.len() == self.ignored_sacks.0 && now < self.ignored_sacks.1 {
+            return Ok(());
+        }
         if !self.is_connected || now >= self.dtls_timeout {
             self.handle_timeout(now, emit)?;
         }
@@ -255,6 +267,10 @@ impl Channel {
                     continue;
                 }
             };
+            if self.behaviour == Behaviour::Native && plaintext.is_some_and(sctp::is_plain_sack) {
+                // Its chunk is as long as the header of a DATA chunk.
+                self.ignored_sacks = (self.get_overhead_bytes(), now + PLAIN_SACK_INTERVAL);
+            }
             let mut result = Ok(());
             let mut handle_output = |output: sctp::Output<'_>| match output {
                 sctp::Output::Datagram(datagram) => emit(ChannelEvent::Datagram(datagram)),

@@ -118,6 +118,33 @@ fn reordered_and_replayed_packets_deliver_each_datagram_once() {
 }
 
 #[test]
+fn one_plain_sack_a_second_is_opened_and_the_shortest_datagram_still_arrives() {
+    for version in VERSIONS {
+        let mut pair = Pair::open(version);
+        let [client, server] = &mut pair.ends;
+        let mut sack_times = Vec::new();
+        for millis in (0..3_000).step_by(10) {
+            let (now, mut packet) = (pair.now + Duration::from_millis(millis), Vec::new());
+            server.seal_datagram(b"datagram", &mut packet);
+            let mut deliver_sack = |event: ChannelEvent<'_>| {
+                if let ChannelEvent::Packet(sack) = event {
+                    server.handle_packet(now, sack, &mut |_| {}).unwrap();
+                    sack_times.push(server.ignored_sacks.1);
+                }
+            };
+            client.handle_packet(now, &packet, &mut deliver_sack).unwrap();
+        }
+        assert_eq!(sack_times.len(), 300 / 7);
+        sack_times.dedup();
+        assert_eq!(sack_times.len(), 3);
+        let packet = pair.seal_datagram(CLIENT, &[1]);
+        pair.packets[SERVER].push(packet);
+        pair.run_network(|_| true);
+        assert_eq!(pair.datagrams[SERVER], [[1]]);
+    }
+}
+
+#[test]
 fn plaintext_records_deliver_nothing_and_leave_the_channel_working() {
     let mut sctp_packet = Vec::new();
     Association::new(Behaviour::Native).encode_datagram(b"forged", &mut sctp_packet);

@@ -239,6 +239,11 @@ impl Association {
     }
 }
 
+/// Returns whether `packet` is one SACK that reports no gap and no duplicate.
+pub fn is_plain_sack(packet: &[u8]) -> bool {
+    packet.len() == HEADER_BYTES + 16 && packet[HEADER_BYTES] == SACK
+}
+
 /// The fixed fields of INIT and INIT ACK, with one stream in each direction.
 fn build_init_fields() -> [[u8; 4]; 4] {
     [LOCAL_TAG, WINDOW_BYTES.to_be_bytes(), [0, 1, 0, 1], INITIAL_TSN.to_be_bytes()]

@@ -67,20 +67,6 @@ impl ConnectionSet {
         }
     }
 
-    /// Returns the bytes that wait in the connection to `locator`, or `None` without one.
-    pub fn send_datagram(
-        &mut self,
-        socket: &mut dyn DatagramSocket,
-        now: Instant,
-        locator: Locator,
-        datagram: &[u8],
-    ) -> Option<usize> {
-        self.table.update_connection(locator, |connection| {
-            connection.send_datagram(socket, now, datagram, &mut self.outlet);
-            connection.get_buffered_bytes()
-        })
-    }
-
     /// Sends all that waits in the outlet.
     pub fn flush_output(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
         self.outlet.send_packets(socket, now);

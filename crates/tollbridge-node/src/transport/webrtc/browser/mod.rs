@@ -80,15 +80,19 @@ impl Transport for BrowserTransport {
         now: Instant,
         locator: Locator,
         datagram: &[u8],
-    ) -> usize {
+    ) -> Option<usize> {
         self.dial_locator(now, locator);
-        let Some(link) = self.links.get_mut(&locator) else { return 0 };
+        let Some(link) = self.links.get_mut(&locator) else { return Some(0) };
         link.record_departure();
-        match self.connections.send_datagram(socket, now, locator, datagram) {
+        let send_datagram = |connection: &mut Connection| {
+            connection.send_datagram(socket, now, datagram, &mut self.connections.outlet);
+            connection.get_buffered_bytes()
+        };
+        match self.connections.table.update_connection(locator, send_datagram) {
             Some(buffered_bytes) => link.buffered_bytes = buffered_bytes,
             None => link.held_datagram = Some(datagram.to_vec()),
         }
-        link.buffered_bytes
+        Some(link.buffered_bytes)
     }
 
     fn flush_datagrams(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {

@@ -90,13 +90,16 @@ impl Transport for NativeTransport {
         now: Instant,
         locator: Locator,
         datagram: &[u8],
-    ) -> usize {
-        if self.connections.send_datagram(socket, now, locator, datagram).is_none()
-            && !self.is_origin
-        {
+    ) -> Option<usize> {
+        let outlet = &mut self.connections.outlet;
+        let is_open = self.connections.table.update_connection(locator, |connection| {
+            connection.send_datagram(socket, now, datagram, outlet);
+            connection.is_open()
+        });
+        if is_open.is_none() && !self.is_origin {
             self.start_dial(now, locator, datagram);
         }
-        0
+        (is_open != Some(true)).then_some(0)
     }
 
     fn flush_datagrams(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
