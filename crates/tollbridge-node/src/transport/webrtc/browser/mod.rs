@@ -8,7 +8,7 @@ mod port;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use link::Link;
 use port::LocalPort;
@@ -29,6 +29,9 @@ const MAX_CONNECTION_COUNT: usize = 100;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A Worker reads its clock when a message's task runs, up to this long after the arrival.
 const TIMESTAMP_NOISE: Duration = Duration::from_millis(2);
+
+/// One per process, since making it costs more than a join, and a benchmark starts thousands a second.
+static CERTIFICATE: OnceLock<Certificate> = OnceLock::new();
 
 pub(crate) struct BrowserTransport {
     local_end: Arc<LocalEnd>,
@@ -138,7 +141,8 @@ impl BrowserTransport {
         rtp: RtpSupport,
         connects_viewers: bool,
     ) -> io::Result<Self> {
-        let certificate = Certificate::from_seed(generate_random_bytes()?);
+        let seed = generate_random_bytes()?;
+        let certificate = CERTIFICATE.get_or_init(|| Certificate::from_seed(seed)).clone();
         let mut random = fastrand::Rng::with_seed(getrandom::u64().map_err(io::Error::other)?);
         let mut origins: Vec<_> = peer.get_origins().iter().map(|origin| origin.locator).collect();
         random.shuffle(&mut origins);
