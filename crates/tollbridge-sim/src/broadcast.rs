@@ -117,8 +117,7 @@ impl Broadcast {
         let derive_peer_seed = |purpose| derive_seed(self.seed, purpose, action.state.peer.into());
         setup.webrtc = self.origin_endpoint.map(|origin_kind| {
             let kind = match role {
-                Role::Viewer if profile.client.is_browser() => EndpointKind::Browser,
-                Role::Viewer => EndpointKind::NativeViewer,
+                Role::Viewer => EndpointKind::Viewer(profile.client),
                 _ => origin_kind,
             };
             (kind, derive_peer_seed(SeedPurpose::Connections))

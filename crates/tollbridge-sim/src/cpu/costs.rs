@@ -49,7 +49,7 @@ impl Default for CpuCosts {
             send_call_us: 6.0,
             send_datagram_us: 1.9,
             seal_us: 1.0,
-            data_channel_us: 27.0,
+            data_channel_us: 0.5,
             key_exchange_us: 295.0,
             handshake_us: 40.0,
             message_us: 0.7,

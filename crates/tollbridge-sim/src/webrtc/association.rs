@@ -1,5 +1,5 @@
 //! One end of an SCTP association whose messages are unordered and never retransmitted (RFC 9260
-//! and RFC 3758). Its congestion window is what limits a lossy connection.
+//! and RFC 3758). Its congestion window is what limits a lossy connection between two browsers.
 
 use std::collections::VecDeque;
 
@@ -15,34 +15,23 @@ const REORDERING_THRESHOLD: u32 = 3;
 /// A full send buffer drops further messages.
 const MAX_BUFFERED_BYTES: usize = 128 * 1024;
 
-/// The differences between two implementations of SCTP.
-#[derive(Debug)]
-pub struct Implementation {
-    max_fragment_bytes: usize,
-    initial_window_bytes: usize,
-    min_retransmission_timeout: Duration,
-    /// Whether a data packet carries a pending acknowledgement.
-    bundles_acknowledgements: bool,
-    /// Whether FORWARD-TSN is repeated once per round trip, and not for each acknowledgement.
-    limits_forward_tsn: bool,
-}
+/// Chromium's limits.
+const MAX_FRAGMENT_BYTES: usize = 1160;
+const INITIAL_WINDOW_BYTES: usize = 10 * MTU_BYTES;
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(400);
+/// A native node acknowledges after this many packets, or the first delay, or the second after a
+/// packet of this size.
+const NATIVE_ACKNOWLEDGEMENT_COUNT: u32 = 7;
+const NATIVE_ACKNOWLEDGEMENT_DELAYS: [Duration; 2] =
+    [Duration::from_millis(100), Duration::from_millis(20)];
+const NATIVE_LARGE_PACKET_BYTES: usize = 1000;
 
-impl Implementation {
-    pub const CHROMIUM: Self = Self {
-        max_fragment_bytes: 1160,
-        initial_window_bytes: 10 * MTU_BYTES,
-        min_retransmission_timeout: Duration::from_millis(400),
-        bundles_acknowledgements: true,
-        limits_forward_tsn: true,
-    };
-    /// `sctp-proto`, with the MTU that a native node sets.
-    pub const NATIVE: Self = Self {
-        max_fragment_bytes: usize::MAX,
-        initial_window_bytes: 4380,
-        min_retransmission_timeout: Duration::from_secs(1),
-        bundles_acknowledgements: false,
-        limits_forward_tsn: false,
-    };
+/// An implementation of SCTP.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Implementation {
+    Chromium,
+    /// It has no congestion window, abandons what a SACK reports missing, and reports no loss itself.
+    Native,
 }
 
 struct QueuedFragment {
@@ -58,7 +47,7 @@ struct SentFragment {
 }
 
 pub struct Association {
-    implementation: &'static Implementation,
+    implementation: Implementation,
     queue: VecDeque<QueuedFragment>,
     buffered_bytes: usize,
     in_flight: VecDeque<SentFragment>,
@@ -78,10 +67,11 @@ pub struct Association {
     received: Acknowledgement,
     /// `None` while every received packet is acknowledged.
     acknowledge_at: Option<Instant>,
+    unacknowledged_count: u32,
 }
 
 impl Association {
-    pub fn new(implementation: &'static Implementation) -> Self {
+    pub fn new(implementation: Implementation) -> Self {
         Self {
             implementation,
             queue: VecDeque::new(),
@@ -89,7 +79,7 @@ impl Association {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             last_tsn: 0,
-            window_bytes: implementation.initial_window_bytes,
+            window_bytes: INITIAL_WINDOW_BYTES,
             slow_start_threshold_bytes: usize::MAX,
             partial_bytes: 0,
             recovery_tsn: 0,
@@ -100,6 +90,7 @@ impl Association {
             next_forward_tsn_at: Instant::ZERO,
             received: Acknowledgement::default(),
             acknowledge_at: None,
+            unacknowledged_count: 0,
         }
     }
 
@@ -117,7 +108,7 @@ impl Association {
         let mut push_fragment = |fragment, payload_bytes, message| {
             self.queue.push_back(QueuedFragment { fragment, payload_bytes, message });
         };
-        match message_bytes.saturating_sub(self.implementation.max_fragment_bytes) {
+        match message_bytes.saturating_sub(MAX_FRAGMENT_BYTES) {
             0 => push_fragment(Fragment::Whole, message_bytes, message),
             excess_bytes => {
                 push_fragment(Fragment::First, message_bytes - excess_bytes, Vec::new());
@@ -129,11 +120,12 @@ impl Association {
     /// Returns whether `frame` completes a message.
     pub fn handle_frame(&mut self, now: Instant, frame: Frame) -> bool {
         match frame {
-            Frame::Data { tsn, fragment, acknowledgement, .. } => {
+            Frame::Data { tsn, fragment, payload_bytes, acknowledgement, abandoned_tsn } => {
+                self.advance_cumulative_tsn(abandoned_tsn.unwrap_or(0));
                 if let Some(acknowledgement) = acknowledgement {
                     self.handle_acknowledgement(now, acknowledgement);
                 }
-                self.record_arrival(now, tsn);
+                self.record_arrival(now, tsn, payload_bytes);
                 return match fragment {
                     Fragment::Whole => true,
                     Fragment::First => false,
@@ -154,6 +146,9 @@ impl Association {
 
     /// Returns the next frame that is due, with its message.
     pub fn poll_frame(&mut self, now: Instant) -> Option<(Frame, Vec<u8>)> {
+        if self.implementation == Implementation::Native {
+            return self.poll_native_frame(now);
+        }
         if self.retransmission_at <= now {
             self.reduce_window();
             (self.window_bytes, self.abandoned_tsn) = (MTU_BYTES, self.last_tsn);
@@ -162,9 +157,7 @@ impl Association {
             self.is_forward_tsn_due = true;
         }
         if std::mem::take(&mut self.is_forward_tsn_due) {
-            if self.implementation.limits_forward_tsn {
-                self.next_forward_tsn_at = now + self.round_trip;
-            }
+            self.next_forward_tsn_at = now + self.round_trip;
             let tsn = self.in_flight.front().map_or(self.last_tsn, |sent| sent.tsn - 1);
             return Some((Frame::ForwardTsn(tsn), Vec::new()));
         }
@@ -172,6 +165,27 @@ impl Association {
             self.acknowledge_at.take_if(|time| *time <= now)?;
             Some((Frame::Acknowledgement(self.received), Vec::new()))
         })
+    }
+
+    fn poll_native_frame(&mut self, now: Instant) -> Option<(Frame, Vec<u8>)> {
+        let Some(QueuedFragment { fragment, payload_bytes, message }) = self.queue.pop_front()
+        else {
+            self.acknowledge_at.take_if(|time| *time <= now)?;
+            self.unacknowledged_count = 0;
+            let tsn = self.received.highest_tsn;
+            let acknowledgement =
+                Acknowledgement { cumulative_tsn: tsn, highest_tsn: tsn, missing_mask: 0 };
+            return Some((Frame::Acknowledgement(acknowledgement), Vec::new()));
+        };
+        self.last_tsn += 1;
+        self.buffered_bytes -= payload_bytes;
+        let (tsn, acknowledgement) = (self.last_tsn, None);
+        let abandoned_tsn =
+            std::mem::take(&mut self.is_forward_tsn_due).then_some(self.abandoned_tsn);
+        Some((
+            Frame::Data { tsn, fragment, payload_bytes, acknowledgement, abandoned_tsn },
+            message,
+        ))
     }
 
     fn poll_data(&mut self, now: Instant) -> Option<(Frame, Vec<u8>)> {
@@ -185,27 +199,45 @@ impl Association {
         self.in_flight_bytes += payload_bytes;
         self.in_flight.push_back(SentFragment { tsn: self.last_tsn, payload_bytes, sent_at: now });
         self.retransmission_at = self.retransmission_at.min(self.get_retransmission_time(now));
-        let bundles = self.implementation.bundles_acknowledgements;
-        let acknowledgement = self.acknowledge_at.take_if(|_| bundles).map(|_| self.received);
+        let acknowledgement = self.acknowledge_at.take().map(|_| self.received);
         Some((
-            Frame::Data { tsn: self.last_tsn, fragment, payload_bytes, acknowledgement },
+            Frame::Data {
+                tsn: self.last_tsn,
+                fragment,
+                payload_bytes,
+                acknowledgement,
+                abandoned_tsn: None,
+            },
             message,
         ))
     }
 
     fn get_retransmission_time(&self, now: Instant) -> Instant {
         let timeout = self.round_trip * 2 + ACKNOWLEDGEMENT_DELAY;
-        now + timeout.max(self.implementation.min_retransmission_timeout)
+        now + timeout.max(MIN_RETRANSMISSION_TIMEOUT)
     }
 
-    /// Every second packet is acknowledged at once, and every packet while there is a gap.
-    fn record_arrival(&mut self, now: Instant, tsn: u32) {
+    /// Chromium acknowledges every second packet at once, and every packet while there is a gap.
+    fn record_arrival(&mut self, now: Instant, tsn: u32, payload_bytes: usize) {
         let Acknowledgement { highest_tsn, missing_mask, .. } = &mut self.received;
         while *highest_tsn < tsn {
             (*highest_tsn, *missing_mask) = (*highest_tsn + 1, *missing_mask << 1 | 1);
         }
         *missing_mask &= !1u128.checked_shl(*highest_tsn - tsn).unwrap_or(0);
         self.advance_cumulative_tsn(0);
+        if self.implementation == Implementation::Native {
+            self.unacknowledged_count += 1;
+            let delay = match self.unacknowledged_count {
+                NATIVE_ACKNOWLEDGEMENT_COUNT.. => Duration::ZERO,
+                _ => {
+                    NATIVE_ACKNOWLEDGEMENT_DELAYS
+                        [usize::from(payload_bytes >= NATIVE_LARGE_PACKET_BYTES)]
+                }
+            };
+            self.acknowledge_at =
+                Some(self.acknowledge_at.unwrap_or(Instant::NEVER).min(now + delay));
+            return;
+        }
         let is_urgent = self.acknowledge_at.is_some()
             || self.received.cumulative_tsn < self.received.highest_tsn;
         self.acknowledge_at = Some(if is_urgent { now } else { now + ACKNOWLEDGEMENT_DELAY });
@@ -219,6 +251,12 @@ impl Association {
     }
 
     fn handle_acknowledgement(&mut self, now: Instant, acknowledgement: Acknowledgement) {
+        if self.implementation == Implementation::Native {
+            if acknowledgement.cumulative_tsn < acknowledgement.highest_tsn {
+                (self.abandoned_tsn, self.is_forward_tsn_due) = (acknowledgement.highest_tsn, true);
+            }
+            return;
+        }
         let (mut acknowledged_bytes, mut lost_tsn) = (0, None);
         self.in_flight.retain(|sent| {
             if !acknowledgement.is_missing(sent.tsn) {
@@ -268,6 +306,7 @@ impl Association {
 
 #[cfg(test)]
 mod tests {
+    use super::Implementation::{Chromium, Native};
     use super::*;
 
     const FLOW_MILLIS: u64 = 200_000;
@@ -282,19 +321,19 @@ mod tests {
 
     /// Sends a burst of seven messages per stripe every 200 ms, through random loss in both directions.
     fn run_flow(
-        implementation: &'static Implementation,
+        implementations: [Implementation; 2],
         (round_trip_ms, loss): (u64, f64),
         stripe_count: u64,
         message_bytes: usize,
     ) -> FlowResult {
-        let mut ends = [implementation; 2].map(Association::new);
+        let mut ends = implementations.map(Association::new);
         let mut paths = [VecDeque::new(), VecDeque::new()];
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut sent_count, mut delivered_count, mut wire_bytes) = (0, 0, [0; 2]);
         for millis in 0..FLOW_MILLIS {
             let now = Instant::ZERO + Duration::from_millis(millis);
             if millis % CONNECTION_MILLIS == 0 {
-                ends = [implementation; 2].map(Association::new);
+                ends = implementations.map(Association::new);
                 paths.iter_mut().for_each(VecDeque::clear);
             }
             if millis * stripe_count % 200 < stripe_count {
@@ -321,24 +360,21 @@ mod tests {
         FlowResult { delivered_share, forward_kbps, backward_kbps }
     }
 
-    /// The expected shares are measured on Chromium and str0m; see `journal/browser-model.md`.
+    /// The expected shares are measured on Chromium; see `journal/browser-model.md`.
     fn assert_delivered_shares(tolerance: f64) {
-        for (path, stripe_count, expected_shares) in [
-            ((40, 0.0), 15, [1.0, 1.0]),
-            ((40, 0.01), 15, [0.56, 0.58]),
-            ((40, 0.02), 15, [0.42, 0.39]),
-            ((100, 0.02), 15, [0.22, 0.17]),
-            ((40, 0.02), 4, [0.98, 0.98]),
-            ((100, 0.02), 1, [0.98, 0.98]),
+        for (path, stripe_count, expected) in [
+            ((40, 0.0), 15, 1.0),
+            ((40, 0.01), 15, 0.56),
+            ((40, 0.02), 15, 0.42),
+            ((100, 0.02), 15, 0.22),
+            ((40, 0.02), 4, 0.98),
+            ((100, 0.02), 1, 0.98),
         ] {
-            let implementations = [&Implementation::CHROMIUM, &Implementation::NATIVE];
-            for (implementation, expected) in implementations.into_iter().zip(expected_shares) {
-                let share = run_flow(implementation, path, stripe_count, 1100).delivered_share;
-                assert!(
-                    (share / expected - 1.0).abs() < tolerance,
-                    "{path:?}: the delivered share is {share}, not {expected}"
-                );
-            }
+            let share = run_flow([Chromium; 2], path, stripe_count, 1100).delivered_share;
+            assert!(
+                (share / expected - 1.0).abs() < tolerance,
+                "{path:?}: the delivered share is {share}, not {expected}"
+            );
         }
     }
 
@@ -354,22 +390,38 @@ mod tests {
         assert_delivered_shares(0.2);
     }
 
+    /// The expected shares are measured between Chromium and a native end.
     #[test]
-    fn acknowledgements_of_the_top_layer_take_the_measured_175_kbps() {
-        let flow = run_flow(&Implementation::NATIVE, (40, 0.0), 15, 1100);
-        assert!(flow.backward_kbps.abs_diff(175) <= 5, "{} kbit/s", flow.backward_kbps);
+    fn native_end_loses_only_what_the_path_does_in_either_direction() {
+        for implementations in [[Native, Chromium], [Chromium, Native]] {
+            for (path, expected) in [((40, 0.01), 0.99), ((100, 0.02), 0.98)] {
+                let share = run_flow(implementations, path, 15, 1100).delivered_share;
+                assert!((share - expected).abs() < 0.01, "{implementations:?}, {path:?}: {share}");
+            }
+        }
+    }
+
+    #[test]
+    fn acknowledgements_of_the_top_layer_take_the_measured_rates() {
+        for (implementations, expected_kbps) in
+            [([Native, Chromium], 175), ([Chromium, Native], 48)]
+        {
+            let kbps = run_flow(implementations, (40, 0.0), 15, 1100).backward_kbps;
+            assert!(kbps.abs_diff(expected_kbps) <= 5, "{implementations:?}: {kbps} kbit/s");
+        }
     }
 
     #[test]
     fn fragmented_message_has_two_headers_and_is_lost_with_either_packet() {
-        let [whole, fragmented] = [&Implementation::NATIVE, &Implementation::CHROMIUM]
-            .map(|implementation| run_flow(implementation, (10, 0.02), 1, 1232));
+        let [whole, fragmented] =
+            [1160, 1232].map(|bytes| run_flow([Chromium; 2], (10, 0.02), 1, bytes));
         assert!((whole.delivered_share - 0.98).abs() < 0.006, "{}", whole.delivered_share);
         assert!(
             (fragmented.delivered_share - 0.96).abs() < 0.006,
             "{}",
             fragmented.delivered_share
         );
-        assert!((fragmented.forward_kbps - whole.forward_kbps).abs_diff(22) <= 2);
+        // The further 72 bytes take 20 kbit/s, and the second headers 22.
+        assert!((fragmented.forward_kbps - whole.forward_kbps).abs_diff(42) <= 2);
     }
 }

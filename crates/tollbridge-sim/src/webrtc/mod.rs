@@ -7,15 +7,20 @@
 mod association;
 mod connection;
 mod frame;
+mod nat_test;
 
 use std::collections::VecDeque;
 use std::net::{SocketAddr, SocketAddrV4};
 
-use connection::{Connection, Outgoing, Ticket};
+use connection::{Connection, Outgoing, Remote, Ticket};
 use fastrand::Rng;
-use frame::{ConnectionId, Frame};
+use frame::{ConnectionId, Frame, UDP_HEADER_BYTES};
+use nat_test::NatTest;
 use rustc_hash::FxHashMap;
-use tollbridge_proto::transport::{Signal, TransportId, TransportProperties};
+use tollbridge_netem::scenario::Client;
+use tollbridge_proto::transport::{
+    ConnectionProperties, IceNatTest, Signal, TransportId, TransportProperties,
+};
 use tollbridge_proto::{Duration, Instant, Locator, Peer, Transmit};
 
 use crate::SimulatedSuite;
@@ -26,28 +31,40 @@ pub const TIMESTAMP_NOISE: Duration = Duration::from_millis(2);
 pub const WORKER_TICK: Duration = Duration::from_millis(4);
 /// The resolution of the connections' timers.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-const UDP_HEADER_BYTES: usize = 28;
-const MAX_VIEWER_CONNECTION_COUNT: usize = 100;
-const MAX_ORIGIN_CONNECTION_COUNT: f64 = 8192.0;
-/// A full-size origin accepts 1,000 connections per second, and 32 at once.
-const ACCEPT_INTERVAL_S: f64 = 0.001;
-const ACCEPT_BURST: Duration = Duration::from_millis(32);
+const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
+const MAX_ORIGIN_CONNECTION_COUNT: f64 = 32_768.0;
+/// A full-size origin accepts 5,000 connections per second, and 512 at once.
+const ACCEPT_INTERVAL_S: f64 = 0.000_2;
+const ACCEPT_BURST: Duration = Duration::from_millis(102);
 
 /// The program at one end of the connections.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum EndpointKind {
-    Browser,
-    NativeViewer,
+    Viewer(Client),
     /// Its limits shrink by the scenario's `origins.cpu_factor`.
     Origin {
         cpu_factor: f64,
     },
 }
 
+impl EndpointKind {
+    fn get_client(self) -> Client {
+        match self {
+            Self::Viewer(client) => client,
+            Self::Origin { .. } => Client::Native,
+        }
+    }
+
+    fn is_browser(self) -> bool {
+        self.get_client().is_browser()
+    }
+}
+
 /// A call that the transport owes the peer.
 enum PeerCall {
     SendSignal(Locator, Ticket),
     RemoveSessions(Locator),
+    SetProperties(Locator, Option<ConnectionProperties>),
 }
 
 /// What a packet from the link holds for the peer.
@@ -70,6 +87,8 @@ pub struct WebRtcTransport {
     ids: FxHashMap<Locator, ConnectionId>,
     /// A browser's address, as an origin has last reported it.
     candidate: Option<SocketAddrV4>,
+    /// Only a browser has it.
+    nat_test: Option<NatTest>,
     outgoing: VecDeque<Outgoing>,
     peer_calls: Vec<PeerCall>,
     /// The connections whose buffered bytes the peer does not know.
@@ -83,12 +102,12 @@ impl WebRtcTransport {
     /// Creates the transport, and announces it to `peer`.
     pub fn new(kind: EndpointKind, seed: u64, peer: &mut Peer<SimulatedSuite>) -> Self {
         let channel = TransportProperties::WEBRTC;
-        match kind {
-            EndpointKind::Browser => peer.set_transports(&[TransportProperties {
+        match kind.is_browser() {
+            true => peer.set_transports(&[TransportProperties {
                 timestamp_precision: TIMESTAMP_NOISE,
                 ..channel
             }]),
-            _ => peer.set_transports(&[TransportProperties::UDP, channel]),
+            false => peer.set_transports(&[TransportProperties::UDP, channel]),
         }
         Self {
             kind,
@@ -97,6 +116,7 @@ impl WebRtcTransport {
             connections: FxHashMap::default(),
             ids: FxHashMap::default(),
             candidate: None,
+            nat_test: kind.is_browser().then(NatTest::default),
             outgoing: VecDeque::new(),
             peer_calls: Vec::new(),
             unreported: Vec::new(),
@@ -116,9 +136,12 @@ impl WebRtcTransport {
             return;
         }
         self.tick_at = now + TICK_INTERVAL;
+        if self.nat_test.as_mut().is_some_and(|test| test.poll_gathering(now)) {
+            self.gather_candidates();
+        }
         for id in self.connections.keys().copied().collect::<Vec<_>>() {
             match self.connections[&id].is_idle(now) {
-                true => self.close_connection(id),
+                true => self.close_connection(now, id),
                 false => self.poll_connection(now, id),
             }
         }
@@ -126,20 +149,25 @@ impl WebRtcTransport {
 
     pub fn handle_packet(&mut self, now: Instant, source: SocketAddrV4, packet: &[u8]) -> Arrival {
         let Some((id, frame, message)) = Frame::decode(packet) else {
-            return if self.kind == EndpointKind::Browser {
-                Arrival::Nothing
-            } else {
-                Arrival::Udp
-            };
+            return if self.kind.is_browser() { Arrival::Nothing } else { Arrival::Udp };
         };
-        if frame == (Frame::Request { step: 0 }) && !self.connections.contains_key(&id) {
-            self.accept_connection(now, source, id);
+        match (frame, &mut self.nat_test) {
+            (Frame::BindingRequest, _) => {
+                self.outgoing.push_back(Outgoing::new(source, id, Frame::BindingResponse(source)));
+            }
+            (Frame::BindingResponse(mapped), Some(test)) => {
+                test.classifier.record_mapped_address(now, id, mapped.into());
+            }
+            (Frame::Request { step: 0 }, _) if !self.connections.contains_key(&id) => {
+                self.accept_connection(now, source, id);
+            }
+            _ => {}
         }
         let Some(connection) = self.connections.get_mut(&id) else { return Arrival::Nothing };
         let locator = connection.locator;
         match frame {
             Frame::Close => {
-                self.close_connection(id);
+                self.close_connection(now, id);
                 return Arrival::Nothing;
             }
             Frame::Response { observed_address, .. } if self.origins.contains(&locator) => {
@@ -147,22 +175,24 @@ impl WebRtcTransport {
             }
             _ => {}
         }
-        let (is_complete, answer) = connection.handle_frame(now, source, frame);
+        let (byte_count, answer) = connection.handle_frame(now, source, frame, message);
         self.outgoing.extend(answer);
         self.poll_connection(now, id);
-        match is_complete {
-            true => Arrival::Message { source: locator, byte_count: message.len() },
-            false => Arrival::Nothing,
-        }
+        byte_count
+            .map_or(Arrival::Nothing, |byte_count| Arrival::Message { source: locator, byte_count })
     }
 
     /// Queues the peer's `datagram`, and dials its destination if necessary.
     pub fn send_datagram(&mut self, now: Instant, transmit: Transmit, datagram: Vec<u8>) {
         self.unreported.push(transmit.destination);
         let Some(id) = self.find_or_dial(now, transmit.destination) else { return };
-        let overhead_bytes = UDP_HEADER_BYTES + TransportProperties::WEBRTC.overhead_bytes;
         if let Some(connection) = self.connections.get_mut(&id) {
-            connection.push_message(datagram, transmit.wire_bytes - overhead_bytes);
+            let overhead_bytes = (connection.reported_properties)
+                .map_or(TransportProperties::WEBRTC.overhead_bytes, |own| {
+                    own.outbound.overhead_bytes
+                });
+            let datagram_bytes = transmit.wire_bytes - UDP_HEADER_BYTES - overhead_bytes;
+            connection.push_message(now, datagram, datagram_bytes);
         }
         self.poll_connection(now, id);
     }
@@ -188,8 +218,9 @@ impl WebRtcTransport {
         }
         let mut has_calls = !self.peer_calls.is_empty();
         if now >= self.report_at {
-            if self.kind == EndpointKind::Browser {
+            if let Some(test) = &self.nat_test {
                 self.report_at = now + WORKER_TICK;
+                peer.set_reachability(test.classifier.get_reachability());
             }
             for locator in self.unreported.drain(..) {
                 let connection = self.ids.get(&locator).map(|id| &self.connections[id]);
@@ -210,6 +241,9 @@ impl WebRtcTransport {
                 PeerCall::RemoveSessions(locator) => {
                     peer.remove_sessions(get_local_time(), |own| own == locator);
                 }
+                PeerCall::SetProperties(locator, properties) => {
+                    peer.set_connection_properties(locator, properties);
+                }
             }
         }
         has_calls
@@ -224,16 +258,20 @@ impl WebRtcTransport {
         if let Some(id) = existing_id
             && self.connections[&id].get_remote_id().is_some_and(|known| known != ticket.id)
         {
-            self.remove_connection(id);
+            self.remove_connection(now, id);
         }
         let Some(id) = self.find_or_dial(now, *source) else { return };
-        let is_browser = self.kind == EndpointKind::Browser;
+        let is_browser = self.kind.is_browser();
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.get_remote_id().is_none()
         {
             let address = ticket.candidate.unwrap_or(get_address(*source));
             let is_client = is_browser && (ticket.candidate.is_none() || id < ticket.id);
-            connection.set_remote(ticket.id, address, is_client);
+            let remote = Remote { id: ticket.id, address, is_browser: ticket.candidate.is_some() };
+            connection.set_remote(remote, is_client);
+            if self.nat_test.as_mut().is_some_and(|test| test.poll_filter_test(now, address)) {
+                connection.withhold_candidate(now + IceNatTest::FILTER_TEST_DURATION);
+            }
             // A native viewer sends one check, which opens its NAT.
             let check = connection.build_packet(Frame::Request { step: 0 });
             self.outgoing.extend(check.filter(|_| !is_browser));
@@ -257,9 +295,20 @@ impl WebRtcTransport {
         let id = self.rng.u64(..);
         let connection = self.insert_connection(now, id, locator);
         if is_origin {
-            connection.set_remote(id, get_address(locator), true);
+            let remote = Remote { id, address: get_address(locator), is_browser: false };
+            connection.set_remote(remote, true);
+        } else if let Some(test) = &mut self.nat_test {
+            test.record_dial(now);
         }
         Some(id)
+    }
+
+    /// Sends STUN requests to two origins.
+    fn gather_candidates(&mut self) {
+        let (id, first_index) = (self.rng.u64(..), self.rng.usize(..self.origins.len()));
+        let origins = self.origins.iter().cycle().skip(first_index).take(self.origins.len().min(2));
+        self.outgoing
+            .extend(origins.map(|own| Outgoing::new(get_address(*own), id, Frame::BindingRequest)));
     }
 
     /// An origin takes the connection's identifier from the first connectivity check.
@@ -275,9 +324,10 @@ impl WebRtcTransport {
         let locator = Locator::new(TransportId::WEBRTC, source.into());
         // A real browser's new connection has another port.
         if let Some(&old_id) = self.ids.get(&locator) {
-            self.remove_connection(old_id);
+            self.remove_connection(now, old_id);
         }
-        self.insert_connection(now, id, locator).set_remote(id, source, false);
+        let remote = Remote { id, address: source, is_browser: true };
+        self.insert_connection(now, id, locator).set_remote(remote, false);
     }
 
     fn insert_connection(
@@ -287,21 +337,25 @@ impl WebRtcTransport {
         locator: Locator,
     ) -> &mut Connection {
         self.ids.insert(locator, id);
-        let connection = Connection::new(now, locator, self.kind == EndpointKind::Browser);
+        let connection = Connection::new(now, locator, self.kind.get_client());
         self.connections.entry(id).or_insert(connection)
     }
 
-    fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
+    fn remove_connection(&mut self, now: Instant, id: ConnectionId) -> Option<Connection> {
         let connection = self.connections.remove(&id)?;
         self.ids.remove(&connection.locator);
         self.unreported.push(connection.locator);
+        self.peer_calls.push(PeerCall::SetProperties(connection.locator, None));
+        if let Some(test) = &mut self.nat_test {
+            test.record_contact(now, get_address(connection.locator));
+        }
         Some(connection)
     }
 
     /// Only a browser tells the remote end, and ends the connection's session.
-    fn close_connection(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.remove_connection(id)
-            && self.kind == EndpointKind::Browser
+    fn close_connection(&mut self, now: Instant, id: ConnectionId) {
+        if let Some(connection) = self.remove_connection(now, id)
+            && self.kind.is_browser()
         {
             self.outgoing.extend(connection.build_packet(Frame::Close));
             self.peer_calls.push(PeerCall::RemoveSessions(connection.locator));
@@ -310,6 +364,15 @@ impl WebRtcTransport {
 
     fn poll_connection(&mut self, now: Instant, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Some(test) = &mut self.nat_test
+            && connection.take_unsolicited_check(now)
+        {
+            test.classifier.record_unsolicited_check();
+        }
+        let properties = connection.get_properties(id);
+        if std::mem::replace(&mut connection.reported_properties, properties) != properties {
+            self.peer_calls.push(PeerCall::SetProperties(connection.locator, properties));
+        }
         let buffered_bytes = connection.get_buffered_bytes();
         self.outgoing.extend(std::iter::from_fn(|| connection.poll_packet(now)));
         if connection.get_buffered_bytes() != buffered_bytes {
