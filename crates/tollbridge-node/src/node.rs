@@ -200,9 +200,7 @@ impl<S: DatagramSocket> Node<S> {
         self.send_datagrams();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
         let is_drained = self.is_draining && self.peer.is_drained();
-        let busy_time = read_clock() - self.woke_at;
-        self.busy_time += busy_time;
-        self.peer.record_busy_time(busy_time);
+        self.busy_time += read_clock() - self.woke_at;
         Ok(!has_ended && !is_drained)
     }
 

@@ -114,6 +114,7 @@ impl Broadcast {
         };
         let mut setup = self.build_setup(role, key_number, action.state.peer);
         setup.config.limits.relay = profile.relay;
+        setup.config.limits.is_servers_only = profile.is_declining;
         let derive_peer_seed = |purpose| derive_seed(self.seed, purpose, action.state.peer.into());
         setup.webrtc = self.origin_endpoint.map(|origin_kind| {
             let kind = match role {

@@ -4,7 +4,7 @@ use super::{Peer, RoleState};
 use crate::connection::PeerKind;
 use crate::inbox::InputClass;
 use crate::session::{HandshakeCounters, KeyExchange, KeyExchangeResult, Sender};
-use crate::{Duration, Instant, Locator, Suite};
+use crate::{Instant, Locator, Suite};
 
 impl<S: Suite> Peer<S> {
     /// Returns the priority of `datagram`, without decrypting it.
@@ -31,13 +31,6 @@ impl<S: Suite> Peer<S> {
             origin.set_overloaded(is_overloaded);
         }
         self.endpoint.get_sessions_mut().set_overloaded(is_overloaded);
-    }
-
-    /// Adds `busy_time` of the driver's thread. A busy origin limits its media to browsers.
-    pub fn record_busy_time(&mut self, busy_time: Duration) {
-        if let RoleState::Origin(origin) = &mut self.role {
-            origin.record_busy_time(busy_time);
-        }
     }
 
     /// See [`Sessions::set_worker_count`](crate::session::Sessions::set_worker_count).

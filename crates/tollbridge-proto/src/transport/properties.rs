@@ -79,8 +79,6 @@ pub struct TransportProperties {
     pub timestamp_precision: Duration,
     /// Whether two viewers can connect over it. Otherwise it reaches only origins.
     pub connects_viewers: bool,
-    /// Whether a datagram costs an origin's event loop many times as much as one over UDP.
-    pub is_cpu_intensive: bool,
 }
 
 impl TransportProperties {
@@ -93,7 +91,6 @@ impl TransportProperties {
         setup_time: Duration::ZERO,
         timestamp_precision: Duration::ZERO,
         connects_viewers: true,
-        is_cpu_intensive: false,
     };
     /// A data channel. The tickets, ICE, DTLS and SCTP take about seven round trips. SCTP's congestion
     /// window holds about one segment on a lossy path, so a second one would only wait there.
@@ -103,7 +100,6 @@ impl TransportProperties {
         acknowledgement_bytes: CarrierProperties::BROWSER_CHANNEL.acknowledgement_bytes,
         max_buffered_bytes: 1_200,
         setup_time: Duration::from_millis(700),
-        is_cpu_intensive: true,
         ..Self::UDP
     };
     /// A WebSocket. TCP with timestamps adds 24 bytes to UDP's, a TLS 1.3 record 22, and the frame 4.

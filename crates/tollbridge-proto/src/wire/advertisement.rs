@@ -49,14 +49,6 @@ impl Advertisement {
         Some(LAG_UNIT * u64::from(*units))
     }
 
-    /// Withdraws all other stripes than `stripes`.
-    pub fn retain_stripes(&mut self, stripes: StripeSet) {
-        self.subscribable = self.subscribable & stripes;
-        for stripe in (StripeSet::from_count(self.lags.len()) - stripes).iter() {
-            self.lags[stripe] = UNAVAILABLE;
-        }
-    }
-
     /// Offers the segments of `stripe` from the age `lag` on, which saturates at about 5 s.
     pub fn set_lag(&mut self, stripe: usize, lag: Duration) {
         if self.lags.len() <= stripe {

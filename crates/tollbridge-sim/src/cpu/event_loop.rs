@@ -114,7 +114,6 @@ impl EventLoop {
         while self.get_resume_time() <= now {
             self.stage = match self.stage {
                 Stage::Wake => {
-                    peer.record_busy_time(self.get_elapsed());
                     self.elapsed_us = 0.0;
                     peer.set_overloaded(self.inbox.is_overloaded(self.clock.convert_to_local(now)));
                     Stage::ReadSocket { read_count: 0.0, is_in_order: self.inbox.is_empty() }

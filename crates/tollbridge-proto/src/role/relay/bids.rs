@@ -41,7 +41,6 @@ impl Relay {
             let is_held = previous.is_some()
                 || (path.is_some()
                     && is_subscribable
-                    && self.is_bid_permitted(endpoint, now, id, bid)
                     && self.grant_bid(endpoint, stream, now, id, bid));
             match (previous.and_then(|child| child.first_chunk), bid.first_chunk) {
                 (None, Some(first_chunk)) if is_held => {

@@ -2,15 +2,14 @@
 //! and queries to the endpoint and the upload queue.
 
 mod bids;
-mod cpu_admission;
 mod introductions;
 mod requests;
 
 use std::sync::Arc;
 
 use crate::allocation::{
-    BaseLoad, BudgetController, BudgetInput, CpuLimit, CpuLoad, Price, UplinkAllocator,
-    estimate_capacity, value,
+    BaseLoad, BudgetController, BudgetInput, CpuLimit, Price, UplinkAllocator, estimate_capacity,
+    value,
 };
 use crate::audience::aggregation::UplinkSample;
 use crate::connection::{Endpoint, SessionMap};
@@ -70,7 +69,6 @@ pub struct Relay {
     advertiser: Advertiser,
     budget: BudgetController,
     cpu_limit: CpuLimit,
-    cpu_load: CpuLoad,
     is_overloaded: bool,
     declines: DeclinePacer,
     feedback: FeedbackMonitor,
@@ -106,7 +104,6 @@ impl Relay {
             advertiser: Advertiser::new(is_origin.then_some(ORIGIN_ADVERTISEMENT_INTERVAL)),
             budget: BudgetController::default(),
             cpu_limit: CpuLimit::default(),
-            cpu_load: CpuLoad::default(),
             is_overloaded: false,
             declines: DeclinePacer::default(),
             feedback: FeedbackMonitor::default(),
@@ -225,7 +222,6 @@ impl Relay {
             self.check_receiver(endpoint, stream, now, id);
         }
         let base_rate = get_stripe_wire_rate(&stream.get_layout(), 0);
-        self.update_cpu_load(endpoint, stream, now, elapsed);
         self.update_budget(endpoint, now, elapsed, &deadlines, base_rate, supply.is_enabled);
         let budget = self.budget.get_budget();
         let layer_count = if self.is_origin { LAYER_COUNT } else { self.limits.max_layer_count };
@@ -265,8 +261,7 @@ impl Relay {
         deadline: Instant,
         id: SessionId,
     ) {
-        let mut advertisement = self.build_advertisement(endpoint, stream);
-        self.restrict_advertisement(endpoint, deadline, id, &mut advertisement);
+        let advertisement = self.build_advertisement(endpoint, stream);
         endpoint.send_message(deadline, id, &Message::Advertisement(advertisement));
     }
 

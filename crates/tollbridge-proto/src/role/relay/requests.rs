@@ -30,9 +30,7 @@ impl Relay {
         // A viewer whose own base layer has stopped keeps its uplink for its recovery. It still
         // repairs segments, since all viewers are in that state after the feed's last chunk.
         let is_base_recent = stream.get_base_age(now) < BASE_SILENCE_TIMEOUT || self.is_origin;
-        if let Some(segment) = segment.filter(|_| is_base_recent || blocks != 0)
-            && self.is_request_permitted(endpoint, now, id, stripe)
-        {
+        if let Some(segment) = segment.filter(|_| is_base_recent || blocks != 0) {
             let transfer = Transfer::for_request(id, segment, blocks);
             let value = self.allocator.limit_value(id, demand, &stream.get_layout());
             let (uplink, requester) =
