@@ -2,10 +2,12 @@
 
 use tollbridge_netem::records::{PeerRole, RunRecords};
 use tollbridge_netem::{LinkId, Scenario, convert_seconds};
-use tollbridge_proto::Status;
+use tollbridge_proto::transport::Reachability;
+use tollbridge_proto::{Instant, Status};
 use tollbridge_sim::{Options, Simulation};
 
 const BROWSER: &str = "client = 'browser'";
+const SCTP_BROWSER: &str = "client = 'browser-sctp'";
 const NATIVE: &str = "client = 'native'";
 /// The first join precedes the origin's stream clock, and the second follows it.
 const JOIN_TIMES_S: [f64; 2] = [0.0, 2.0];
@@ -54,23 +56,86 @@ fn run_lone_viewer(client: &str, loss: f64, join_s: f64) -> (f64, usize, u64) {
 }
 
 #[test]
-fn browser_connects_four_round_trips_later_and_sends_acknowledgements() {
+fn browser_connects_four_round_trips_later_and_acknowledges_only_the_data_channel() {
     for join_s in JOIN_TIMES_S {
-        let [(native_s, native_layer_count, native_bytes), (browser_s, layer_count, bytes)] =
-            [NATIVE, BROWSER].map(|client| run_lone_viewer(client, 0.0, join_s));
-        assert_eq!([native_layer_count, layer_count], [5, 5]);
-        let round_trip_count = (browser_s - native_s) / 0.062;
-        assert!((3.5..5.5).contains(&round_trip_count), "{round_trip_count} round trips");
-        let added_kbps = (bytes - native_bytes) * 8 / 30_000;
-        assert!((130..220).contains(&added_kbps), "{added_kbps} kbit/s");
+        let (native_s, native_layer_count, native_bytes) = run_lone_viewer(NATIVE, 0.0, join_s);
+        for (client, expected_kbps) in [(BROWSER, 0..15), (SCTP_BROWSER, 130..220)] {
+            let (browser_s, layer_count, bytes) = run_lone_viewer(client, 0.0, join_s);
+            assert_eq!([native_layer_count, layer_count], [5, 5]);
+            let round_trip_count = (browser_s - native_s) / 0.062;
+            assert!((3.5..5.5).contains(&round_trip_count), "{round_trip_count} round trips");
+            let added_kbps = bytes.saturating_sub(native_bytes) * 8 / 30_000;
+            assert!(expected_kbps.contains(&added_kbps), "{client}: {added_kbps} kbit/s");
+        }
     }
 }
 
 #[test]
-fn loss_limits_only_a_browser_connection() {
+fn loss_limits_no_connection_from_an_origin() {
     for join_s in JOIN_TIMES_S {
-        assert_eq!(run_lone_viewer(NATIVE, 0.02, join_s).1, 5);
-        assert!(run_lone_viewer(BROWSER, 0.02, join_s).1 <= 3);
+        for client in [NATIVE, BROWSER, SCTP_BROWSER] {
+            assert_eq!(run_lone_viewer(client, 0.02, join_s).1, 5, "{client}");
+        }
+    }
+}
+
+/// Returns the statuses of the viewers of `scenario` at 29 s.
+fn list_final_statuses(scenario: &Scenario) -> Vec<Status> {
+    let mut simulation = Simulation::new(scenario, Options::default()).expect("the run starts");
+    simulation.run_until(convert_seconds(29.0)).expect("the scenario has no selector");
+    let viewers = simulation.list_states().filter(|state| state.role == PeerRole::Viewer);
+    viewers.filter_map(|state| simulation.get_status(state.link)).collect()
+}
+
+/// The origin carries the stream once, so the viewers relay most of it.
+#[test]
+fn loss_limits_only_the_data_channel_between_two_browsers() {
+    let [rtp_bytes, channel_bytes] = [BROWSER, SCTP_BROWSER].map(|client| {
+        let classes = [0, 1].map(|_| format!("{client}\nloss = 0.01\nnat.cone = 1"));
+        let statuses = list_final_statuses(&build_scenario(6500, 2.0, &classes));
+        statuses.iter().map(|status| status.counters.sent.media).sum::<u64>()
+    });
+    assert!(
+        channel_bytes > 0 && rtp_bytes > channel_bytes * 3 / 2,
+        "{rtp_bytes}, {channel_bytes} bytes"
+    );
+}
+
+#[test]
+fn browser_finds_its_nat() {
+    for (nat, expected) in [
+        ("open", Reachability::Open),
+        ("cone", Reachability::Cone),
+        ("symmetric", Reachability::Symmetric),
+    ] {
+        let classes = [0; 4].map(|_| format!("{BROWSER}\nloss = 0\nnat.{nat} = 1"));
+        let mut scenario = build_scenario(4000, 2.0, &classes);
+        scenario.origins.count = 2;
+        let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();
+        simulation.run_until(convert_seconds(29.0)).unwrap();
+        // A browser's result does not depend on the time.
+        let inspect_link = |link| {
+            simulation.inspect_peer(LinkId(link), |peer| peer.get_reachability(Instant::ZERO))
+        };
+        let results: Vec<_> = (2..6).map(|link| inspect_link(link).unwrap()).collect();
+        // An open browser counts as behind a cone NAT until it has had a connection to a viewer.
+        assert!(results.contains(&Some(expected)), "{nat}: {results:?}");
+        assert!(
+            results
+                .iter()
+                .all(|&own| own == Some(expected)
+                    || (nat == "open" && own == Some(Reachability::Cone))),
+            "{nat}: {results:?}"
+        );
+    }
+}
+
+#[test]
+fn declining_browsers_connect_only_to_the_origin() {
+    let classes = [0, 1].map(|_| format!("{BROWSER}\nloss = 0\ndeclining_share = 1"));
+    for status in list_final_statuses(&build_scenario(6500, 2.0, &classes)) {
+        assert_eq!((status.neighbour_count, status.counters.sent.media), (1, 0));
+        assert!(status.played_layer_count > 0);
     }
 }
 
@@ -79,6 +144,7 @@ fn loss_limits_only_a_browser_connection() {
 fn two_viewers_connect_if_their_nats_allow_it() {
     for (viewers, is_reachable) in [
         ([(BROWSER, "cone"), (BROWSER, "cone")], true),
+        ([(BROWSER, "cone"), (SCTP_BROWSER, "cone")], true),
         ([(BROWSER, "cone"), (NATIVE, "cone")], true),
         ([(BROWSER, "symmetric"), (NATIVE, "open")], true),
         ([(BROWSER, "symmetric"), (BROWSER, "open")], true),
@@ -87,13 +153,8 @@ fn two_viewers_connect_if_their_nats_allow_it() {
     ] {
         let classes = viewers.map(|(client, nat)| format!("{client}\nloss = 0\nnat.{nat} = 1"));
         for join_s in JOIN_TIMES_S {
-            let scenario = build_scenario(6500, join_s, &classes);
-            let mut simulation = Simulation::new(&scenario, Options::default()).unwrap();
-            simulation.run_until(convert_seconds(29.0)).unwrap();
-            let statuses =
-                (simulation.list_states().filter(|state| state.role == PeerRole::Viewer))
-                    .map(|state| simulation.get_status(state.link).unwrap());
-            let relayed_bytes: u64 = statuses.map(|status| status.counters.sent.media).sum();
+            let statuses = list_final_statuses(&build_scenario(6500, join_s, &classes));
+            let relayed_bytes: u64 = statuses.iter().map(|status| status.counters.sent.media).sum();
             assert_eq!(
                 relayed_bytes > 1_000_000,
                 is_reachable,

@@ -95,6 +95,8 @@ pub struct UploadScheduler {
     backlog_minima: VecDeque<(Instant, u64)>,
     capacity: Bitrate,
     pacer: ReceiverPacer,
+    /// Limits the blocks of the next burst.
+    max_burst: Option<usize>,
 }
 
 impl UploadScheduler {
@@ -200,6 +202,11 @@ impl UploadScheduler {
     /// Sets whether the transfers that now wait for `id` above the base layer are passed over.
     pub fn set_deferred(&mut self, id: SessionId, is_deferred: bool) {
         self.set_stripes_deferred(id, 1, is_deferred);
+    }
+
+    /// Limits the next burst to `block_count` blocks. The rest of its transfer waits.
+    pub fn set_max_burst(&mut self, block_count: Option<usize>) {
+        self.max_burst = block_count;
     }
 
     /// Limits the blocks for `id` to `rate` for the next seconds.
@@ -324,9 +331,11 @@ impl UploadScheduler {
     fn pop_burst(&mut self) -> Option<Transfer> {
         let mut first = self.waiting.first_entry()?;
         let transfer = first.get_mut();
-        let later_blocks = (0..PACED_BURST_BLOCK_COUNT)
-            .fold(transfer.blocks, |blocks, _| blocks & blocks.wrapping_sub(1));
-        if later_blocks != 0 && self.pacer.is_paced(transfer.id) {
+        let paced_count = self.pacer.is_paced(transfer.id).then_some(PACED_BURST_BLOCK_COUNT);
+        let later_blocks = paced_count.or(self.max_burst).map_or(0, |count| {
+            (0..count).fold(transfer.blocks, |blocks, _| blocks & blocks.wrapping_sub(1))
+        });
+        if later_blocks != 0 {
             let burst = Transfer { blocks: transfer.blocks ^ later_blocks, ..transfer.clone() };
             self.waiting_bytes -= transfer.get_wire_bytes();
             transfer.blocks = later_blocks;

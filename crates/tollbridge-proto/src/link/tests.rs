@@ -280,3 +280,55 @@ fn slew_of_a_clock_is_no_queue_and_a_shorter_route_is_no_slew() {
     let get_route_ms = |time_ms| if time_ms < 10_000 { 19 } else { 1 };
     assert_eq!(measure_false_queue_ms(|_| 0, get_route_ms), (0, 0));
 }
+
+/// Returns the downlink estimate and queue after one parent, which sends 7 packets every 200 ms, has
+/// for 2 s delivered one packet per 24 ms.
+fn estimate_downlink_behind_window(may_be_held: bool) -> (Bitrate, Duration) {
+    let get_time = |millis| Instant::ZERO + Duration::from_millis(millis);
+    let mut link = Link::new(Instant::ZERO);
+    let mut path = LinkPath::default();
+    path.has_hold_flags = true;
+    let load = LinkLoad { subscribed: Bitrate::from_kbps(330), ..LinkLoad::default() };
+    let mut max_queue_delay = Duration::ZERO;
+    for index in 0..60 * 7 {
+        let (sent_ms, is_stalled) = (index / 7 * 200, index >= 50 * 7);
+        let now = get_time(sent_ms + index % 7 * if is_stalled { 24 } else { 1 });
+        let sequence = (index % u64::from(SEQUENCE_MODULUS)) as u8;
+        let stamp = Stamp::new(get_time(sent_ms), sequence, Duration::ZERO, Request::None);
+        let stamp = stamp.with_hold_flag(is_stalled && may_be_held);
+        link.handle_packet(now, &mut path, stamp, 1_200, true);
+        if index % 7 == 6 {
+            link.update(now, &load);
+            max_queue_delay = max_queue_delay.max(link.get_downlink_estimate(now).queue_delay);
+        }
+    }
+    (link.get_downlink_estimate(get_time(12_000)).capacity, max_queue_delay)
+}
+
+#[test]
+fn packets_that_a_window_may_have_held_do_not_show_a_slow_downlink() {
+    let [(plain_capacity, _), (capacity, queue_delay)] =
+        [false, true].map(estimate_downlink_behind_window);
+    assert!(plain_capacity.as_kbps() < 500, "{plain_capacity:?}");
+    assert!(capacity.as_kbps() > 5_000, "{capacity:?}");
+    assert!(queue_delay < Duration::from_millis(10), "{queue_delay:?}");
+}
+
+#[test]
+fn delay_of_a_held_packet_is_no_evidence_of_an_uplink_queue() {
+    let mut path = LinkPath::default();
+    path.send_sequence = 1;
+    path.record_held_packets(2);
+    for (sequence, expected_is_held) in [(126, false), (127, true), (0, true), (1, false)] {
+        let sample = DelaySample::new(sequence, Duration::from_millis(90), Duration::ZERO);
+        let mut report = Report::default();
+        report.last = Some(sample);
+        report.discount_held_packets(path.held_mask);
+        let sample = report.last.unwrap();
+        assert_eq!(
+            sample.get_downlink_delay() == sample.get_delay(),
+            expected_is_held,
+            "{sequence}"
+        );
+    }
+}

@@ -72,6 +72,9 @@ impl Receiver {
             u64::from(block.block_count - block.index - 1) * MAX_BLOCK_BYTES as u64;
         let progress = (admitted.is_from_parent, remaining_bytes);
         let answer = self.downloads.record_block(now, id, (chunk, stripe), progress);
+        if admitted.arrival.has_window {
+            self.downloads.allow_window_stall(id, chunk, stripe);
+        }
         if let Some(round_trip) = answer.round_trip {
             // A block that was already on its way resembles an answer within any short time.
             commands.push(Command::RecordAnswer { id, round_trip: round_trip.max(min_round_trip) });

@@ -26,6 +26,8 @@ pub struct RoundInput<'a, S: Suite> {
 pub struct Arrival {
     pub now: Instant,
     pub sender: SessionId,
+    /// Whether a congestion window at `sender` may hold the next blocks.
+    pub has_window: bool,
     /// The time that the block's packet has spent in queues.
     pub queue_delay: Duration,
     /// The time since the viewer's last packet to `sender`.

@@ -35,6 +35,12 @@ impl<S: Suite> Peer<S> {
         }
     }
 
+    /// Returns what a viewer advertises of its NAT.
+    pub fn get_reachability(&self, now: Instant) -> Option<Reachability> {
+        let RoleState::Viewer(viewer) = &self.role else { return None };
+        Some(viewer.membership.get_reachability(now))
+    }
+
     /// Records the bytes that wait in the transport's connection to `destination`. With a congestion
     /// window, call it after each change and soon after each datagram, which counts as buffered until
     /// then, and with 0 when that connection closes or does not exist.

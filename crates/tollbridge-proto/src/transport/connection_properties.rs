@@ -1,5 +1,7 @@
 //! What a transport tells the peer about one of its connections.
 
+use super::{Locator, TransportId};
+
 /// The costs and limits of one direction of a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CarrierProperties {
@@ -23,6 +25,12 @@ impl CarrierProperties {
         Self { overhead_bytes: 50, acknowledgement_bytes: 44, has_window: true };
     /// The data channel from a native node, whose SCTP has no congestion window.
     pub const NATIVE_CHANNEL: Self = Self { has_window: false, ..Self::BROWSER_CHANNEL };
+
+    /// Returns whether the window of this carrier to or from `locator` may stall while the links are
+    /// idle. A WebSocket carries all of a viewer's traffic, so its waits do show what the viewer can get.
+    pub(crate) fn may_stall(self, locator: Locator) -> bool {
+        self.has_window && locator.get_transport() == TransportId::WEBRTC
+    }
 }
 
 /// The SHA-256 digests of the certificates with which a connection's ends have authenticated.

@@ -92,13 +92,13 @@ impl TransportProperties {
         timestamp_precision: Duration::ZERO,
         connects_viewers: true,
     };
-    /// A data channel. The tickets, ICE, DTLS and SCTP take about seven round trips. SCTP's congestion
-    /// window holds about one segment on a lossy path, so a second one would only wait there.
+    /// A data channel. The tickets, ICE, DTLS and SCTP take about seven round trips. A burst that
+    /// waited behind another in SCTP's buffer would carry an outdated stamp, so none does.
     pub const WEBRTC: Self = Self {
         id: TransportId::WEBRTC,
         overhead_bytes: CarrierProperties::BROWSER_CHANNEL.overhead_bytes,
         acknowledgement_bytes: CarrierProperties::BROWSER_CHANNEL.acknowledgement_bytes,
-        max_buffered_bytes: 1_200,
+        max_buffered_bytes: 0,
         setup_time: Duration::from_millis(700),
         ..Self::UDP
     };

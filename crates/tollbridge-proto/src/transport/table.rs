@@ -14,11 +14,13 @@ struct SendBuffer<Id> {
     byte_count: usize,
     /// The session whose segments wait for this buffer to drain.
     waiter: Option<Id>,
+    /// The session of the last datagram.
+    sender: Option<Id>,
 }
 
 impl<Id> Default for SendBuffer<Id> {
     fn default() -> Self {
-        Self { byte_count: 0, waiter: None }
+        Self { byte_count: 0, waiter: None, sender: None }
     }
 }
 
@@ -32,7 +34,7 @@ pub struct TransportTable<Id> {
     drained_ids: Vec<Id>,
 }
 
-impl<Id> TransportTable<Id> {
+impl<Id: Copy> TransportTable<Id> {
     pub fn new(transports: &[TransportProperties]) -> Self {
         Self {
             transports: transports.into(),
@@ -48,9 +50,6 @@ impl<Id> TransportTable<Id> {
             Some(properties) => self.connections.insert(locator, properties),
             None => self.connections.remove(&locator),
         };
-        if properties.is_none_or(|own| !own.outbound.has_window) {
-            self.set_buffered_bytes(locator, 0);
-        }
     }
 
     /// Returns the carrier of the datagrams to `locator`.
@@ -90,21 +89,23 @@ impl<Id> TransportTable<Id> {
         self.find_transport(locator).unwrap_or(&TransportProperties::UDP)
     }
 
-    pub fn set_buffered_bytes(&mut self, locator: Locator, buffered_bytes: usize) {
+    /// Returns the session whose datagrams the connection to `locator` has buffered.
+    pub fn set_buffered_bytes(&mut self, locator: Locator, buffered_bytes: usize) -> Option<Id> {
         let mut buffer = self.buffers.remove(&locator).unwrap_or_default();
+        let sender = buffer.sender;
         if buffered_bytes <= self.get_max_buffered_bytes(locator) {
             self.drained_ids.extend(buffer.waiter.take());
         }
         if buffered_bytes > 0 {
             self.buffers.insert(locator, SendBuffer { byte_count: buffered_bytes, ..buffer });
         }
+        sender
     }
 
-    /// Counts a datagram as buffered until its connection next reports, if that has a window.
-    pub fn record_datagram(&mut self, locator: Locator, datagram_bytes: usize) {
-        if self.get_outbound_carrier(locator).has_window {
-            self.buffers.entry(locator).or_default().byte_count += datagram_bytes;
-        }
+    /// Counts a datagram of `id` as buffered until its connection, which has a window, next reports.
+    pub fn record_datagram(&mut self, locator: Locator, id: Id, datagram_bytes: usize) {
+        let buffer = self.buffers.entry(locator).or_default();
+        (buffer.byte_count, buffer.sender) = (buffer.byte_count + datagram_bytes, Some(id));
     }
 
     /// Returns whether the connection to `locator` buffers too much. If it does,

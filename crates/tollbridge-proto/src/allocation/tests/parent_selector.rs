@@ -81,6 +81,23 @@ fn only_the_receiver_of_the_one_pending_bid_can_grant() {
 }
 
 #[test]
+fn second_stripe_avoids_a_parent_whose_window_it_would_share() {
+    for (has_window, expected) in [(false, CHEAP), (true, EXPENSIVE)] {
+        let mut viewer = Viewer::with_parent();
+        viewer.advertisements[EXPENSIVE.get_index()].price = 500;
+        let mut suppliers = Supplier::from_advertisements(&viewer.advertisements);
+        for supplier in &mut suppliers {
+            (supplier.has_window, supplier.round_trip) = (has_window, Duration::from_millis(100));
+        }
+        let deadlines =
+            Deadlines { stream_time: Duration::from_secs(60), playout_delay: PLAYOUT_DELAY };
+        let need = Need::for_leaf(STRIPE + 1);
+        assert!(viewer.selector.place_bid(viewer.now, &deadlines, (&need, 0), &mut suppliers));
+        assert_eq!(viewer.selector.get_bid_receiver(need.stripe), Some(expected));
+    }
+}
+
+#[test]
 fn relay_becomes_a_seed_only_when_it_lacks_a_working_parent() {
     let mut viewer = Viewer::with_parent();
     viewer.need.expected_subtree_size = 4.0;

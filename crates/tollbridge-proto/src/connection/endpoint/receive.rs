@@ -47,6 +47,7 @@ impl<S: Suite> Endpoint<S> {
         if source.get_transport() != TransportId::WEBSOCKET {
             self.udp_received_at = now;
         }
+        self.connections[id].path.has_hold_flags = carrier.may_stall(source);
         let packet = self.parse_plaintext(now, id, plaintext, packet_bytes);
         self.counters.dropped_datagram_count += u64::from(packet.is_none());
         packet

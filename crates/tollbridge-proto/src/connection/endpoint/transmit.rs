@@ -9,6 +9,8 @@ use crate::{Instant, MAX_DATAGRAM_BYTES, PacketBuffer, Suite, Transmit};
 
 /// Room for a report beside the outbox.
 const REPORT_BYTES: usize = 48;
+/// The headers of a block that the rate of a stripe includes: IPv4, UDP and the session's.
+const GRANTED_HEADER_BYTES: usize = 28 + HEADER_BYTES + TAG_BYTES;
 /// The filler of a padding packet, which has about the size of a block's.
 static PADDING: [u8; MAX_BLOCK_BYTES] = [0; _];
 
@@ -171,16 +173,26 @@ impl<S: Suite> Endpoint<S> {
         elided_bytes: usize,
         kind: PacketKind,
     ) -> Option<Transmit> {
-        let header_bytes = self
-            .sessions
-            .get_locator(id)
-            .map_or(0, |locator| self.transports.get_overhead_bytes(locator));
+        let Some(locator) = self.sessions.get_locator(id) else {
+            buffer.get_bytes().truncate(start);
+            return None;
+        };
+        let carrier = self.transports.get_outbound_carrier(locator);
+        let header_bytes = locator.get_header_bytes() + carrier.overhead_bytes;
         let plaintext_bytes = buffer.get_bytes().len() - start - HEADER_BYTES + elided_bytes;
         let wire_bytes = header_bytes + self.sessions.get_overhead_bytes(id) + plaintext_bytes;
         debug_assert!(wire_bytes - header_bytes <= MAX_DATAGRAM_BYTES);
         let connection = &mut self.connections[id];
         connection.sent_at = now;
-        let stamp = self.link.stamp_packet(now, &mut connection.path, wire_bytes, kind);
+        let mut stamp = self.link.stamp_packet(now, &mut connection.path, wire_bytes, kind);
+        if carrier.may_stall(locator) {
+            stamp = stamp.with_hold_flag(connection.window.may_hold_packet(now));
+        }
+        if matches!(kind, PacketKind::Media { .. }) {
+            self.link.record_overhead(
+                (wire_bytes - plaintext_bytes).saturating_sub(GRANTED_HEADER_BYTES),
+            );
+        }
         buffer.get_bytes()[start + HEADER_BYTES..][..Stamp::BYTES]
             .copy_from_slice(&stamp.to_bytes());
         if let Some(sequence) = stamp.get_reported_sequence() {
@@ -189,7 +201,9 @@ impl<S: Suite> Endpoint<S> {
         buffer.edit_plaintext(start + HEADER_BYTES);
         self.send_limit.record_packet(now, wire_bytes);
         let destination = self.sessions.seal(now, id, buffer.get_bytes(), start)?;
-        self.transports.record_datagram(destination, wire_bytes - header_bytes);
+        if carrier.has_window {
+            self.transports.record_datagram(destination, id, wire_bytes - header_bytes);
+        }
         Some(Transmit { destination, wire_bytes })
     }
 }

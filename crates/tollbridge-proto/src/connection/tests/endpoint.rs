@@ -51,7 +51,7 @@ fn reordered_bids_are_dropped() {
 #[test]
 fn challenge_ends_the_answer_lag_only_after_a_silence() {
     for (silence_ms, expected_has_lag) in [(1_000, false), (2_000, true)] {
-        let EndpointPair { ends: [mut endpoint, _], ids: [id, _] } = EndpointPair::connect();
+        let EndpointPair { ends: [mut endpoint, _], ids: [id, _], .. } = EndpointPair::connect();
         let now = START + Duration::from_millis(1_500);
         endpoint.expect_answer(START, id);
         endpoint.record_challenge(now, id, Duration::from_millis(silence_ms));

@@ -8,10 +8,12 @@ mod session_map;
 mod session_timers;
 mod silence_backoff;
 mod table;
+mod transport;
 
 use super::{ConnectionEvent, ConnectionTable, Endpoint, PeerKind, RoundTrip};
 use crate::session::{Contact, PublicKey, SecretKey, SessionCrypto, SessionId};
 use crate::stream::VerifyingKey;
+use crate::transport::TransportProperties;
 use crate::wire::Message;
 use crate::{
     Duration, Instant, Locator, Mechanisms, PeerConfig, Role, StandardSuite, StreamDescriptor,
@@ -41,10 +43,16 @@ pub(crate) struct EndpointPair {
     pub ends: [Endpoint<StandardSuite>; 2],
     /// The session of each end.
     pub ids: [SessionId; 2],
+    /// The locator of each end.
+    pub locators: [Locator; 2],
 }
 
 impl EndpointPair {
     pub fn connect() -> Self {
+        Self::connect_over(TransportProperties::UDP)
+    }
+
+    pub fn connect_over(transport: TransportProperties) -> Self {
         let ends = [1, 2].map(|number| {
             let descriptor = StreamDescriptor {
                 verifying_key: VerifyingKey([0; 32]),
@@ -61,10 +69,14 @@ impl EndpointPair {
                 limits: ViewerLimits::default(),
                 mechanisms: Mechanisms::default(),
             };
-            Endpoint::new(&config, [number; 32], START)
+            let mut end = Endpoint::new(&config, [number; 32], START);
+            end.set_transports(&[transport]);
+            end
         });
-        let mut pair = Self { ends, ids: [SessionId::from_index(0); 2] };
-        let contact = Contact { key: pair.ends[1].get_local_key(), locator: Self::get_locator(1) };
+        let locators =
+            [0, 1].map(|side| Locator::new(transport.id, Self::get_locator(side).get_address()));
+        let mut pair = Self { ends, locators, ids: [SessionId::from_index(0); 2] };
+        let contact = Contact { key: pair.ends[1].get_local_key(), locator: locators[1] };
         pair.ends[0].connect(START, contact).unwrap();
         pair.exchange_datagrams();
         pair.ids = pair.ends.each_mut().map(|end| match end.poll_event() {
@@ -96,7 +108,7 @@ impl EndpointPair {
         convert: impl Fn(Message<'_>) -> T,
     ) -> Vec<T> {
         let end = &mut self.ends[side];
-        let mut packet = end.receive_datagram(START, Self::get_locator(1 - side), datagram);
+        let mut packet = end.receive_datagram(START, self.locators[1 - side], datagram);
         std::iter::from_fn(|| end.read_message(START, packet.as_mut()?)).map(convert).collect()
     }
 }

@@ -1,6 +1,7 @@
 use super::get_segment;
 use crate::connection::tests::EndpointPair;
 use crate::delivery::{Transfer, Transmitter, UploadScheduler};
+use crate::transport::TransportProperties;
 use crate::wire::{Message, TreePath};
 use crate::{Bitrate, Duration, Instant};
 
@@ -75,6 +76,21 @@ fn deferred_segments_leave_in_order_once_the_connection_drains() {
     let sent = transmit_queue(&mut pair, &mut transmitter, &mut uploads);
     assert_eq!(sent, [list_blocks(1), list_blocks(3)].concat());
     assert_eq!(transmitter.poll_timeout(), Instant::NEVER);
+}
+
+#[test]
+fn stalled_window_gets_an_enhancement_in_bursts_of_two_and_the_base_layer_whole() {
+    let mut pair = EndpointPair::connect_over(TransportProperties::WEBRTC);
+    let (mut transmitter, mut uploads) = (Transmitter::new(false), UploadScheduler::default());
+    for stripe in [0, 1] {
+        uploads.push_transfer(Transfer::for_push(pair.ids[0], get_segment(0, stripe)), 0);
+    }
+    pair.ends[0].set_buffered_bytes(pair.locators[1], 1_000);
+    assert_eq!(transmit_queue(&mut pair, &mut transmitter, &mut uploads), list_blocks(0));
+    for expected in list_blocks(1).chunks(2) {
+        pair.ends[0].set_buffered_bytes(pair.locators[1], 0);
+        assert_eq!(transmit_queue(&mut pair, &mut transmitter, &mut uploads), expected);
+    }
 }
 
 #[test]

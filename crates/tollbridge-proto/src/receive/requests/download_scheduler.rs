@@ -14,6 +14,8 @@ use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
 
 /// The longest gap between two blocks of a transfer: several blocks on the slowest uplink.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(130);
+/// What a congestion window at the source adds to that gap: about one long round trip.
+const WINDOW_STALL_TIMEOUT: Duration = Duration::from_millis(150);
 /// The wait for reordered blocks after the last block.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// A declined segment waits this long, times the square of its failures, for the next request.
@@ -228,6 +230,16 @@ impl DownloadScheduler {
             self.backoff.record_success(id, stripe);
         }
         answer
+    }
+
+    /// Extends the wait for the next block of a segment, whose source has a congestion window.
+    pub fn allow_window_stall(&mut self, id: SessionId, chunk: u32, stripe: usize) {
+        let download = self.find_index(chunk, stripe).map(|index| &mut self.downloads[index]);
+        if let Some(download) =
+            download.filter(|own| own.source == Some(id) && own.pending_bytes > 0)
+        {
+            download.deadline += WINDOW_STALL_TIMEOUT;
+        }
     }
 
     /// Forgets a verified segment, and returns the bytes of the receive window that it held.

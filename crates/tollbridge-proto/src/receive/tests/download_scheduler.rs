@@ -272,6 +272,19 @@ fn lost_block_is_repaired_by_its_source_unless_the_window_is_closed() {
 }
 
 #[test]
+fn source_with_a_window_may_pause_longer_within_a_segment() {
+    for (has_window, expected_is_requested) in [(false, true), (true, false)] {
+        let mut viewer = Viewer::with_parent();
+        viewer.receive_block(PARENT, 0);
+        if has_window {
+            viewer.scheduler.allow_window_stall(PARENT, 0, 0);
+        }
+        assert_eq!(viewer.poll_request(200).is_some(), expected_is_requested);
+        assert_eq!(viewer.poll_request(90).is_some(), !expected_is_requested);
+    }
+}
+
+#[test]
 fn late_repair_of_a_hedged_segment_also_goes_to_another_holder_before_its_timeout() {
     for (is_hedged, expected) in [(false, None), (true, Some((HOLDER, 1 << 2)))] {
         let mut viewer = Viewer::with_parent();

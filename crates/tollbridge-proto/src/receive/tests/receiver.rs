@@ -79,8 +79,14 @@ impl Viewer {
     fn receive_segment(&mut self, sender: SessionId, chunk: u32, stripe: u8) -> Option<SegmentAge> {
         let Self { receiver, stream, link, now, commands, .. } = self;
         let (idle_time, zero) = (Duration::from_secs(1), Duration::ZERO);
-        let arrival =
-            Arrival { now: *now, sender, queue_delay: zero, idle_time, min_round_trip: zero };
+        let arrival = Arrival {
+            now: *now,
+            sender,
+            has_window: false,
+            queue_delay: zero,
+            idle_time,
+            min_round_trip: zero,
+        };
         for stored in get_segment(chunk, stripe.into()).iterate_blocks() {
             let (index, block_count) = (stored.index as u8, stored.block_count as u8);
             let path = TreePath::default();

@@ -55,12 +55,12 @@ fn backlog_belongs_to_one_connection_and_ends_with_its_buffer() {
 fn datagram_counts_as_buffered_until_its_connection_reports() {
     let mut table =
         TransportTable::<SessionId>::new(&[TransportProperties::UDP, TransportProperties::WEBRTC]);
-    let (udp, id) = (parse_locator("192.0.2.1:1"), SessionId::from_index(0));
-    let locators = [udp, udp.convert_to(TransportProperties::WEBRTC.id).unwrap()];
-    locators.into_iter().for_each(|locator| table.record_datagram(locator, 20_000));
-    assert_eq!(locators.map(|locator| table.defer_session(locator, id)), [false, true]);
-    table.set_buffered_bytes(locators[1], 0);
-    assert!(!table.defer_session(locators[1], id));
+    let locator = parse_locator("192.0.2.1:1").convert_to(TransportProperties::WEBRTC.id).unwrap();
+    let id = SessionId::from_index(0);
+    table.record_datagram(locator, id, 100);
+    assert!(table.defer_session(locator, id));
+    assert_eq!(table.set_buffered_bytes(locator, 0), Some(id));
+    assert!(!table.defer_session(locator, id));
 }
 
 #[test]
@@ -69,17 +69,10 @@ fn connection_replaces_the_defaults_of_its_transport_in_each_direction_until_it_
     let [locator, other] =
         ["192.0.2.1:1", "192.0.2.1:2"].map(|own| parse_locator(own).convert_to(CHANNEL).unwrap());
     let (outbound, inbound) = (CarrierProperties::RTP_HMAC, CarrierProperties::NATIVE_CHANNEL);
-    let id = SessionId::from_index(0);
-    table.record_datagram(locator, 20_000);
-    assert!(table.defer_session(locator, id));
-
     table.set_connection(
         locator,
         Some(ConnectionProperties { outbound, inbound, fingerprints: None }),
     );
-    assert_eq!(table.poll_drained_session(), Some(id));
-    table.record_datagram(locator, 20_000);
-    assert!(!table.defer_session(locator, id));
     assert_eq!([locator, other].map(|own| table.get_overhead_bytes(own)), [50, 78]);
     assert_eq!(table.get_inbound_carrier(locator), inbound);
 
