@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 
 use serde::{Deserialize, Serialize};
-use tollbridge_netem::scenario::Client;
 use tollbridge_proto::transport::{
     Carrier, CarrierProperties, CarrierSelector, ConnectionProperties, Fingerprints,
 };
@@ -57,7 +56,9 @@ pub struct Connection {
     pub locator: Locator,
     /// What the peer was last told of this connection.
     pub reported_properties: Option<ConnectionProperties>,
-    client: Client,
+    is_browser: bool,
+    /// Whether this end has an audio section, and so sends and receives RTP.
+    pub has_rtp: bool,
     /// Present once a ticket or a check has named it.
     remote: Option<Remote>,
     /// The source of a check, which may arrive before the remote ticket.
@@ -82,14 +83,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(now: Instant, locator: Locator, client: Client) -> Self {
-        let is_browser = client.is_browser();
+    pub fn new(now: Instant, locator: Locator, is_browser: bool, has_rtp: bool) -> Self {
         let implementation =
             if is_browser { Implementation::Chromium } else { Implementation::Native };
         Self {
             locator,
             reported_properties: None,
-            client,
+            is_browser,
+            has_rtp,
             remote: None,
             checked_address: None,
             is_client: false,
@@ -139,7 +140,7 @@ impl Connection {
             (Carrier::Channel, false) => CarrierProperties::NATIVE_CHANNEL,
         };
         Some(ConnectionProperties {
-            outbound: get_properties(self.selector.get_send_carrier(), self.client.is_browser()),
+            outbound: get_properties(self.selector.get_send_carrier(), self.is_browser),
             inbound: get_properties(self.selector.get_receive_carrier(), remote.is_browser),
             fingerprints: Some(Fingerprints {
                 local: build_fingerprint(id, self.is_client),
@@ -149,7 +150,7 @@ impl Connection {
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
-        now - self.active_at >= Duration::from_secs(if self.client.is_browser() { 5 } else { 10 })
+        now - self.active_at >= Duration::from_secs(if self.is_browser { 5 } else { 10 })
     }
 
     /// Returns whether the local ticket is due. It is repeated until the remote one arrives.
@@ -207,7 +208,7 @@ impl Connection {
                     self.build_packet(Frame::Response { step, observed_address: source }),
                 );
             }
-            Frame::Response { step, .. } if self.client.is_browser() && step == self.step => {
+            Frame::Response { step, .. } if self.is_browser && step == self.step => {
                 self.step += 1;
                 self.request_at = if self.is_in_setup() { now } else { now + KEEP_ALIVE_INTERVAL };
                 self.complete_step(now, step);
@@ -220,7 +221,7 @@ impl Connection {
             _ => {}
         }
         let carrier = match frame {
-            Frame::Rtp { .. } => self.has_rtp().then_some(Carrier::Rtp),
+            Frame::Rtp { .. } => self.has_rtp.then_some(Carrier::Rtp),
             _ => self.association.handle_frame(now, frame).then_some(Carrier::Channel),
         };
         let offset = carrier.and_then(|carrier| self.selector.handle_payload(carrier, message));
@@ -259,19 +260,19 @@ impl Connection {
         self.is_client && self.step < SETUP_BYTES.len()
     }
 
-    fn has_rtp(&self) -> bool {
-        self.client != Client::BrowserSctp
-    }
-
+    /// A native node sends its first probe of RTP once it has the keys, and a browser once it is open.
     fn complete_step(&mut self, now: Instant, step: usize) {
-        if step == LAST_DTLS_STEP && self.has_rtp() {
-            self.selector.enable_rtp();
-            self.push_probe();
-            if self.client.is_browser() {
-                self.report_at = now + REPORT_INTERVAL / 2;
-            }
+        if step == LAST_DTLS_STEP && !self.is_browser {
+            self.start_rtp();
         } else if step + 1 == SETUP_BYTES.len() {
             self.open_channel(now);
+        }
+    }
+
+    fn start_rtp(&mut self) {
+        if self.has_rtp {
+            self.selector.enable_rtp();
+            self.push_probe();
         }
     }
 
@@ -281,6 +282,10 @@ impl Connection {
     }
 
     fn open_channel(&mut self, now: Instant) {
+        if self.is_browser && self.has_rtp && !self.is_open {
+            self.report_at = now + REPORT_INTERVAL / 2;
+            self.start_rtp();
+        }
         (self.is_open, self.active_at) = (true, now);
         for (message, message_bytes) in std::mem::take(&mut self.held_messages) {
             self.push_message(now, message, message_bytes);

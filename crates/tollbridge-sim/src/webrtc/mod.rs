@@ -32,6 +32,8 @@ pub const WORKER_TICK: Duration = Duration::from_millis(4);
 /// The resolution of the connections' timers.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
+/// A Chromium gives 48 connections an audio section, of which two are spares.
+const MAX_AUDIO_SECTION_COUNT: usize = 46;
 const MAX_ORIGIN_CONNECTION_COUNT: f64 = 32_768.0;
 /// A full-size origin accepts 5,000 connections per second, and 512 at once.
 const ACCEPT_INTERVAL_S: f64 = 0.000_2;
@@ -337,7 +339,15 @@ impl WebRtcTransport {
         locator: Locator,
     ) -> &mut Connection {
         self.ids.insert(locator, id);
-        let connection = Connection::new(now, locator, self.kind.get_client());
+        let has_rtp = match self.kind.get_client() {
+            Client::Native => true,
+            Client::Browser => {
+                self.connections.values().filter(|own| own.has_rtp).count()
+                    < MAX_AUDIO_SECTION_COUNT
+            }
+            Client::BrowserSctp => false,
+        };
+        let connection = Connection::new(now, locator, self.kind.is_browser(), has_rtp);
         self.connections.entry(id).or_insert(connection)
     }
 
