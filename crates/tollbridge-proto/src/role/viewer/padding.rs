@@ -39,8 +39,8 @@ impl Viewer {
         }
         // In a shortage, only a measured uplink wins a parent, so no receiver is spared.
         let spared_origin = primary.filter(|_| !self.receiver.get_state().is_refused);
-        // SCTP queues the part of a train that a link would drop, and requests wait behind it.
-        if spared_origin.is_some_and(|id| endpoint.may_stall(id)) && is_base_late(stream, now) {
+        // On a slow uplink, a train delays the set-ups and requests that the base layer waits for.
+        if spared_origin.is_some() && is_base_late(stream, now) {
             return Receivers::new();
         }
         select_browser_receivers(endpoint, now, spared_origin, receivers)
