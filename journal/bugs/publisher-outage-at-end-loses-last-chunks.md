@@ -30,4 +30,4 @@ the end was of another timeline, so its converted chunk number lay after that br
 One whose publisher is cut off from another's end can play up to 10 s beyond that end.
 
 **Test.** `buffered_input_plays_after_an_outage_around_the_last_chunk` and `long_buffered_input_plays_after_an_outage_within_it`;
-`relayed_buffered_input_plays_at_a_viewer_that_reaches_only_a_cut_off_origin` and the `epoch_` tests of the playout. The cost has an expected failure.
+`relayed_buffered_input_plays_at_a_viewer_that_reaches_only_a_cut_off_origin` and the `epoch_` tests of the playout. [A bound in the end](outage-after-end-drops-chunks-without-skip.md) removed the first cost.

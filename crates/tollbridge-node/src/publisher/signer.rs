@@ -148,6 +148,9 @@ impl<'a> Signer<'a> {
             is_picture_frozen: self.source.is_picture_frozen(),
             is_input_faulty: ingest_status.as_ref().is_some_and(|status| status.fault.is_some()),
             priority: self.node.get_priority(),
+            buffered_duration: Duration::from_millis(
+                ingest_status.as_ref().map_or(0, |status| status.delay_ms.into()),
+            ),
         };
         self.node.set_ingest_status(ingest_status);
         // The next request shows that the node has stopped.

@@ -41,11 +41,14 @@ pub struct SourceState {
     /// Of equally healthy publishers, the one with the highest priority signs. Priority 0 marks a
     /// slate, which replaces no moving picture.
     pub priority: u8,
+    /// The input that it has received and not yet yielded, which an end still publishes.
+    pub buffered_duration: Duration,
 }
 
 impl Default for SourceState {
     fn default() -> Self {
         Self {
+            buffered_duration: Duration::ZERO,
             has_chunk: false,
             is_picture_frozen: false,
             is_input_faulty: false,
@@ -341,6 +344,7 @@ mod tests {
     use crate::CHUNK_DURATION;
 
     const SOURCE: SourceState = SourceState {
+        buffered_duration: Duration::ZERO,
         has_chunk: true,
         is_picture_frozen: false,
         is_input_faulty: false,

@@ -165,6 +165,7 @@ impl SigningElection {
     /// Records the source's output for one chunk interval.
     pub fn record_source(&mut self, now: Instant, source: SourceState) {
         self.candidacy.record_source(now, source);
+        self.end.set_buffered_duration(source.has_chunk.then_some(source.buffered_duration));
     }
 
     /// Records that the uplink delivers `layer_count` layers.

@@ -40,6 +40,8 @@ pub struct EndReport {
     pub unix_time: Duration,
     /// The last chunk of the broadcast. It rises while the publisher signs its buffered input.
     pub last_chunk: u32,
+    /// The chunk up to which that input may reach. `None` if the publisher signs no further chunk.
+    pub max_last_chunk: Option<u32>,
     /// The time from its publisher's start to the end.
     pub uptime: Duration,
     /// The time from the end until the first origin received it.
@@ -217,7 +219,9 @@ impl EndTable {
             self.entries.sort_by_key(|(_, end)| Reverse(end.number));
             return true;
         };
-        let last_chunk = known.last_chunk.max(report.last_chunk);
+        let (last_chunk, Reverse(max_last_chunk)) =
+            (known.last_chunk, Reverse(known.max_last_chunk))
+                .max((report.last_chunk, Reverse(report.max_last_chunk)));
         let is_new = match report.stream_time.cmp(&known.stream_time) {
             Ordering::Less => false,
             Ordering::Greater => {
@@ -235,7 +239,7 @@ impl EndTable {
                 known_age.is_none() && age.is_some()
             }
         };
-        known.last_chunk = last_chunk;
+        (known.last_chunk, known.max_last_chunk) = (last_chunk, max_last_chunk);
         is_new
     }
 

@@ -98,8 +98,9 @@ impl EndLedger {
             let is_same = |known: &&EndReport| {
                 (known.number, known.stream_time) == (end.number, end.stream_time)
             };
+            let get_extent = |end: &EndReport| (end.last_chunk, end.max_last_chunk);
             let is_open = match previous_ends.iter().find(is_same) {
-                Some(known) if known.last_chunk == end.last_chunk => continue,
+                Some(known) if get_extent(known) == get_extent(&end) => continue,
                 Some(_) => self.is_open(now, end.number),
                 None => {
                     self.insertion_revision = self.revision + 1;

@@ -25,7 +25,7 @@ pub struct FeedMonitor {
     has_skipped: bool,
     /// Whether the last answer showed an end.
     has_ended: bool,
-    /// When an answer last showed an outage before the end.
+    /// When an answer last showed an outage before the last chunk.
     stalled_at: Option<Instant>,
 }
 
@@ -48,8 +48,9 @@ impl FeedMonitor {
         (self.contacted_at, self.is_feed_absent) = (now, pong.is_feed_stalled || pong.has_ended);
         self.has_begun = !pong.has_ended && (self.has_begun || pong.newest_chunk > 0);
         self.has_ended = pong.has_ended;
-        self.stalled_at =
-            (pong.is_feed_stalled && !pong.has_ended).then_some(now).or(self.stalled_at);
+        let is_complete =
+            pong.has_ended && pong.ends.first().is_none_or(|(end, _)| end.max_last_chunk.is_none());
+        self.stalled_at = (pong.is_feed_stalled && !is_complete).then_some(now).or(self.stalled_at);
     }
 
     /// Returns whether the feed has ended, and had no outage within `playout_delay`. Every chunk

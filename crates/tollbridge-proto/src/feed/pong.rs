@@ -20,7 +20,7 @@ pub struct Pong {
     pub is_feed_stalled: bool,
     /// Whether a broadcast has ended, and no other has started.
     pub has_ended: bool,
-    /// The ends that the sender knows, each with whether its last chunk is final.
+    /// The ends that the sender knows, each with whether its chunks have stopped arriving.
     pub ends: Vec<(EndReport, bool)>,
     /// For another origin, the publisher that is live at the sender.
     pub signer: Option<SignerRank>,

@@ -12,6 +12,9 @@ use crate::{Duration, Instant};
 const REPLICA_COUNT: usize = 2;
 /// After this long, one origin's disk suffices although others answer.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time for which a source may yield chunks beyond the buffered input that it has reported. It
+/// covers the 1.4 s by which a file is read ahead, and the encoder's queue.
+const DRAIN_MARGIN: Duration = Duration::from_millis(2_400);
 
 /// The ends that a publisher knows, whether one applies to it, and whether that is confirmed.
 #[derive(Debug)]
@@ -32,6 +35,8 @@ pub(super) struct PublisherEnd {
     postponed_at: Option<Instant>,
     /// When the first answer arrived.
     connected_at: Instant,
+    /// The source's buffered input. `None` while it yields no chunk.
+    buffered_duration: Option<Duration>,
 }
 
 impl PublisherEnd {
@@ -47,7 +52,12 @@ impl PublisherEnd {
             state: EndState::None,
             received_at: Instant::NEVER,
             postponed_at: None,
+            buffered_duration: None,
         }
+    }
+
+    pub fn set_buffered_duration(&mut self, buffered_duration: Option<Duration>) {
+        self.buffered_duration = buffered_duration;
     }
 
     pub fn get_start(&self) -> &ProcessStart {
@@ -113,6 +123,8 @@ impl PublisherEnd {
             stream_time: clock.stream_time,
             unix_time: hybrid_clock.get_unix_time(),
             last_chunk: get_chunk_at(clock.stream_time),
+            max_last_chunk: (self.buffered_duration)
+                .map(|duration| get_chunk_at(clock.stream_time + duration + DRAIN_MARGIN)),
             uptime: self.start.get_uptime(clock).unwrap_or(now - self.started_at),
             delivery_delay: Duration::ZERO,
             age: Some(Duration::ZERO),
@@ -142,6 +154,9 @@ impl PublisherEnd {
             && end.timeline == Some(header.epoch.timeline)
         {
             end.last_chunk = end.last_chunk.max(header.chunk);
+            let min_bound = end.last_chunk.saturating_add(get_chunk_at(DRAIN_MARGIN));
+            end.max_last_chunk =
+                end.max_last_chunk.max(Some(min_bound)).filter(|_| !header.is_last);
         }
     }
 

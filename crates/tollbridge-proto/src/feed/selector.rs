@@ -294,24 +294,26 @@ impl PublisherSelector {
         self.record_buffered_chunk(now, true);
     }
 
-    /// Returns the ends for a viewer, each with whether its last chunk is final.
+    /// Returns the ends for a viewer, each with whether its chunks have stopped arriving.
     pub fn list_ends(&self, now: Instant) -> Vec<(EndReport, bool)> {
         let ends = self.ends.list_reports(now);
         let complete_end = |end: EndReport| {
             let followed = self.followed.as_ref();
-            let last_chunk = match followed.filter(|own| Some(own.epoch.timeline) == end.timeline) {
+            let followed = followed.filter(|own| Some(own.epoch.timeline) == end.timeline);
+            let (last_chunk, max_last_chunk) = match followed {
                 // A standby may have continued the broadcast until the end arrived.
                 Some(own) if own.is_ending && !own.is_later_broadcast(&end, &ends) => {
-                    end.last_chunk.max(own.newest_chunk)
+                    (end.last_chunk.max(own.newest_chunk), end.max_last_chunk)
                 }
                 // The next broadcast may have replaced buffered input that never arrived.
-                Some(own) => end.last_chunk.min(own.first_chunk.saturating_sub(1)),
-                None => end.last_chunk,
+                Some(own) => (end.last_chunk.min(own.first_chunk.saturating_sub(1)), None),
+                None => (end.last_chunk, end.max_last_chunk),
             };
             // The other servers' wall clocks show a pause of this origin's host.
             let own_times = [self.ends.own_unix_time, self.publisher_unix_time];
             let unix_time = self.mesh.get_median_unix_time(now, own_times);
-            let end = EndReport { last_chunk, ..end }.discard_disputed_age(unix_time);
+            let end =
+                EndReport { last_chunk, max_last_chunk, ..end }.discard_disputed_age(unix_time);
             (end, !self.ends.is_open(now, end.number))
         };
         ends.iter().copied().map(complete_end).collect()

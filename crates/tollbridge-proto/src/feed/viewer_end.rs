@@ -23,6 +23,8 @@ pub struct BroadcastBounds {
     pub last_chunk: Option<Option<u32>>,
     /// The last chunk so far, if the broadcast has ended and may still get its buffered input.
     pub open_last_chunk: Option<u32>,
+    /// The chunk up to which that input may reach, if its publisher has stated one.
+    pub max_last_chunk: Option<u32>,
 }
 
 /// The ends that a viewer knows.
@@ -112,6 +114,7 @@ impl ViewerEnd {
             earlier_last_chunk: self.earlier_last_chunk.min(live_chunk),
             last_chunk: None,
             open_last_chunk: None,
+            max_last_chunk: None,
         };
         // The origins may have discarded this viewer's end. The oldest that they still have is then
         // that of a later broadcast, whose publisher has started since the previous pong.
@@ -132,12 +135,23 @@ impl ViewerEnd {
             if self.applicable_numbers.contains(&known.number) {
                 // Of two simultaneous ends, the origin may have kept the other one.
                 let other = pong.ends.iter().find(|(end, _)| is_applicable(end));
-                let closed = announced.or(other).filter(|(_, is_final)| *is_final);
+                // A publisher that has not signed its last chunk may be signing behind an outage.
+                let is_open = |(end, is_closed): &&(EndReport, bool)| {
+                    !is_closed
+                        || (end.max_last_chunk.is_some()
+                            && convert_last_chunk(end, clock).is_some())
+                };
+                let closed = announced.or(other).filter(|entry| !is_open(entry));
                 let last_chunk = closed.map(|(end, _)| convert_last_chunk(end, clock));
                 bounds.last_chunk = bounds.last_chunk.into_iter().chain(last_chunk).min();
-                let open = announced.filter(|(_, is_final)| !is_final);
-                bounds.open_last_chunk = (bounds.open_last_chunk)
-                    .or(open.and_then(|(end, _)| convert_last_chunk(end, clock)));
+                if let Some((end, _)) = announced.or(other).filter(is_open)
+                    && let Some(last_chunk) = convert_last_chunk(end, clock)
+                    && bounds.open_last_chunk.is_none()
+                {
+                    bounds.open_last_chunk = Some(last_chunk);
+                    bounds.max_last_chunk = (end.max_last_chunk)
+                        .map(|max| last_chunk.saturating_add(max.saturating_sub(end.last_chunk)));
+                }
             } else if clock.is_some_and(|clock| Some(clock.timeline) == known.timeline) {
                 let (end, is_final) = announced.copied().unwrap_or((known, true));
                 bounds.earlier_last_chunk = Some(if is_final { end.last_chunk } else { u32::MAX });

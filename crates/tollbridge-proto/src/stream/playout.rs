@@ -7,8 +7,8 @@ use crate::{Duration, Event, Instant, LAYER_COUNT, PlayedChunk, SkipReason};
 
 /// A chunk that is overdue by more than this is not played.
 const MAX_LATENESS: Duration = Duration::from_millis(250);
-/// If no origin announces the last chunk of an ended broadcast, the playout ends this long after the
-/// last that is known. It exceeds a publisher's buffered input.
+/// If no origin announces the last chunk of an ended broadcast or a bound on it, the playout ends
+/// this long after the last that is known. It exceeds a publisher's buffered input.
 const OPEN_END_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reports every chunk once and in order, from the first keyframe whose base layer is on time, or
@@ -41,6 +41,7 @@ pub struct Playout {
     signed_last_chunk: Option<u32>,
     announced_last_chunk: Option<u32>,
     open_last_chunk: Option<u32>,
+    max_last_chunk: Option<u32>,
     /// The last chunk of a broadcast that had ended at the join.
     earlier_last_chunk: Option<u32>,
     /// The chunk that was being published at the first poll.
@@ -79,6 +80,7 @@ impl Playout {
             signed_last_chunk: None,
             announced_last_chunk: None,
             open_last_chunk: None,
+            max_last_chunk: None,
             earlier_last_chunk: None,
             joined_chunk: None,
             epoch: None,
@@ -163,6 +165,12 @@ impl Playout {
     pub fn set_open_last_chunk(&mut self, chunk: u32) {
         self.record_ended_epoch(chunk);
         self.open_last_chunk = self.open_last_chunk.max(Some(chunk));
+    }
+
+    /// Ends the playout after `chunk` unless the last chunk becomes known. The publisher may have
+    /// signed every chunk up to it, so those that do not arrive are skipped.
+    pub fn set_max_last_chunk(&mut self, chunk: u32) {
+        self.max_last_chunk = self.max_last_chunk.max(Some(chunk));
     }
 
     /// An epoch that plays later may be the next broadcast's, even before `last_chunk`: that number
@@ -356,10 +364,14 @@ impl Playout {
     }
 
     /// Returns the chunk that ends the broadcast, if its header or an origin has announced it. The
-    /// origins may have stopped before either, and [`OPEN_END_TIMEOUT`] then applies.
+    /// servers may have stopped before either. The publisher's bound or [`OPEN_END_TIMEOUT`] then applies.
     fn get_last_chunk<S: StreamCrypto>(&self, store: &SegmentStore<S>) -> Option<u32> {
-        let timeout_chunk =
-            self.open_last_chunk.map(|last| last.saturating_add(get_chunk_at(OPEN_END_TIMEOUT)));
+        let timeout_chunk = match self.max_last_chunk {
+            Some(max) => Some(self.extend_last_chunk(store, max)),
+            None => {
+                self.open_last_chunk.map(|last| last.saturating_add(get_chunk_at(OPEN_END_TIMEOUT)))
+            }
+        };
         // An origin that is cut off announces too early a chunk, while the end is open at another.
         let continued_chunk = (store.get_newest_header())
             .filter(|header| Some(header.epoch) == self.epoch)

@@ -255,11 +255,36 @@ fn long_buffered_input_plays_after_an_outage_just_within_the_playout_delay() {
     assert_last_chunk_is_reported_after_outages(&[2.1, 2.3, 2.5, 2.7]);
 }
 
-/// Known issue: until it returns, the publisher looks like one that has crashed after the end.
 #[test]
-#[should_panic(expected = "outage of 4 s")]
 fn long_buffered_input_is_reported_after_an_outage_beyond_the_playout_delay() {
-    assert_last_chunk_is_reported_after_outages(&[4.0]);
+    assert_last_chunk_is_reported_after_outages(&[2.9, 3.1, 3.5, 4.0, 6.0, 7.5, 9.0]);
+}
+
+#[test]
+fn buffered_input_that_never_arrives_is_reported_as_skips() {
+    for (buffered_count, is_origin_restarted) in [(2, false), (40, false), (60, true)] {
+        let mut network = crate::start_broadcast();
+        let now = network.now;
+        let live_chunk = network.get_status(PRIMARY).stream_time_ms.unwrap() / 200;
+        assert_eq!(network.get_node(PRIMARY).request_end(now, buffered_count), Ok(()));
+        network.run_for(0.1);
+        cut_off(&mut network, PRIMARY);
+        for origin in ORIGINS.filter(|_| is_origin_restarted) {
+            let now = network.now;
+            let ends =
+                network.get_node(origin).peer.get_end_ledger_mut().unwrap().list_reports(now);
+            network.start_origin(origin);
+            network.get_node(origin).peer.get_end_ledger_mut().unwrap().restore_ends(now, &ends);
+        }
+        network.run_for(f64::from(buffered_count) * 0.2 + PLAYOUT_DELAY_S + 3.0);
+        let signed_last_chunk = live_chunk as u32 + buffered_count + 1;
+        for viewer in VIEWERS.map(|viewer| &network.nodes[&viewer]) {
+            let last = viewer.lines.last().unwrap();
+            assert!(viewer.has_ended, "{buffered_count} chunks");
+            assert!((signed_last_chunk..=signed_last_chunk + 12).contains(&last.chunk), "{last:?}");
+            assert_eq!(last.skip_reason, Some(SkipReason::NoFeed), "{buffered_count} chunks");
+        }
+    }
 }
 
 fn assert_last_chunk_is_reported_after_outages(outages_s: &[f64]) {

@@ -7,8 +7,8 @@ use tollbridge_proto::stream::{
     get_chunk_at,
 };
 use tollbridge_proto::{
-    Duration, EndState, Instant, Peer, RequestError, SigningPermission, SkipReason, SourceState,
-    Suite,
+    CHUNK_DURATION, Duration, EndState, Instant, Peer, RequestError, SigningPermission, SkipReason,
+    SourceState, Suite,
 };
 
 pub const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
@@ -90,9 +90,17 @@ impl<S: Suite> Node<S> {
 
     /// Does what `POST /end` does at a publisher whose source holds `buffered_count` chunks.
     pub fn request_end(&mut self, now: Instant, buffered_count: u32) -> Result<(), RequestError> {
-        self.peer.request_end(read_clock(self.clock, now))?;
+        let now = read_clock(self.clock, now);
+        self.source.buffered_duration = CHUNK_DURATION * u64::from(buffered_count);
+        self.peer.record_source(now, self.get_source_state());
+        self.peer.request_end(now)?;
         self.buffered_count.get_or_insert(buffered_count);
         Ok(())
+    }
+
+    fn get_source_state(&self) -> SourceState {
+        // A standby whose source has ended exits, so nobody waits for it.
+        SourceState { has_chunk: self.source.has_chunk && !self.is_ending, ..self.source }
     }
 
     /// At publisher `index`, signs and publishes the chunk that has become due, if it may.
@@ -104,9 +112,7 @@ impl<S: Suite> Node<S> {
     ) -> Option<Epoch> {
         let chunk = get_chunk_at(self.peer.get_stream_time(now)?);
         self.due_chunk.replace(chunk).filter(|&previous| previous != chunk)?;
-        // A standby whose source has ended exits, so nobody waits for it.
-        let has_chunk = self.source.has_chunk && !self.is_ending;
-        self.peer.record_source(now, SourceState { has_chunk, ..self.source });
+        self.peer.record_source(now, self.get_source_state());
         let state = self.peer.get_signing_state(now)?;
         self.has_ended = state.end == EndState::Confirmed;
         if let Some(count) = &mut self.buffered_count {

@@ -331,6 +331,7 @@ impl<'a> Generator<'a, '_> {
             timeline: Some(self.generate_clock_report()?.timeline),
             stream_time: self.generate_duration()?,
             last_chunk: self.generate_chunk()?,
+            max_last_chunk: self.generate_option(Self::generate_chunk)?,
             uptime: self.generate_duration()?,
             delivery_delay: self.generate_duration()?,
             age: self.generate_option(Self::generate_duration)?,
