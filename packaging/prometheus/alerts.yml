@@ -55,7 +55,7 @@ groups:
         annotations: { summary: Prometheus cannot scrape this node. }
 
       - alert: TollbridgeOriginOverloaded
-        expr: rate(tollbridge_loop_busy_seconds_total[1m]) > 0.8
+        expr: rate(tollbridge_loop_busy_seconds_total[1m]) > 0.75
         for: 30s
         labels: { severity: warning }
         annotations: { summary: The event loop is near its limit. Add origins. }

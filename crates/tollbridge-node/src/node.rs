@@ -197,10 +197,13 @@ impl<S: DatagramSocket> Node<S> {
         self.save_end();
         let workers = self.workers.as_mut();
         self.transports.update_connections(&mut self.socket, self.now, &mut self.peer, workers);
-        self.send_datagrams();
+        let send_time = self.send_datagrams();
+        self.protect_feed();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
         let is_drained = self.is_draining && self.peer.is_drained();
-        self.busy_time += read_clock() - self.woke_at;
+        let busy_time = read_clock() - self.woke_at;
+        self.busy_time += busy_time;
+        self.peer.record_busy_time(busy_time, send_time);
         Ok(!has_ended && !is_drained)
     }
 
@@ -245,19 +248,19 @@ impl<S: DatagramSocket> Node<S> {
         let timeout = (peer_deadline.min(self.socket.poll_timeout()) - read_clock()).min(MAX_WAIT);
         let timeout = Timespec { tv_sec: 0, tv_nsec: (timeout.as_micros() * 1_000) as _ };
 
-        let wake_fd = self.wake_receiver.as_fd();
-        let mut fds = [wake_fd, socket_fd.unwrap_or(wake_fd)]
-            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-        let fd_count = match socket_fd {
-            Some(_) => 2,
-            // A viewer's commands wait for the read interval too.
-            None => usize::from(self.handle.get_role() != Role::Viewer),
-        };
-        match rustix::event::poll(&mut fds[..fd_count], Some(&timeout)) {
+        // A viewer's commands wait for the read interval too.
+        let has_wake_fd = socket_fd.is_some() || self.handle.get_role() != Role::Viewer;
+        let feed_fds = socket_fd.into_iter().flat_map(|_| self.socket.list_feed_fds());
+        let mut fds: Vec<_> = (has_wake_fd.then(|| self.wake_receiver.as_fd()).into_iter())
+            .chain(socket_fd)
+            .chain(feed_fds)
+            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN))
+            .collect();
+        match rustix::event::poll(&mut fds, Some(&timeout)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        if !fds[0].revents().is_empty() {
+        if fds.first().is_some_and(|wake_fd| !wake_fd.revents().is_empty()) {
             while self.wake_receiver.recv(&mut [0]).is_ok() {}
         }
         Ok(())
@@ -321,15 +324,23 @@ impl<S: DatagramSocket> Node<S> {
         }
     }
 
-    fn send_datagrams(&mut self) {
-        let mut now = read_clock();
+    fn protect_feed(&mut self) {
+        let locators = self.peer.iter_publisher_locators();
+        let sources: Vec<_> = locators.map(|locator| locator.get_address()).collect();
+        self.socket.set_feed_sources(self.now, &sources);
+    }
+
+    /// Returns the time that sending has taken.
+    fn send_datagrams(&mut self) -> Duration {
+        let started_at = read_clock();
+        let mut now = started_at;
         let deadline = now + get_send_slice(now - self.woke_at);
         loop {
             self.now = now.max(self.now);
             self.send_round();
             now = read_clock();
             if !self.has_unsent_datagrams || now >= deadline {
-                break;
+                return now - started_at;
             }
         }
     }

@@ -90,7 +90,8 @@ pub enum SkipReason {
     Late,
     /// No origin answers, and no neighbour delivers the base layer.
     Disconnected,
-    /// The origins and relays have no uplink left for another base layer.
+    /// The origins and relays have no uplink left for another base layer, or the origins are too busy
+    /// to admit the viewer.
     NoCapacity,
     /// The origins receive nothing from the publisher.
     NoFeed,

@@ -13,7 +13,7 @@ use crate::{Duration, Instant, Locator};
 /// The time for which one iteration of a driver handles datagrams other than the feed's.
 pub const INPUT_SLICE: Duration = Duration::from_millis(2);
 /// The datagrams that one iteration reads from its socket. Queueing them takes about one slice.
-/// With fewer, a saturated driver leaves the excess to the kernel, which also drops the feed's.
+/// With fewer, a saturated driver leaves the excess to the kernel, which drops it without priorities.
 pub const MAX_READ_COUNT: usize = 1_024;
 /// The datagrams that an [`Inbox`] of a real node holds: at most 20 MB.
 pub const INBOX_CAPACITY: usize = 16_384;

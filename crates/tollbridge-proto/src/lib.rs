@@ -24,6 +24,7 @@ pub mod session;
 mod status;
 pub mod stream;
 mod suite;
+mod throttle;
 mod token_bucket;
 pub mod tokens;
 pub mod transport;

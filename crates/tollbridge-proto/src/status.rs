@@ -50,6 +50,8 @@ pub struct Status {
     pub audience: AudienceSummary,
     /// At an origin, the number of publishers that send it their audience total.
     pub publisher_count: usize,
+    /// At an origin, the factor by which its load lengthens its viewers' intervals between queries.
+    pub throttle_factor: Option<f32>,
     /// The bytes that count against [`upload_quota_bytes`](crate::ViewerLimits::upload_quota_bytes).
     pub quota_used_bytes: u64,
     /// At a publisher, its own feed. At an origin, that of the publisher which it followed last.
@@ -97,7 +99,8 @@ pub enum Phase {
     Displaced,
     /// The operator has revoked the viewer's token. This is final.
     Revoked,
-    /// The origins and relays have no uplink left for this viewer's base layer.
+    /// The origins and relays have no uplink left for this viewer's base layer, or the origins are too
+    /// busy to admit it.
     NoCapacity,
     /// The viewer's path delivers small packets, and drops those with a full block.
     MtuTooSmall,

@@ -5,9 +5,10 @@ use std::fs;
 use std::path::Path;
 
 /// Each module may import only those before it. Items at the crate's root are not checked.
-const MODULES: [&str; 20] = [
+const MODULES: [&str; 21] = [
     "round_trip",
     "token_bucket",
+    "throttle",
     "transport",
     "stream",
     "parameters",

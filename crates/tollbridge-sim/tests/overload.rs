@@ -79,7 +79,7 @@ fn viewers_keep_playing_while_a_rush_saturates_the_event_loop() {
     });
 }
 
-/// A full socket drops the feed's datagrams like any others.
+/// A full socket drops the renewals of viewers that play like any other datagrams.
 #[test]
 fn saturated_event_loop_sheds_a_rush_by_priority_and_not_at_its_socket() {
     check_seeds(&SEEDS, |seed, checks| {
@@ -108,6 +108,26 @@ fn audience_recovers_from_an_outage_with_more_dials_than_the_origin_can_answer()
         checks.check_value("handshakes", handshake_count, ..=u64::from(VIEWER_COUNT) * 5 / 4);
         let missed_count = count_missed_chunks(&records, VIEWER_COUNT, 23..28);
         checks.check_value("missed chunks", missed_count, ..=0);
+    });
+}
+
+/// The third loop: viewers that lack layers query more, and queries keep the origin from serving them.
+#[test]
+fn overload_by_a_share_of_a_million_viewers_ends_by_itself() {
+    let events = "{ at_s = 0, action = 'join', fraction = 1.0, over_s = 10 }";
+    check_seeds(&SEEDS, |seed, checks| {
+        // Each of 200 viewers stands for 500.
+        let mut scenario = build_scenario(seed, 58, "cpu_factor = 0.002", events);
+        (scenario.viewers, scenario.origins.uplink_kbps) = (200, 2_000.0);
+        let records = run_scenario(&scenario, build_options());
+        let saturated_count = count_saturated_seconds(&records, 0.0..12.0);
+        checks.check_value("precondition: saturated seconds", saturated_count, 8..);
+        let rows = records.origin_loads.iter().filter(|row| row.time_s > 48.0);
+        let load_percent = rows.map(|row| row.loop_cpu_share * 10.0).sum::<f32>() as u32;
+        checks.check_value("load of the last 10 s, in percent", load_percent, ..=92);
+        let missed_count = count_missed_chunks(&records, 200, 50..54);
+        checks.check_value("missed chunks of 4,000", missed_count, ..=80);
+        checks.check_value("viewers that report chunks", records.playback.len(), 200..);
     });
 }
 
@@ -187,9 +207,11 @@ fn paused_origin_drops_what_its_socket_cannot_hold() {
     };
     assert_eq!(get_received_bytes_at(3.0), get_received_bytes_at(5.0));
     let rows = simulation.run_to_end().unwrap().origin_loads;
-    let kept_count: u64 = rows[3..5].iter().map(|r| r.datagram_count - r.socket_drop_count).sum();
-    // It holds 500 datagrams of viewers at this factor, and those of the feed weigh little.
-    assert!((500..700).contains(&kept_count) && rows[4].socket_drop_count > 0, "{rows:?}");
+    let [first_count, feed_count] =
+        [3, 4].map(|i| rows[i].datagram_count - rows[i].socket_drop_count);
+    // It holds 500 datagrams of viewers at this factor, and in both seconds all of the feed.
+    assert!((480..520).contains(&(first_count - feed_count)) && feed_count > 90, "{rows:?}");
+    assert!(rows[4].socket_drop_count > 0, "{rows:?}");
 }
 
 #[test]

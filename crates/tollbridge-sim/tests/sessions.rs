@@ -3,9 +3,11 @@
 #[path = "../../tollbridge-proto/tests/sessions/common/mod.rs"]
 mod common;
 
+use std::net::Ipv4Addr;
+
 use common::network::{create_address, create_config, create_sessions};
-use tollbridge_proto::session::{Contact, SessionConfig, SessionLimits};
-use tollbridge_proto::{Duration, Instant};
+use tollbridge_proto::session::{Contact, HEADER_BYTES, SessionConfig, SessionLimits};
+use tollbridge_proto::{Duration, Instant, Locator};
 
 type TestSuite = tollbridge_sim::SimulatedSuite;
 
@@ -49,4 +51,26 @@ fn origin_admits_2500_joins_a_second_with_one_more_round_trip() {
 #[test]
 fn origin_with_four_workers_admits_10000_joins_a_second_with_one_more_round_trip() {
     assert_eq!(count_round_trips(10_000, 4).into_iter().max(), Some(2));
+}
+
+#[test]
+fn origin_holds_its_share_of_a_million_viewers() {
+    let config = SessionConfig { limits: SessionLimits::ORIGIN, ..create_config(0) };
+    let (mut origin, now) = (create_sessions(config, Instant::ZERO), Instant::ZERO);
+    origin.scale_budget(1_000.0);
+    let contact = Contact { key: origin.get_local_key(), locator: create_address(0) };
+    for number in 1..=110_000 {
+        let address: Locator = (Ipv4Addr::from_bits(0x0a00_0000 + number as u32), 1_000).into();
+        let mut viewer = create_sessions(create_config(number), now);
+        let id = viewer.connect(now, contact).unwrap();
+        let (mut request, mut reply, mut packet) =
+            (Vec::new(), Vec::new(), vec![0; HEADER_BYTES + 1]);
+        viewer.poll_transmit(now, &mut request);
+        assert_eq!(origin.handle_datagram(now, address, &mut request), Ok(None), "viewer {number}");
+        origin.poll_transmit(now, &mut reply);
+        assert_eq!(viewer.handle_datagram(now, contact.locator, &mut reply), Ok(None));
+        viewer.seal(now, id, &mut packet, 0).unwrap();
+        let (id, _) = origin.handle_datagram(now, address, &mut packet).unwrap().unwrap();
+        assert_eq!(id.get_index(), number - 1);
+    }
 }

@@ -41,6 +41,10 @@ fn format_metrics(
     add_link_metrics(&metrics, status)?;
     add_counters(&metrics, &status.counters)?;
     add_load_metrics(&metrics, &status.load)?;
+    if let Some(factor) = status.throttle_factor {
+        let help = "The factor by which the origin's load lengthens its viewers' intervals.";
+        metrics.add_sample("throttle_factor", help, &[], factor.into())?;
+    }
     ingest.map_or(Ok(()), |ingest| add_ingest_metrics(&metrics, ingest))?;
     if role != Role::Viewer {
         add_audience_metrics(&metrics, status)?;

@@ -1,6 +1,8 @@
 //! The datagram socket beneath the event loop.
 
+mod feed_sockets;
 mod port_alias;
+mod reader;
 mod reply_addresses;
 mod sealer;
 mod send_threads;
@@ -68,6 +70,14 @@ pub trait DatagramSocket {
     /// Makes the socket keep answering a silent peer from the address that this peer sent to, as
     /// an origin must.
     fn retain_reply_addresses(&mut self) {}
+
+    /// Gives each of `_sources` a receive buffer that no other sender can fill, if the socket can.
+    fn set_feed_sources(&mut self, _now: Instant, _sources: &[SocketAddr]) {}
+
+    /// Returns the descriptors that are readable when a datagram of such a source has arrived.
+    fn list_feed_fds(&self) -> Vec<BorrowedFd<'_>> {
+        Vec::new()
+    }
 
     /// Moves the send calls to `thread_count` threads, which is not 0, if the socket can.
     fn start_send_threads(&mut self, _thread_count: usize) -> io::Result<()> {

@@ -10,7 +10,7 @@ use tollbridge_proto::session::SessionLimits;
 use tollbridge_proto::{Duration, Instant};
 
 /// Entries in one generation: enough for all sessions of an origin.
-const GENERATION_CAPACITY: usize = SessionLimits::ORIGIN.capacity as usize;
+const GENERATION_CAPACITY: usize = SessionLimits::ORIGIN.capacity;
 
 /// A cache of two generations. An entry lasts until two generations have begun after its last
 /// update. A generation ends when it is full or `generation_duration` old.

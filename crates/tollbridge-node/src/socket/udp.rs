@@ -1,28 +1,22 @@
 //! A kernel UDP socket with segmentation offload and receive timestamps.
 
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
-use quinn_udp::RecvMeta;
 use socket2::{Domain, Socket, Type};
-use tollbridge_proto::inbox::MAX_READ_COUNT;
 use tollbridge_proto::{Duration, Instant};
 
+use super::feed_sockets::FeedSockets;
+use super::reader::{Arrival, Reader};
 use super::reply_addresses::ReplyAddresses;
 use super::udp_sender::UdpSender;
 use super::{DatagramBatch, DatagramSocket, Sealer, SendThreads};
-use crate::clock::{read_clock, read_unix_time};
 
 /// Requested size of each kernel buffer: 30 ms at 1 Gbit/s. The kernel caps it at
 /// `net.core.rmem_max` or `wmem_max`, and charges only the bytes that are queued.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
-/// Messages read by one `recvmmsg` call.
-const SLOT_COUNT: usize = 8;
-/// Receive offload can merge datagrams up to the largest IP packet. Only the pages that the
-/// kernel has written to become resident.
-const SLOT_BYTES: usize = 1 << 16;
 /// How long a socket keeps answering a silent peer from the address that this peer sent to. It is
 /// short, so that a viewer or a publisher soon follows a change of its route.
 const REPLY_DURATION: Duration = Duration::from_secs(1);
@@ -38,7 +32,8 @@ pub struct UdpSocket {
     send_threads: Option<SendThreads>,
     local_address: SocketAddr,
     reply_addresses: ReplyAddresses,
-    receive_buffer: Vec<u8>,
+    reader: Reader,
+    feeds: FeedSockets,
     has_unread_datagrams: bool,
 }
 
@@ -64,7 +59,8 @@ impl UdpSocket {
             local_address: socket.local_addr()?,
             socket,
             reply_addresses: ReplyAddresses::new(REPLY_DURATION),
-            receive_buffer: vec![0; SLOT_COUNT * SLOT_BYTES],
+            reader: Reader::new(),
+            feeds: FeedSockets::default(),
             has_unread_datagrams: false,
         })
     }
@@ -86,39 +82,6 @@ impl UdpSocket {
             .into_iter()
             .all(|size| size.is_ok_and(|bytes| bytes >= KERNEL_BUFFER_BYTES))
     }
-
-    /// Reads up to [`SLOT_COUNT`] messages and returns their number.
-    fn read_messages(
-        &mut self,
-        handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
-    ) -> io::Result<usize> {
-        let mut chunks = self.receive_buffer.chunks_mut(SLOT_BYTES);
-        let mut slots: [IoSliceMut<'_>; SLOT_COUNT] =
-            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let mut messages = [RecvMeta::default(); SLOT_COUNT];
-        let message_count =
-            match self.sender.get_state().recv((&self.socket).into(), &mut slots, &mut messages) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(0),
-                result => result?,
-            };
-
-        // Kernel timestamps are on the wall clock, so only their age is used.
-        let (now, unix_time) = (read_clock(), read_unix_time());
-        for (message, slot) in messages.iter().zip(&mut slots).take(message_count) {
-            let age = message.timestamp.map_or(Duration::ZERO, |time| unix_time - time.into());
-            let mut source = message.addr;
-            source.set_ip(source.ip().to_canonical());
-            if let Some(local_ip) =
-                message.dst_ip.filter(|_| self.local_address.ip().is_unspecified())
-            {
-                self.reply_addresses.record_arrival(now, source, local_ip);
-            }
-            for datagram in slot[..message.len].chunks_mut(message.stride.max(1)) {
-                handle_datagram(now - age, source, datagram);
-            }
-        }
-        Ok(message_count)
-    }
 }
 
 impl DatagramSocket for UdpSocket {
@@ -127,13 +90,47 @@ impl DatagramSocket for UdpSocket {
         _now: Instant,
         handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
     ) -> io::Result<()> {
-        for _ in 0..MAX_READ_COUNT / SLOT_COUNT {
-            self.has_unread_datagrams = self.read_messages(handle_datagram)? == SLOT_COUNT;
-            if !self.has_unread_datagrams {
-                break;
+        let is_wildcard = self.local_address.ip().is_unspecified();
+        let mut deliver_datagram = |arrival: Arrival, datagram: &mut [u8]| {
+            if let Some(local_ip) = arrival.local_ip.filter(|_| is_wildcard) {
+                self.reply_addresses.record_arrival(arrival.read_at, arrival.source, local_ip);
             }
+            handle_datagram(arrival.time, arrival.source, datagram);
+        };
+        // The feed keeps its position in the order of arrival, unless others remain unread.
+        self.feeds.read_datagrams(&mut self.reader);
+        let result = self.reader.read_datagrams(
+            &self.socket,
+            self.sender.get_state(),
+            &mut |arrival, datagram| {
+                while let Some((earlier, mut feed_datagram)) = self.feeds.pop_datagram(arrival.time)
+                {
+                    deliver_datagram(earlier, &mut feed_datagram);
+                }
+                deliver_datagram(arrival, datagram);
+            },
+        );
+        while let Some((arrival, mut datagram)) = self.feeds.pop_datagram(Instant::NEVER) {
+            deliver_datagram(arrival, &mut datagram);
         }
+        self.has_unread_datagrams = result?;
         Ok(())
+    }
+
+    fn set_feed_sources(&mut self, now: Instant, sources: &[SocketAddr]) {
+        let find_path = |&source: &SocketAddr| {
+            let local_ip = match self.local_address.ip() {
+                ip if ip.is_unspecified() => self.reply_addresses.get_local_ip(now, source)?,
+                ip => ip,
+            };
+            Some((source, SocketAddr::new(local_ip.to_canonical(), self.local_address.port())))
+        };
+        let paths: Vec<_> = sources.iter().filter_map(find_path).collect();
+        self.feeds.set_paths(&self.socket, &paths);
+    }
+
+    fn list_feed_fds(&self) -> Vec<BorrowedFd<'_>> {
+        self.feeds.iter_fds().collect()
     }
 
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>) {
@@ -191,7 +188,10 @@ impl DatagramSocket for UdpSocket {
 mod tests {
     use std::net::IpAddr;
 
+    use rustix::event::{PollFd, PollFlags, Timespec};
+
     use super::*;
+    use crate::clock::read_clock;
 
     #[test]
     fn dual_stack_socket_splits_a_batch_and_reports_plain_ipv4_sources() {
@@ -273,6 +273,59 @@ mod tests {
             assert_eq!(receive_datagrams(&mut client, 2)[0].1.ip(), address.ip());
             assert_eq!(server.sender.get_state().max_gso_segments(), segment_count);
         }
+    }
+
+    #[test]
+    fn feed_source_loses_no_datagram_to_a_flood_and_keeps_the_order_of_arrival() {
+        for (bound, ip) in [
+            ("127.0.0.1:0", "127.0.0.1"),
+            ("0.0.0.0:0", "127.0.0.2"),
+            ("[::]:0", "127.0.0.2"),
+            ("[::]:0", "::1"),
+        ] {
+            let mut origin = UdpSocket::bind(bound.parse().unwrap()).unwrap();
+            origin.retain_reply_addresses();
+            let address = SocketAddr::new(ip.parse().unwrap(), origin.get_local_address().port());
+            let mut senders = [(); 3].map(|()| UdpSocket::bind_any().unwrap());
+            senders.iter_mut().for_each(|sender| send_batch(sender, address, &[7], 1));
+            let sources: Vec<_> =
+                receive_datagrams(&mut origin, 3).iter().map(|own| own.1).collect();
+            origin.set_feed_sources(read_clock(), &sources[..2]);
+            assert_eq!(origin.list_feed_fds().len(), 2, "{bound} at {ip}");
+            assert!(UdpSocket::bind(origin.get_local_address()).is_err(), "the port is shared");
+
+            // The kernel enables timestamps asynchronously for the first socket that asks.
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            let order = [2, 1, 0, 2, 0];
+            order.iter().for_each(|&index| send_batch(&mut senders[index], address, &[7], 1));
+            let received = receive_datagrams(&mut origin, order.len());
+            assert!(received.iter().map(|own| own.1).eq(order.map(|index| sources[index])));
+
+            socket2::SockRef::from(&origin.socket).set_recv_buffer_size(10_000).unwrap();
+            for _ in 0..20 {
+                (0..50).for_each(|_| send_batch(&mut senders[2], address, &[7; 1000], 1000));
+                send_batch(&mut senders[0], address, &[7; 1000], 1000);
+            }
+            let received = receive_datagrams(&mut origin, 20);
+            assert!(received.len() < 100, "the flood has not filled the buffer");
+            assert_eq!(
+                received.iter().filter(|own| own.1 == sources[0]).count(),
+                20,
+                "{bound} at {ip}"
+            );
+            send_batch(&mut origin, sources[0], &[7], 1);
+            assert_eq!(receive_datagrams(&mut senders[0], 1)[0].1, address);
+        }
+    }
+
+    #[test]
+    fn stopped_feed_source_causes_no_error_and_no_lasting_readiness() {
+        let (mut origin, source) = (bind_loopback(), bind_loopback().get_local_address());
+        origin.set_feed_sources(read_clock(), &[source]);
+        send_batch(&mut origin, source, &[7], 1);
+        origin.receive(read_clock(), &mut |_, _, _| panic!("nobody has sent a datagram")).unwrap();
+        let fd = PollFd::from_borrowed_fd(origin.list_feed_fds()[0], PollFlags::IN);
+        assert_eq!(rustix::event::poll(&mut [fd], Some(&Timespec::default())), Ok(0));
     }
 
     fn bind_loopback() -> UdpSocket {

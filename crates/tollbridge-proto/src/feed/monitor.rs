@@ -1,6 +1,7 @@
 //! A viewer's knowledge of why it receives no chunks.
 
 use super::Pong;
+use crate::session::OriginRefusal;
 use crate::{CHUNK_DURATION, Duration, Instant, Phase};
 
 /// Without an answer for this long, no origin is reachable. It covers the interval
@@ -27,6 +28,10 @@ pub struct FeedMonitor {
     has_ended: bool,
     /// When an answer last showed an outage before the last chunk.
     stalled_at: Option<Instant>,
+    /// The latest retry time in the refusals since the last answer.
+    retry_at: Option<Instant>,
+    /// The time that a throttle adds between two answers.
+    ping_extension: Duration,
 }
 
 impl FeedMonitor {
@@ -40,6 +45,8 @@ impl FeedMonitor {
             has_skipped: false,
             has_ended: false,
             stalled_at: None,
+            retry_at: None,
+            ping_extension: Duration::ZERO,
         }
     }
 
@@ -48,9 +55,20 @@ impl FeedMonitor {
         (self.contacted_at, self.is_feed_absent) = (now, pong.is_feed_stalled || pong.has_ended);
         self.has_begun = !pong.has_ended && (self.has_begun || pong.newest_chunk > 0);
         self.has_ended = pong.has_ended;
+        (self.retry_at, self.ping_extension) = (None, pong.throttle.get_ping_extension());
         let is_complete =
             pong.has_ended && pong.ends.first().is_none_or(|(end, _)| end.max_last_chunk.is_none());
         self.stalled_at = (pong.is_feed_stalled && !is_complete).then_some(now).or(self.stalled_at);
+    }
+
+    /// Records that an origin has no capacity for the viewer's session.
+    pub fn record_refusal(&mut self, refusal: &OriginRefusal) {
+        self.retry_at = self.retry_at.max(Some(refusal.retry_at));
+    }
+
+    /// Returns whether origins are reachable, and have told the viewer to wait.
+    pub fn is_refused(&self, now: Instant) -> bool {
+        self.retry_at.is_some_and(|retry_at| now < retry_at + ANSWER_TIMEOUT)
     }
 
     /// Returns whether the feed has ended, and had no outage within `playout_delay`. Every chunk
@@ -69,12 +87,12 @@ impl FeedMonitor {
         self.played_at = Some(now);
     }
 
-    /// Returns [`Phase::Unreachable`] or, before the first chunk plays, [`Phase::Waiting`] or
-    /// [`Phase::Stalled`], if one of them applies.
+    /// Returns [`Phase::Unreachable`], [`Phase::NoCapacity`] or, before the first chunk plays,
+    /// [`Phase::Waiting`] or [`Phase::Stalled`], if one of them applies.
     pub fn get_phase(&self, now: Instant) -> Option<Phase> {
         let is_playing = self.played_at.is_some_and(|played_at| now - played_at < PLAYBACK_TIMEOUT);
-        if now - self.contacted_at > ANSWER_TIMEOUT && !is_playing {
-            Some(Phase::Unreachable)
+        if now - self.contacted_at > ANSWER_TIMEOUT + self.ping_extension && !is_playing {
+            Some(if self.is_refused(now) { Phase::NoCapacity } else { Phase::Unreachable })
         } else {
             let phase =
                 if self.has_begun || self.has_skipped { Phase::Stalled } else { Phase::Waiting };
@@ -86,6 +104,7 @@ impl FeedMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::throttle::Throttle;
 
     const EMPTY_PONG: Pong = Pong {
         ping_sent_at: Duration::ZERO,
@@ -99,6 +118,7 @@ mod tests {
         other_feeds: Vec::new(),
         newest_chunk: 0,
         keyframe_mask: 0,
+        throttle: Throttle::NONE,
     };
 
     #[test]

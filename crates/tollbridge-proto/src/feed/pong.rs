@@ -6,6 +6,7 @@ use super::{EndReport, PlaylistReport, SignerRank};
 use crate::Duration;
 use crate::clock::ClockReport;
 use crate::session::PublicKey;
+use crate::throttle::Throttle;
 
 /// The answer of an origin to a ping.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub struct Pong {
     pub newest_chunk: u32,
     /// Bit `i` is set if chunk `newest_chunk - i` starts with a keyframe.
     pub keyframe_mask: u32,
+    /// For a viewer, how much less often it is to address origins.
+    pub throttle: Throttle,
 }
 
 /// Whether one origin has the feed. It only orders a viewer's probes.

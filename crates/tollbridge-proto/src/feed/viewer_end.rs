@@ -177,6 +177,7 @@ mod tests {
     use super::*;
     use crate::StreamClock;
     use crate::stream::Timeline;
+    use crate::throttle::Throttle;
 
     #[test]
     fn new_viewer_accepts_an_end_that_precedes_the_arrival_of_its_delayed_ping() {
@@ -199,6 +200,7 @@ mod tests {
                 other_feeds: Vec::new(),
                 newest_chunk: 0,
                 keyframe_mask: 0,
+                throttle: Throttle::NONE,
             };
             viewer_end.handle_pong(now, &pong, clock).last_chunk
         };

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use crate::allocation::Supplier;
 use crate::session::SessionId;
+use crate::throttle::Throttle;
 use crate::token_bucket::TokenBucket;
 use crate::wire::Reachability;
 use crate::{Duration, Instant};
@@ -44,6 +45,8 @@ pub struct Discovery {
     /// The neighbours that were queried last, each with the offers that may still be followed.
     pending: SmallVec<[(SessionId, u8); 2]>,
     origin_queries: TokenBucket,
+    origin_queried_at: Option<Instant>,
+    throttle: Throttle,
     random: fastrand::Rng,
 }
 
@@ -54,8 +57,14 @@ impl Discovery {
             interval_factor: 1.0,
             pending: SmallVec::new(),
             origin_queries: TokenBucket::new(ORIGIN_QUERY_INTERVAL),
+            origin_queried_at: None,
+            throttle: Throttle::NONE,
             random,
         }
+    }
+
+    pub fn set_throttle(&mut self, throttle: Throttle) {
+        self.throttle = throttle;
     }
 
     /// Returns the neighbour to query, if a query is due. A large relay knows most suppliers.
@@ -91,9 +100,21 @@ impl Discovery {
     }
 
     /// Returns whether the viewer may query an origin now. Half of the burst is for the base layer.
+    /// A throttle puts a least interval between any two queries.
     pub fn take_origin_query(&mut self, now: Instant, urgency: Urgency) -> bool {
-        let divisor = if urgency == Urgency::Base { 1 } else { 2 };
-        self.origin_queries.take_token(now, ORIGIN_QUERY_BURST / divisor)
+        let (capacity, min_interval) = match urgency {
+            Urgency::Base => (
+                ORIGIN_QUERY_BURST,
+                self.throttle.to_urgent().get_extension(BASE_QUERY_INTERVAL / 2),
+            ),
+            Urgency::Enhancement | Urgency::None => {
+                (ORIGIN_QUERY_BURST / 2, self.throttle.get_extension(BASE_QUERY_INTERVAL))
+            }
+        };
+        let is_allowed = self.origin_queried_at.is_none_or(|time| now - time >= min_interval)
+            && self.origin_queries.take_token(now, capacity);
+        self.origin_queried_at = is_allowed.then_some(now).or(self.origin_queried_at);
+        is_allowed
     }
 
     /// Records a query to `id`, and returns the number of offers to ask for.

@@ -5,6 +5,7 @@
 
 use smallvec::SmallVec;
 
+use crate::throttle::Throttle;
 use crate::token_bucket::TokenBucket;
 use crate::{Duration, Instant};
 
@@ -24,6 +25,14 @@ const DIAL_BURST: usize = 6;
 const PARALLEL_DIAL_COUNT: usize = 2;
 /// The duration of a search for the feed over a transport with a set-up: one round of ten origins.
 const MAX_SETUP_SEARCH_DURATION: Duration = Duration::from_secs(4);
+/// A viewer that this many origins have told to wait also delays its attempts at the others, by half
+/// of the last retry delay and up to this time. Otherwise ten origins would get ten times the retries.
+const MIN_REFUSAL_COUNT: usize = 3;
+const MAX_REFUSED_INTERVAL: Duration = Duration::from_millis(2_500);
+/// A join without any answer cannot tell an outage from an overload. After this time its interval
+/// grows in proportion to its duration, up to this factor.
+const UNANSWERED_JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_UNANSWERED_JOIN_FACTOR: f64 = 5.0;
 
 /// Why a viewer looks for an origin.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -67,6 +76,13 @@ pub struct OriginDialer {
     pending_feed_dials: TokenBucket,
     /// The origins that have refused, each with the time that it has named for the next attempt.
     refusals: SmallVec<[(usize, Instant); 2]>,
+    /// `None` until an origin has admitted the viewer.
+    throttle: Option<Throttle>,
+    /// The first attempt since the last refusal.
+    unanswered_since: Option<Instant>,
+    attempted_at: Instant,
+    /// The retry time in the last refusal.
+    last_retry_at: Instant,
 }
 
 impl OriginDialer {
@@ -84,7 +100,15 @@ impl OriginDialer {
             pending_dials: TokenBucket::new(PROBE_INTERVAL),
             pending_feed_dials: TokenBucket::new(PROBE_INTERVAL),
             refusals: SmallVec::new(),
+            throttle: None,
+            unanswered_since: None,
+            attempted_at: Instant::ZERO,
+            last_retry_at: Instant::ZERO,
         }
+    }
+
+    pub fn set_throttle(&mut self, throttle: Throttle) {
+        self.throttle = Some(throttle);
     }
 
     /// Returns the attempts to make now. An urgent search may first probe every origin twice. A
@@ -96,7 +120,9 @@ impl OriginDialer {
         origin_count: usize,
         skipped_indices: &[usize],
     ) -> SmallVec<[Attempt; URGENT_PROBE_COUNT]> {
-        if now < self.setup_ends_at {
+        self.refusals.retain(|(_, retry_at)| now < *retry_at);
+        let backoff = self.get_backoff(now, search);
+        if now < self.setup_ends_at || now - self.attempted_at < backoff {
             return SmallVec::new();
         }
         let is_join = origin_count > 0 && !std::mem::replace(&mut self.has_dialled, true);
@@ -114,9 +140,9 @@ impl OriginDialer {
             }
             _ => (1, 1),
         };
+        let max_count = if backoff > Duration::ZERO { 1 } else { max_count };
         let stride = if search == OriginSearch::Feed { compute_stride(origin_count) } else { 1 };
         let is_feed_round = search == OriginSearch::Feed && !self.has_setup;
-        self.refusals.retain(|(_, retry_at)| now < *retry_at);
         let mut attempts = SmallVec::new();
         for _ in 0..origin_count {
             if attempts.len() == max_count
@@ -137,7 +163,32 @@ impl OriginDialer {
                 attempts.push(if is_dial { Attempt::Dial(index) } else { Attempt::Probe(index) });
             }
         }
+        if !attempts.is_empty() {
+            self.attempted_at = now;
+            self.unanswered_since.get_or_insert(now);
+        }
         attempts
+    }
+
+    /// Returns the least interval between two attempts that the origins' load permits.
+    fn get_backoff(&self, now: Instant, search: OriginSearch) -> Duration {
+        let refused_interval = match self.refusals.len() >= MIN_REFUSAL_COUNT {
+            true => ((self.last_retry_at - self.attempted_at) / 2).min(MAX_REFUSED_INTERVAL),
+            false => Duration::ZERO,
+        };
+        self.select_throttle(now, search).get_extension(PROBE_INTERVAL).max(refused_interval)
+    }
+
+    fn select_throttle(&self, now: Instant, search: OriginSearch) -> Throttle {
+        match (self.throttle, search) {
+            (Some(throttle), OriginSearch::Urgent) => throttle.to_urgent(),
+            (Some(throttle), _) => throttle,
+            (None, _) => {
+                let silence = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
+                let factor = silence.as_secs_f64() / UNANSWERED_JOIN_TIMEOUT.as_secs_f64();
+                Throttle::from_factor(factor.min(MAX_UNANSWERED_JOIN_FACTOR))
+            }
+        }
     }
 
     /// Returns a probe to the next of `fed_indices`, which are reported to have the feed, if it is due.
@@ -181,7 +232,9 @@ impl OriginDialer {
 
     /// Records that the origin `index` is busy, and must get no attempt before `retry_at`.
     pub fn record_refusal(&mut self, index: usize, retry_at: Instant) {
+        self.refusals.retain(|(other, _)| *other != index);
         self.refusals.push((index, retry_at));
+        (self.last_retry_at, self.unanswered_since) = (retry_at, None);
     }
 
     fn is_refused(&self, now: Instant, index: usize) -> bool {

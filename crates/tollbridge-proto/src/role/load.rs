@@ -4,7 +4,7 @@ use super::{Peer, RoleState};
 use crate::connection::PeerKind;
 use crate::inbox::InputClass;
 use crate::session::{HandshakeCounters, KeyExchange, KeyExchangeResult, Sender};
-use crate::{Instant, Locator, Suite};
+use crate::{Duration, Instant, Locator, Suite};
 
 impl<S: Suite> Peer<S> {
     /// Returns the priority of `datagram`, without decrypting it.
@@ -25,12 +25,31 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Sets whether the driver is behind with its sessions' datagrams. While it is, the peer refuses
-    /// every handshake but a publisher's, and an origin lowers its budget.
+    /// every handshake but a publisher's, and an origin whose load is media lowers its budget.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         if let RoleState::Origin(origin) = &mut self.role {
             origin.set_overloaded(is_overloaded);
         }
         self.endpoint.get_sessions_mut().set_overloaded(is_overloaded);
+    }
+
+    /// Adds `busy_time` of the driver's thread, of which it has spent `send_time` on sending. A busy
+    /// origin throttles its viewers' control messages.
+    pub fn record_busy_time(&mut self, busy_time: Duration, send_time: Duration) {
+        if let RoleState::Origin(origin) = &mut self.role {
+            origin.record_busy_time(busy_time, send_time);
+        }
+    }
+
+    /// At an origin, returns the addresses of the publishers. A driver gives each a receive buffer of
+    /// its own, which no flood of viewers' datagrams can fill.
+    pub fn iter_publisher_locators(&self) -> impl Iterator<Item = Locator> {
+        let origin = match &self.role {
+            RoleState::Origin(origin) => Some(origin),
+            RoleState::Publisher(_) | RoleState::Viewer(_) => None,
+        };
+        let ids = origin.into_iter().flat_map(|origin| origin.iter_publishers());
+        ids.filter_map(|id| self.endpoint.get_sessions().get_locator(id))
     }
 
     /// See [`Sessions::set_worker_count`](crate::session::Sessions::set_worker_count).

@@ -141,6 +141,9 @@ impl<S: Suite> Peer<S> {
             viewer.handle_challenge(&mut self.endpoint, &self.stream, now, id);
         }
         let Some(mut packet) = packet else { return };
+        if let RoleState::Origin(origin) = &mut self.role {
+            origin.record_packet(&self.endpoint, packet.id);
+        }
         while let Some(message) = self.endpoint.read_message(now, &mut packet) {
             if let Message::ServerReports(payload) = message {
                 let sender = self.endpoint.get_connections()[packet.id].get_kind();

@@ -14,7 +14,7 @@ use crate::parameters::get_stripe_wire_rate;
 use crate::receive::DownloadScheduler;
 use crate::session::{PublicKey, SessionId};
 use crate::stream::{InsertOutcome, Segment};
-use crate::wire::{Advertisement, Block, Message, Pong};
+use crate::wire::{Advertisement, Block, Message, Pong, Throttle};
 use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, Phase, Status, Suite};
 
 /// An origin without a base segment for this long has no feed.
@@ -193,6 +193,7 @@ impl OriginFeed {
             keyframe_mask: (0..u32::BITS)
                 .filter(is_keyframe)
                 .fold(0, |mask, age| mask | (1 << age)),
+            throttle: Throttle::NONE,
         }
     }
 

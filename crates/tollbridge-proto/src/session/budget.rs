@@ -20,9 +20,10 @@ const FEED_RATE: u32 = 20;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The same while the existing sessions' packets wait, which a free worker does not end.
 const MIN_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MIN_FULL_TABLE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A refused initiator may turn to another node and leave its slot unused, so later slots restart
-/// from the earliest.
-pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// from the earliest. The delays of 100,000 refused viewers fit below it.
+pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 
 /// An initiation's `mac1` and source, which its retransmissions share.
 pub(super) type InitiationKey = (Mac, Locator);
@@ -170,6 +171,11 @@ impl HandshakeBudget {
         self.retry_at = now + delay;
         delay
     }
+
+    /// The same for a full table, in which a session must end first.
+    pub fn assign_full_table_delay(&mut self, now: Instant) -> Duration {
+        self.assign_retry_delay(now).max(MIN_FULL_TABLE_RETRY_DELAY)
+    }
 }
 
 #[cfg(test)]
@@ -260,7 +266,7 @@ mod tests {
     fn retry_delays_are_spaced_at_the_admission_rate_and_bounded() {
         let mut budget = HandshakeBudget::new(LIMITS, 1.0);
         let delays: Vec<_> =
-            (0..4_000).map(|_| budget.assign_retry_delay(NOW).as_millis()).collect();
-        assert_eq!(delays, (50..=2_000).cycle().take(4_000).collect::<Vec<_>>());
+            (0..40_000).map(|_| budget.assign_retry_delay(NOW).as_millis()).collect();
+        assert_eq!(delays, (50..=16_000).cycle().take(40_000).collect::<Vec<_>>());
     }
 }

@@ -50,7 +50,7 @@ impl From<&PeerConfig> for SessionConfig {
 pub struct SessionLimits {
     /// Largest number of sessions, including unconfirmed ones. Remote peers cannot take the last
     /// sixteenth, which is reserved for `connect` and the publishers.
-    pub capacity: u16,
+    pub capacity: usize,
     /// Initiations per second and thread beyond which an initiator must prove its address with a cookie.
     pub cookie_threshold: u32,
     /// Initiations per second and thread beyond which all further ones are refused.
@@ -61,9 +61,10 @@ impl SessionLimits {
     /// The limits of a viewer or the publisher. The rate takes about 15 % of a core.
     pub const VIEWER: Self =
         Self { capacity: 1_024, cookie_threshold: 200, max_initiation_rate: 500 };
-    /// The limits of an origin. The rate takes about 75 % of a core.
+    /// The limits of an origin. The rate takes about 75 % of a core, and the capacity exceeds the
+    /// sessions that one event loop can serve.
     pub const ORIGIN: Self =
-        Self { capacity: 65_000, cookie_threshold: 1_500, max_initiation_rate: 2_500 };
+        Self { capacity: 500_000, cookie_threshold: 1_500, max_initiation_rate: 2_500 };
 }
 
 /// How a node answers the initiation of a handshake.

@@ -7,20 +7,20 @@ use crate::{Locator, Suite};
 /// The sessions that are compared. It bounds the work for one initiation or probe.
 const SAMPLE_COUNT: usize = 32;
 /// An address with fewer sessions loses none, and one with this many evicts none.
-const MIN_EVICTED_CLIENT_COUNT: u16 = 4;
+const MIN_EVICTED_CLIENT_COUNT: usize = 4;
 
 impl<S: Suite> Sessions<S> {
     /// If the table is full, returns the session that a new one from `source` may replace. It is
     /// neither a server's nor one that this node has dialled, such as a parent's.
     pub(super) fn find_evicted_session(&mut self, source: Locator) -> Option<SessionId> {
-        if self.get_session_count() < self.get_inbound_capacity().into() {
+        if self.get_session_count() < self.get_inbound_capacity() {
             return None;
         }
         let own_count = self.table.get_client_count(source);
         let slot_count = self.table.get_slot_count();
         let ids = (self.eviction_index..)
             .take(SAMPLE_COUNT)
-            .map(|index| SessionId((index % slot_count) as u16));
+            .map(|index| SessionId((index % slot_count) as u32));
         let candidates = ids.filter_map(|id| {
             let state = &self.table.get(id)?.state;
             let is_evictable = matches!(state.phase, Phase::Accepting | Phase::Established)
@@ -42,7 +42,7 @@ impl<S: Suite> Sessions<S> {
     /// established one keeps its slot until the caller closes it.
     pub(super) fn evict_session_for(&mut self, contact: Contact) -> bool {
         let is_new = !self.table.ids_by_key.contains_key(&(contact.key, 0));
-        let has_slot = self.get_session_count() < self.limits.capacity.into();
+        let has_slot = self.get_session_count() < self.limits.capacity;
         let evicted = (is_new && has_slot).then(|| self.find_evicted_session(contact.locator));
         let Some(id) = evicted.flatten() else { return false };
         match self.table[id].state.phase {

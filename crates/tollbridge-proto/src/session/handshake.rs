@@ -3,18 +3,19 @@
 use rand_chacha::rand_core::RngCore;
 
 use super::binding::Binding;
-use super::budget::MAX_RETRY_DELAY;
 use super::guard::Guard;
 use super::packet::{self, Control, InitiationReference, Parameters, TRANSPORT_FLAG};
 use super::sessions::generate_seed;
-use super::table::{CompletedHandshake, Epoch, OutgoingHandshake, Phase, PreviousEpoch};
+use super::table::{
+    CompletedHandshake, Epoch, ID_BIT_COUNT, OutgoingHandshake, Phase, PreviousEpoch,
+};
 use super::timers::{
     INITIATOR_REKEY_AGE, PREVIOUS_EPOCH_RETENTION, REKEY_JITTER, RESPONDER_REKEY_AGE,
     find_retransmit_time,
 };
 use super::{
-    CloseReason, Contact, DropReason, INITIATION_OVERHEAD_BYTES, Mac, SessionEvent, SessionId,
-    Sessions,
+    CloseReason, Contact, DropReason, FeedTime, INITIATION_OVERHEAD_BYTES, Mac, SessionEvent,
+    SessionId, Sessions,
 };
 use crate::{Duration, Instant, Locator, Suite};
 
@@ -104,14 +105,17 @@ impl<S: Suite> Sessions<S> {
     /// handshake may still complete.
     pub(super) fn handle_busy(
         &mut self,
+        now: Instant,
         reference: InitiationReference,
         retry_after: Duration,
+        feed_time: Option<FeedTime>,
     ) -> Result<(), DropReason> {
         let (id, handshake) = self.find_outgoing(reference)?;
         handshake.is_retransmitted = false;
         let state = &self.table[id].state;
         if state.phase == Phase::Connecting && state.incoming.is_empty() {
-            let retry_after = retry_after.min(MAX_RETRY_DELAY);
+            let key = state.remote_key;
+            let retry_after = self.record_refusal(now, &key, retry_after, feed_time);
             self.terminate_session(SessionEvent::Busy { id, retry_after });
         }
         Ok(())
@@ -188,7 +192,7 @@ impl<S: Suite> Sessions<S> {
     ) -> (u32, Vec<u8>) {
         let session = &self.table[id];
         let index = loop {
-            let index = TRANSPORT_FLAG | self.random.next_u32() << u16::BITS | u32::from(id.0);
+            let index = TRANSPORT_FLAG | self.random.next_u32() << ID_BIT_COUNT | id.0;
             if !session.has_index(index) {
                 break index;
             }

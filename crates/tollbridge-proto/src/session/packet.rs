@@ -2,7 +2,8 @@
 
 use super::access::CREDENTIAL_BYTES;
 use super::{
-    DropReason, HEADER_BYTES, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, TAG_BYTES,
+    DropReason, FeedTime, HEADER_BYTES, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES,
+    TAG_BYTES,
 };
 use crate::{Duration, MAX_DATAGRAM_BYTES};
 
@@ -59,6 +60,7 @@ pub(super) enum Packet<'a> {
     Busy {
         reference: InitiationReference,
         retry_after: Duration,
+        feed_time: Option<FeedTime>,
     },
     Reset {
         token: u64,
@@ -85,6 +87,7 @@ pub(super) struct ProbeReply {
     /// Zero if the sender accepts handshakes.
     pub retry_after: Duration,
     pub has_feed: bool,
+    /// In a refusal, the encoded [`FeedTime`].
     pub cookie: Mac,
 }
 
@@ -167,6 +170,7 @@ impl<'a> Packet<'a> {
             BUSY_TYPE => Self::Busy {
                 reference: InitiationReference::parse(&mut rest)?,
                 retry_after: take_delay(&mut rest)?,
+                feed_time: FeedTime::decode(take_array(&mut rest)?),
             },
             PROBE_TYPE => {
                 let version = *rest.split_off_first()?;
@@ -231,8 +235,9 @@ impl InitiationReference {
         datagram
     }
 
-    pub fn encode_busy(self, retry_after: Duration) -> Vec<u8> {
-        self.encode_reply(BUSY_TYPE, &encode_delay(retry_after))
+    pub fn encode_busy(self, retry_after: Duration, feed_time: Option<FeedTime>) -> Vec<u8> {
+        let body = [&encode_delay(retry_after)[..], &FeedTime::encode(feed_time)].concat();
+        self.encode_reply(BUSY_TYPE, &body)
     }
 
     pub fn encode_cookie(self, cookie: &Mac) -> Vec<u8> {

@@ -7,12 +7,11 @@ use std::collections::VecDeque;
 
 use rand_chacha::rand_core::RngCore;
 
-use super::budget::MAX_RETRY_DELAY;
 use super::guard::COOKIE_EPOCH;
 use super::packet::{self, ProbeReply};
 use super::timers::CONFIRMATION_TIMEOUT;
 use super::version::WIRE_VERSION;
-use super::{Contact, DropReason, Mac, Sessions};
+use super::{Contact, DropReason, FeedTime, Mac, Sessions};
 use crate::{Duration, Instant, Locator, Suite};
 
 /// A later answer is ignored.
@@ -39,7 +38,8 @@ struct SentProbe {
     contact: Contact,
     nonce: u64,
     sent_at: Instant,
-    /// Present once the probe is answered.
+    is_answered: bool,
+    /// Present if the answer was no refusal.
     cookie: Option<Mac>,
 }
 
@@ -61,7 +61,7 @@ impl Prober {
 
     fn is_silent(&self, now: Instant, contact: Contact) -> bool {
         let own_probes = self.probes.iter().rev().filter(|probe| probe.contact == contact);
-        let mut unanswered = own_probes.take_while(|probe| probe.cookie.is_none());
+        let mut unanswered = own_probes.take_while(|probe| !probe.is_answered);
         unanswered.any(|probe| now - probe.sent_at >= SILENCE_TIMEOUT)
     }
 }
@@ -75,7 +75,7 @@ impl<S: Suite> Sessions<S> {
         let nonce = self.random.next_u64();
         push_bounded(
             &mut self.prober.probes,
-            SentProbe { contact, nonce, sent_at: now, cookie: None },
+            SentProbe { contact, nonce, sent_at: now, is_answered: false, cookie: None },
         );
         let mut datagram = packet::encode_probe_prefix(WIRE_VERSION, nonce);
         datagram.extend(self.guard.compute_mac1(&contact.key, &datagram));
@@ -99,16 +99,19 @@ impl<S: Suite> Sessions<S> {
         version: u8,
         nonce: u64,
     ) -> Result<(), DropReason> {
-        let is_full = self.get_session_count() >= self.get_inbound_capacity().into();
+        let is_full = self.get_session_count() >= self.get_inbound_capacity();
         let retry_after = if is_full && self.find_evicted_session(source).is_none() {
-            MAX_RETRY_DELAY
+            self.budget.assign_full_table_delay(now)
         } else if self.budget.has_capacity(now) {
             Duration::ZERO
         } else {
             self.budget.assign_retry_delay(now)
         };
         self.counters.refused_count += u64::from(retry_after != Duration::ZERO);
-        let cookie = self.guard.compute_cookie(now, source);
+        let cookie = match retry_after {
+            Duration::ZERO => self.guard.compute_cookie(now, source),
+            _ => FeedTime::encode(self.refusals.get_own_time(now)),
+        };
         let has_feed = self.prober.has_feed;
         let reply = ProbeReply { version: WIRE_VERSION, nonce, retry_after, has_feed, cookie };
         self.queue_reply(now, source, reply.encode());
@@ -122,16 +125,25 @@ impl<S: Suite> Sessions<S> {
     ) -> Result<(), DropReason> {
         let probe = (self.prober.probes.iter_mut().rev())
             .take_while(|probe| now - probe.sent_at <= PROBE_TIMEOUT)
-            .find(|probe| probe.nonce == reply.nonce && probe.cookie.is_none())
+            .find(|probe| probe.nonce == reply.nonce && !probe.is_answered)
             .ok_or(DropReason::UnknownSession)?;
-        probe.cookie = Some(reply.cookie);
-        self.version_detector.check_version(now, probe.contact.locator, reply.version)?;
-        self.handshake_timeout.record_answer(now, probe.sent_at);
+        let is_refusal = reply.retry_after != Duration::ZERO;
+        (probe.is_answered, probe.cookie) = (true, (!is_refusal).then_some(reply.cookie));
+        let SentProbe { contact, sent_at, .. } = *probe;
+        self.version_detector.check_version(now, contact.locator, reply.version)?;
+        self.handshake_timeout.record_answer(now, sent_at);
+        let retry_after = is_refusal.then(|| {
+            self.record_refusal(
+                now,
+                &contact.key,
+                reply.retry_after,
+                FeedTime::decode(reply.cookie),
+            )
+        });
         let answer = ProbeAnswer {
-            contact: probe.contact,
-            round_trip: now - probe.sent_at,
-            retry_after: Some(reply.retry_after.min(MAX_RETRY_DELAY))
-                .filter(|&delay| delay != Duration::ZERO),
+            contact,
+            round_trip: now - sent_at,
+            retry_after,
             has_feed: reply.has_feed,
         };
         push_bounded(&mut self.prober.answers, answer);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::budget::{Admission, HandshakeBudget, MAX_RETRY_DELAY, Proof};
+use super::budget::{Admission, HandshakeBudget, Proof};
 use super::handshake::retain_epoch;
 use super::key_exchange::{AuthenticInitiation, Grant, Outcome, Request, Step};
 use super::packet::{Initiation, InitiationReference};
@@ -20,9 +20,9 @@ use crate::{Duration, Instant, Locator, Suite};
 /// Unconfirmed handshakes per remote key. A further one evicts the oldest.
 const MAX_INCOMING_COUNT: usize = 4;
 /// The inverse of the share of the table that only `connect` and the publishers can use.
-const RESERVE_DIVISOR: u16 = 16;
+const RESERVE_DIVISOR: usize = 16;
 /// One address leaves a session free for this many that it holds, and so a fifth of the table.
-const HELD_COUNT_PER_FREE_SESSION: u16 = 4;
+const HELD_COUNT_PER_FREE_SESSION: usize = 4;
 
 impl<S: Suite> Sessions<S> {
     /// Leaves the key exchanges to `worker_count` threads of the caller, each with the rates of
@@ -144,7 +144,7 @@ impl<S: Suite> Sessions<S> {
     }
 
     /// Returns the size of the table up to which viewers' initiations get a session.
-    pub(super) fn get_inbound_capacity(&self) -> u16 {
+    pub(super) fn get_inbound_capacity(&self) -> usize {
         self.limits.capacity - self.limits.capacity / RESERVE_DIVISOR
     }
 
@@ -166,7 +166,8 @@ impl<S: Suite> Sessions<S> {
     ) {
         let retry_after = retry_after.unwrap_or_else(|| self.budget.assign_retry_delay(now));
         self.counters.refused_count += 1;
-        self.queue_reply(now, destination, reference.encode_busy(retry_after));
+        let busy = reference.encode_busy(retry_after, self.refusals.get_own_time(now));
+        self.queue_reply(now, destination, busy);
     }
 
     fn find_cached_response(
@@ -216,7 +217,8 @@ impl<S: Suite> Sessions<S> {
             }
         };
         let Some(id) = self.find_or_insert_session(contact, instance, capacity) else {
-            self.send_refusal(now, request.source, request.reference, Some(MAX_RETRY_DELAY));
+            let retry_after = self.budget.assign_full_table_delay(now);
+            self.send_refusal(now, request.source, request.reference, Some(retry_after));
             return Err(DropReason::Overloaded);
         };
         let state = &self.table[id].state;

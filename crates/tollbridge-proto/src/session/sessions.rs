@@ -14,6 +14,7 @@ use super::guard::Guard;
 use super::handshake_timeout::HandshakeTimeout;
 use super::packet::{self, Packet, Parameters};
 use super::probe::Prober;
+use super::refusal::Refusals;
 use super::table::{Phase, Session, Table};
 use super::timers::{ORIGIN_RETRANSMIT_INTERVAL, TimerQueue};
 use super::version::{VersionDetector, WIRE_VERSION, create_identity};
@@ -76,6 +77,7 @@ pub struct Sessions<S: Suite> {
     pub(super) key_exchanges: VecDeque<KeyExchange<S>>,
     pub(super) counters: HandshakeCounters,
     pub(super) prober: Prober,
+    pub(super) refusals: Refusals,
     /// The session whose challenge was answered last, until the caller takes it.
     pub(super) challenger: Option<SessionId>,
     pub(super) handshake_timeout: HandshakeTimeout,
@@ -112,6 +114,7 @@ impl<S: Suite> Sessions<S> {
             key_exchanges: VecDeque::new(),
             counters: HandshakeCounters::default(),
             prober: Prober::default(),
+            refusals: Refusals::default(),
             challenger: None,
             handshake_timeout: HandshakeTimeout::default(),
             origin_retransmissions: TokenBucket::new(ORIGIN_RETRANSMIT_INTERVAL),
@@ -292,7 +295,9 @@ impl<S: Suite> Sessions<S> {
                 return Err(self.version_detector.check_earlier_response(now, reference, message));
             }
             Packet::Cookie { reference, cookie } => self.handle_cookie(now, reference, cookie)?,
-            Packet::Busy { reference, retry_after } => self.handle_busy(reference, retry_after)?,
+            Packet::Busy { reference, retry_after, feed_time } => {
+                self.handle_busy(now, reference, retry_after, feed_time)?
+            }
             Packet::Probe { version, nonce, authenticated_bytes, mac1 } => {
                 self.guard.verify_mac1(authenticated_bytes, &mac1)?;
                 self.answer_probe(now, source, version, nonce)?;
@@ -334,7 +339,7 @@ impl<S: Suite> Sessions<S> {
         &mut self,
         contact: Contact,
         instance: u64,
-        capacity: u16,
+        capacity: usize,
     ) -> Option<SessionId> {
         if let Some(&id) = self.table.ids_by_key.get(&(contact.key, instance)) {
             return Some(id);
@@ -365,7 +370,7 @@ impl<S: Suite> Sessions<S> {
 
     /// Drops `datagram` if the queue is full, as the network might.
     fn queue_datagram(&mut self, datagram: QueuedDatagram) {
-        if self.transmits.len() < usize::from(self.limits.capacity) + SPARE_TRANSMIT_COUNT {
+        if self.transmits.len() < self.limits.capacity + SPARE_TRANSMIT_COUNT {
             self.transmits.push_back(datagram);
         }
     }

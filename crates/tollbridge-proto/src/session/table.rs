@@ -13,9 +13,12 @@ use super::{Contact, Mac, PublicKey, SessionCrypto};
 use crate::transport::get_client_network;
 use crate::{Duration, Instant, Locator};
 
+/// The low bits of a receiver index, which hold the [`SessionId`].
+pub(super) const ID_BIT_COUNT: u32 = 19;
+
 /// Identifies a session until the caller closes it. A rekey does not change it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SessionId(pub(super) u16);
+pub struct SessionId(pub(super) u32);
 
 impl SessionId {
     /// Returns a dense index: it is below the peak number of simultaneous sessions.
@@ -25,12 +28,12 @@ impl SessionId {
 
     #[cfg(test)]
     pub(crate) const fn from_index(index: u16) -> Self {
-        Self(index)
+        Self(index as u32)
     }
 
-    /// Returns the session that the low 16 bits of a receiver index address.
+    /// Returns the session that a receiver index addresses.
     pub(super) const fn from_receiver_index(receiver_index: u32) -> Self {
-        Self(receiver_index as u16)
+        Self(receiver_index % (1 << ID_BIT_COUNT))
     }
 }
 
@@ -235,7 +238,7 @@ impl<S: SessionCrypto> Session<S> {
 pub(super) struct Table<S: SessionCrypto> {
     slots: Vec<Option<Session<S>>>,
     free_ids: Vec<SessionId>,
-    counts_by_client: HashMap<IpAddr, u16>,
+    counts_by_client: HashMap<IpAddr, usize>,
     /// Every session that is not terminated, by its remote key and its instance.
     pub ids_by_key: HashMap<(PublicKey, u64), SessionId>,
     /// Every established session.
@@ -261,13 +264,13 @@ impl<S: SessionCrypto> Table<S> {
     }
 
     /// Returns the number of sessions with the client network of `locator`.
-    pub fn get_client_count(&self, locator: Locator) -> u16 {
+    pub fn get_client_count(&self, locator: Locator) -> usize {
         let client = get_client_network(locator.get_address().ip());
         self.counts_by_client.get(&client).copied().unwrap_or(0)
     }
 
     /// Returns the number of sessions with the client network that `id` counts toward.
-    pub fn count_sessions_of_client(&self, id: SessionId) -> u16 {
+    pub fn count_sessions_of_client(&self, id: SessionId) -> usize {
         self.counts_by_client[&self[id].state.client]
     }
 
@@ -276,7 +279,7 @@ impl<S: SessionCrypto> Table<S> {
     }
 
     pub fn list_ids(&self) -> Vec<SessionId> {
-        let ids = (0..=u16::MAX).map(SessionId).take(self.slots.len());
+        let ids = (0..).map(SessionId).take(self.slots.len());
         ids.filter(|&id| self.get(id).is_some()).collect()
     }
 
@@ -291,13 +294,13 @@ impl<S: SessionCrypto> Table<S> {
     }
 
     /// Adds `session` unless the table already holds `capacity` sessions.
-    pub fn insert(&mut self, session: Session<S>, capacity: u16) -> Option<SessionId> {
-        if self.get_session_count() >= capacity.into() {
+    pub fn insert(&mut self, session: Session<S>, capacity: usize) -> Option<SessionId> {
+        if self.get_session_count() >= capacity.min(1 << ID_BIT_COUNT) {
             return None;
         }
         let id = self.free_ids.pop().unwrap_or_else(|| {
             self.slots.push(None);
-            SessionId((self.slots.len() - 1) as u16)
+            SessionId((self.slots.len() - 1) as u32)
         });
         self.ids_by_key.insert((session.state.remote_key, session.state.instance), id);
         *self.counts_by_client.entry(session.state.client).or_default() += 1;

@@ -11,7 +11,7 @@ use crate::Duration;
 use crate::session::TokenId;
 
 /// Beyond this many tokens the oldest record is dropped, and its device claims the token again.
-pub(super) const MAX_RECORD_COUNT: usize = 500_000;
+pub(super) const MAX_RECORD_COUNT: usize = 2_000_000;
 /// A claim's time is limited to this far ahead of the origin's clock, so that a later one wins.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 

@@ -29,6 +29,9 @@ pub struct NeighbourChecker {
     /// The neighbours that are due, the next one last.
     pending: Vec<TokenUse>,
     listed_at: Option<Instant>,
+    checked_at: Instant,
+    /// The least time between two batches, while the origin throttles its viewers.
+    min_interval: Duration,
     refused: VecDeque<TokenUse>,
     /// The answers without a claim since the neighbour last sent one, and the time of the last.
     unclaimed: BTreeMap<TokenUse, (u8, Instant)>,
@@ -42,19 +45,26 @@ impl NeighbourChecker {
         }
     }
 
+    pub fn set_min_interval(&mut self, min_interval: Duration) {
+        self.min_interval = min_interval;
+    }
+
     /// Returns those of `neighbours` to ask about in this tick.
     pub fn poll_check(
         &mut self,
         now: Instant,
         neighbours: impl Iterator<Item = TokenUse>,
     ) -> Option<Vec<TokenUse>> {
+        if now < self.checked_at + self.min_interval {
+            return None;
+        }
         let is_due = self.listed_at.is_none_or(|listed_at| now - listed_at >= CHECK_INTERVAL);
         if is_due && self.pending.len() < MAX_CHECKED_COUNT {
             self.pending.splice(..0, neighbours);
             self.listed_at = Some(now);
         }
         let batch = self.pending.split_off(self.pending.len().saturating_sub(MAX_CHECKED_COUNT));
-        (!batch.is_empty()).then_some(batch)
+        (!batch.is_empty()).then_some(batch).inspect(|_| self.checked_at = now)
     }
 
     pub fn record_refusal(&mut self, neighbour: TokenUse) {

@@ -113,6 +113,7 @@ fn full_ledger_drops_its_oldest_claim_and_no_revocation() {
         assert_eq!(claim_token(&mut ledger, token, 0).is_ok(), token > 0);
     }
     assert_eq!(ledger.iter_changes(..).count(), MAX_RECORD_COUNT);
+    assert!(ledger.get_status().claimed_count > 1_000_000);
     assert_eq!(ledger.get_admission(create_use(1, 0)), Admission::Unclaimed);
     assert_eq!(claim_token(&mut ledger, 0, 1), Err(Refusal::Revoked));
 }

@@ -50,6 +50,8 @@ pub struct ReachabilityTester {
     contacts_started_at: Instant,
     tested_at: Instant,
     test_interval: Duration,
+    /// The factor by which a busy origin has lengthened that interval.
+    interval_factor: Option<f64>,
     failed_connection_count: u32,
     /// Whether a neighbour has seen this peer over a transport other than UDP.
     has_signalled_observer: bool,
@@ -138,10 +140,16 @@ impl ReachabilityTester {
         }
     }
 
+    /// Lengthens the intervals between tests by `factor`, up to the longest one.
+    pub fn set_interval_factor(&mut self, factor: f64) {
+        self.interval_factor = Some(factor);
+    }
+
     /// Returns whether to ask for a dial-back now. The caller must then record each of its open
     /// sessions as a contact.
     pub fn poll_test(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.tested_at + self.test_interval;
+        let interval = self.test_interval.scale_by(self.interval_factor.unwrap_or(1.0));
+        let is_due = now >= self.tested_at + interval.min(MAX_TEST_INTERVAL);
         if is_due {
             self.tested_at = now;
             self.test_interval = (self.test_interval * 2).clamp(TEST_DURATION, MAX_TEST_INTERVAL);

@@ -1,5 +1,6 @@
 //! Broadcasts with several publishers, wrong clocks and early viewers, in virtual time.
 
+mod busy_origins;
 mod ends;
 mod invariants;
 mod network;

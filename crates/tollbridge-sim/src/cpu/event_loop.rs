@@ -48,10 +48,15 @@ pub struct EventLoop {
     /// The send threads, as one thread with the speed of all. The loop waits while they are behind.
     senders: Thread,
     socket: SocketBuffer,
+    /// The publishers that have a receive buffer of their own.
+    feed_sources: Vec<Locator>,
     inbox: Inbox,
     stage: Stage,
     /// The work of this iteration so far.
     elapsed_us: f64,
+    /// The part of it that was sending, and the time for which the loop has waited for the send threads.
+    send_us: f64,
+    send_wait_us: f64,
     /// The destination of the run of datagrams that one system call sends.
     destination: Option<SocketAddr>,
     /// The latest time passed to the peer, on its own clock.
@@ -75,9 +80,12 @@ impl EventLoop {
             workers: Workers::new(&cpu),
             senders: Thread::new(cpu.factor),
             socket: SocketBuffer::default(),
+            feed_sources: Vec::new(),
             inbox: Inbox::new((INBOX_CAPACITY as f64 * cpu.factor) as usize),
             stage: Stage::Wake,
             elapsed_us: 0.0,
+            send_us: 0.0,
+            send_wait_us: 0.0,
             destination: None,
             peer_time: clock.convert_to_local(now),
             peer_timeout: Instant::NEVER,
@@ -92,7 +100,9 @@ impl EventLoop {
     pub fn push_datagram(&mut self, now: Instant, source: Locator, datagram: &[u8]) {
         let arrival = self.clock.convert_to_local(now);
         let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
-        let is_queued = self.socket.push_datagram(input, self.cpu.get_weight(source.get_address()));
+        let weight = self.cpu.get_weight(source.get_address());
+        let is_queued =
+            self.socket.push_datagram(input, weight, self.feed_sources.contains(&source));
         self.load.datagram_count += 1;
         self.load.socket_drop_count += u64::from(!is_queued);
     }
@@ -114,7 +124,10 @@ impl EventLoop {
         while self.get_resume_time() <= now {
             self.stage = match self.stage {
                 Stage::Wake => {
-                    self.elapsed_us = 0.0;
+                    let [busy_time, send_time] = [self.elapsed_us, self.send_us]
+                        .map(|work_us| Duration::from_micros((work_us + self.send_wait_us) as u64));
+                    peer.record_busy_time(busy_time, send_time);
+                    (self.elapsed_us, self.send_us, self.send_wait_us) = (0.0, 0.0, 0.0);
                     peer.set_overloaded(self.inbox.is_overloaded(self.clock.convert_to_local(now)));
                     Stage::ReadSocket { read_count: 0.0, is_in_order: self.inbox.is_empty() }
                 }
@@ -187,8 +200,7 @@ impl EventLoop {
         read_count: f64,
         is_in_order: bool,
     ) -> Stage {
-        let next =
-            if read_count < MAX_READ_COUNT as f64 { self.socket.pop_datagram() } else { None };
+        let next = self.socket.pop_datagram(read_count >= MAX_READ_COUNT as f64);
         let Some((input, weight)) = next else {
             return Stage::HandleInbox { end: self.get_elapsed() + INPUT_SLICE };
         };
@@ -257,6 +269,7 @@ impl EventLoop {
 
     fn charge_tick(&mut self, now: Instant, peer: &Origin) {
         self.next_tick = now + Link::UPDATE_INTERVAL;
+        self.feed_sources = peer.iter_publisher_locators().collect();
         let status = peer.get_status(self.clock.convert_to_local(now));
         let scale_count = |count: usize| count as f64 / self.cpu.factor;
         self.size = OriginSize {
@@ -277,6 +290,10 @@ impl EventLoop {
         let weight = self.cpu.get_weight(destination);
         let sender_count = f64::from(self.cpu.worker_count.min(MAX_SEND_THREAD_COUNT));
         self.senders.charge_work(now, cost_us * weight / sender_count);
-        self.charge_work(now, (seal_us + data_channel_us * f64::from(is_data_channel)) * weight);
+        let loop_cost_us = (seal_us + data_channel_us * f64::from(is_data_channel)) * weight;
+        self.charge_work(now, loop_cost_us);
+        self.send_us += loop_cost_us;
+        let wait = self.senders.get_resume_time() - self.thread.get_resume_time().max(now);
+        self.send_wait_us += wait.as_micros() as f64;
     }
 }

@@ -107,6 +107,11 @@ impl<S: Suite> Endpoint<S> {
         }
     }
 
+    /// See [`Connection::set_timeout_extension`].
+    pub fn set_timeout_extension(&mut self, id: SessionId, extension: Duration) {
+        self.connections[id].set_timeout_extension(extension);
+    }
+
     /// Ends the session with `id` silently.
     pub fn remove_connection(&mut self, id: SessionId) {
         self.report_removal(id, false, None);

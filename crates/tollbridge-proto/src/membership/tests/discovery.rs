@@ -5,6 +5,7 @@ use crate::Instant;
 use crate::allocation::Supplier;
 use crate::membership::{Discovery, Urgency};
 use crate::session::SessionId;
+use crate::throttle::Throttle;
 use crate::wire::{Advertisement, Reachability};
 
 const ORIGIN: SessionId = SessionId::from_index(100);
@@ -27,6 +28,19 @@ fn list_queries(
         Some(id)
     };
     (0..200_000).step_by(50).map(Instant::from_test_millis).filter_map(poll_query).collect()
+}
+
+#[test]
+fn throttle_limits_origin_queries_and_those_for_the_base_layer_least() {
+    let count_queries = |factor, urgency| {
+        let mut discovery = create_discovery();
+        discovery.set_throttle(Throttle::from_factor(factor));
+        let times = (0..60_000).step_by(50).map(Instant::from_test_millis);
+        times.filter(|&now| discovery.take_origin_query(now, urgency)).count()
+    };
+    assert_eq!(count_queries(1.0, Urgency::Enhancement), 45);
+    assert!((4..=12).contains(&count_queries(16.0, Urgency::Enhancement)));
+    assert!(count_queries(16.0, Urgency::Base) >= 40);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use proptest::prelude::*;
 
 use crate::membership::{Attempt, OriginSelector};
 use crate::session::SessionId;
+use crate::throttle::Throttle;
 use crate::{Duration, Instant};
 
 const ORIGIN_COUNT: usize = 10;
@@ -14,7 +15,7 @@ const TICK_MS: u64 = 50;
 enum OriginState {
     Live,
     Stalled,
-    /// Refuses each probe and dial for one second.
+    /// Refuses each probe and dial for `retry_after`.
     Busy,
     Down,
 }
@@ -26,6 +27,8 @@ struct Viewer {
     /// The origins whose states each stalled origin knows.
     reported_indices: Vec<usize>,
     is_base_silent: bool,
+    throttle: Throttle,
+    retry_after: Duration,
     now: Instant,
     probes: Vec<usize>,
     dials: Vec<usize>,
@@ -39,6 +42,8 @@ impl Viewer {
             origins: [OriginState::Live; ORIGIN_COUNT],
             reported_indices: Vec::new(),
             is_base_silent: false,
+            throttle: Throttle::NONE,
+            retry_after: Duration::from_secs(1),
             now: Instant::from_test_millis(0),
             probes: Vec::new(),
             dials: Vec::new(),
@@ -67,7 +72,7 @@ impl Viewer {
     fn answer_ping(&mut self, index: usize) {
         let id = SessionId::from_index(index as u16);
         let is_stalled = self.origins[index] == OriginState::Stalled;
-        self.selector.handle_pong(self.now, id, is_stalled);
+        self.selector.handle_pong(self.now, id, is_stalled, self.throttle);
         let states = (self.reported_indices.iter())
             .filter(|&&other| is_stalled && other != index)
             .map(|&other| (other, self.origins[other] != OriginState::Stalled));
@@ -82,7 +87,7 @@ impl Viewer {
         };
         self.probes.push(index);
         if self.origins[index] == OriginState::Busy {
-            self.selector.record_refusal(index, self.now + Duration::from_secs(1));
+            self.selector.record_refusal(index, self.now + self.retry_after);
         }
         let is_accepted = matches!(self.origins[index], OriginState::Live | OriginState::Stalled);
         let has_feed = self.origins[index] == OriginState::Live;
@@ -269,6 +274,43 @@ fn busy_origin_gets_no_attempt_before_the_time_that_it_names() {
     viewer.run_for(20_000);
     assert!(viewer.probes.iter().all(|&index| index == 0) && viewer.dials.is_empty());
     assert!((15..=20).contains(&viewer.probes.len()), "{:?}", viewer.probes);
+}
+
+#[test]
+fn viewer_that_ten_origins_refuse_retries_once_in_2_s_at_most() {
+    let mut viewer = Viewer::new(1);
+    (viewer.origins, viewer.is_base_silent) = ([OriginState::Busy; ORIGIN_COUNT], true);
+    viewer.retry_after = Duration::from_secs(8);
+    viewer.run_for(60_000);
+    assert!(viewer.probes.len() <= 30, "{} probes in 60 s", viewer.probes.len());
+    viewer.origins = [OriginState::Live; ORIGIN_COUNT];
+    viewer.run_for(3_000);
+    assert!(viewer.get_primary_index().is_some());
+}
+
+#[test]
+fn throttle_outlasts_its_origin_and_limits_probes_and_replacements() {
+    let mut viewer = Viewer::new(1);
+    (viewer.throttle, viewer.is_base_silent) = (Throttle::from_factor(16.0), true);
+    for _ in 0..600 {
+        viewer.selector.limit_primary_duration(viewer.now, Duration::from_secs(3));
+        viewer.run_for(100);
+    }
+    assert!(viewer.dials.len() <= 3, "{} dials in 60 s", viewer.dials.len());
+    (viewer.origins, viewer.probes) = ([OriginState::Down; ORIGIN_COUNT], Vec::new());
+    viewer.run_for(60_000);
+    assert!((30..=60).contains(&viewer.probes.len()), "{} probes in 60 s", viewer.probes.len());
+}
+
+#[test]
+fn join_that_no_origin_answers_slows_to_one_probe_in_2_s() {
+    let selector = OriginSelector::new(fastrand::Rng::with_seed(1));
+    let origins = [OriginState::Down; ORIGIN_COUNT];
+    let mut viewer = Viewer { selector, origins, is_base_silent: true, ..Viewer::new(1) };
+    viewer.run_for(20_000);
+    viewer.probes.clear();
+    viewer.run_for(60_000);
+    assert!((25..=40).contains(&viewer.probes.len()), "{} probes in 60 s", viewer.probes.len());
 }
 
 #[test]

@@ -121,7 +121,9 @@ impl<S: Suite> Peer<S> {
             (Tokens::Viewer(tokens), _) if tokens.get_refusal().is_some() => self.start_drain(now),
             (Tokens::Viewer(tokens), RoleState::Viewer(viewer)) => {
                 tokens.record_start(now);
-                tokens.send_check(&mut self.endpoint, now, viewer.membership.get_primary_origin())
+                let (primary, throttle) =
+                    (viewer.membership.get_primary_origin(), viewer.membership.get_throttle());
+                tokens.send_check(&mut self.endpoint, now, primary, throttle)
             }
             _ => {}
         }

@@ -4,6 +4,7 @@ use super::{get_token_use, send_message};
 use crate::connection::{Endpoint, PeerKind};
 use crate::role::relay::PIGGYBACK_DELAY;
 use crate::session::{SessionId, ViewerToken};
+use crate::throttle::Throttle;
 use crate::token_bucket::TokenBucket;
 use crate::tokens::{
     Claim, ClaimVerifier, NeighbourChecker, Refusal, SignedClaim, TokenMessage, TokenUse,
@@ -148,8 +149,11 @@ impl ViewerTokens {
         endpoint: &mut Endpoint<S>,
         now: Instant,
         primary: Option<SessionId>,
+        throttle: Throttle,
     ) {
         self.primary = primary;
+        // At the longest ping interval, there is one batch for each ping.
+        self.checker.set_min_interval(throttle.get_ping_extension() * 2);
         let neighbours = iter_neighbours(endpoint).map(|(_, neighbour)| neighbour);
         if let Some((batch, id)) = self.checker.poll_check(now, neighbours).zip(primary) {
             send_message(endpoint, now + PIGGYBACK_DELAY, id, TokenMessage::Check(batch));

@@ -7,6 +7,7 @@ use crate::connection::{Connection, Endpoint, PeerKind};
 use crate::delivery::StreamState;
 use crate::parameters::{BASE_SILENCE_TIMEOUT, HEARTBEAT_INTERVAL};
 use crate::session::SessionId;
+use crate::throttle::Throttle;
 use crate::transport::TransportId;
 use crate::{Duration, Instant, Suite};
 
@@ -35,6 +36,11 @@ impl Viewer {
             receivers.extend(primary);
         }
         if endpoint.get_viewer_transports().contains(TransportId::UDP) {
+            // A train costs a busy origin as much as the rest of a join.
+            if self.membership.get_throttle() > Throttle::NONE {
+                receivers
+                    .retain(|id| endpoint.get_connections()[*id].get_kind() != PeerKind::Origin);
+            }
             return receivers;
         }
         // In a shortage, only a measured uplink wins a parent, so no receiver is spared.

@@ -13,7 +13,7 @@ use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
     Message, OriginFeedState, OriginFlags, OtherPublishers, OwnerReport, Participation, PeerTag,
-    Pong, Query, Rank, Reachability, StripeSet, TreePath,
+    Pong, Query, Rank, Reachability, StripeSet, Throttle, TreePath,
 };
 
 /// Number of variants of [`Message`].
@@ -352,6 +352,7 @@ impl<'a> Generator<'a, '_> {
             is_feed_stalled: self.input.arbitrary()?,
             has_ended: self.input.arbitrary()?,
             ends: self.generate_ends()?.into_iter().map(|end| (end, true)).collect(),
+            throttle: Throttle::from_factor(f64::from(self.generate_chunk()? % 100)),
             signer: None,
             playlist: None,
             other_feeds: (self.known_keys.iter().take(3))

@@ -14,6 +14,7 @@ use crate::parameters::count_fitting_layers;
 use crate::receive::{Receiver, ReceiverState};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
 use crate::session::{InboundPolicy, PublicKey, SessionId};
+use crate::throttle::Throttle;
 use crate::transport::ReachabilityTester;
 use crate::wire::{Demand, Message, Pong, Query, Reachability};
 use crate::{Duration, Instant, Suite};
@@ -80,6 +81,10 @@ impl Membership {
         self.origins.get_primary()
     }
 
+    pub fn get_throttle(&self) -> Throttle {
+        self.origins.get_throttle()
+    }
+
     /// See [`OriginSelector::has_connected_within`].
     pub fn has_connected_within(&self, now: Instant, duration: Duration) -> bool {
         self.origins.has_connected_within(now, duration)
@@ -121,7 +126,9 @@ impl Membership {
         pong: &Pong,
         is_current: bool,
     ) {
-        self.origins.handle_pong(now, id, pong.is_feed_stalled || !is_current);
+        self.origins.handle_pong(now, id, pong.is_feed_stalled || !is_current, pong.throttle);
+        self.discovery.set_throttle(self.get_throttle());
+        self.tester.set_interval_factor(self.get_throttle().to_urgent().get_factor());
         let origins = endpoint.get_directory().get_origins().iter().enumerate();
         let states = origins.filter_map(|(index, origin)| {
             let state = pong.other_feeds.iter().find(|state| state.matches_key(&origin.key))?;
