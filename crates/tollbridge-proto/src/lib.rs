@@ -41,6 +41,7 @@ pub use feed::{
     OriginReport, PlaylistReport, RequestError, SigningPermission, SigningState, SourceState,
 };
 pub use manifest::{ManifestOrigin, RtpPlatform, StreamManifest};
+pub use parameters::EPOCH_TIMEOUT;
 pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer};
 pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
 pub use suite::{StandardSuite, Suite};

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tollbridge_proto::CHUNK_DURATION;
-use tollbridge_proto::stream::EPOCH_TIMEOUT;
+use tollbridge_proto::EPOCH_TIMEOUT;
 
 /// A slow chunk is published up to this long after it is due, before any picture is repeated.
 const MAX_ENCODING_LATENESS: Duration = Duration::from_millis(300);

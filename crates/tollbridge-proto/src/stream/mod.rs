@@ -16,7 +16,6 @@ mod signing;
 mod store;
 mod synthetic;
 
-pub use crate::parameters::EPOCH_TIMEOUT;
 pub use assembly::{Block, MissingBlocks};
 pub use crypto::{
     DIGEST_BYTES, Digest, HashDomain, SIGNATURE_BYTES, Signature, SigningKey, StreamCrypto,
