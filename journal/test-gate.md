@@ -27,6 +27,8 @@ and would see a small loss that is spread over all of them. `compare` shows that
 | The same at a level of 0.002 | 5.4 % false alarms for the suite. At 0.001, the same baseline gave 2.9 %. |
 | Ranks alone | A check with one value per replicate has a least p-value of 1/153, so it could never fail. Those use Student's prediction bound. |
 | Student's bound on a count without any spread | One violator in `home-networks` was a false alarm in a third of the splits. A count has a standard deviation of at least 0.5. |
+| Student's bound on any replicate that is beyond the limit | A mean skip ratio has a long tail: one replicate of ten was five times the others, for 8.7 % false alarms. The mean of CI's replicates must be beyond the limit too. |
+| No missing value at all | One run of 160 formed no children by chance, for 9.5 % false alarms. One such run is allowed. |
 | Failing on a worse value within the limit | Not built. It would refuse every trade of one metric for another. `compare` prints those changes. |
 | Tightening whenever a new mean is lower | Not built. It keeps the luckiest sample, and false alarms then rise with each change. |
 

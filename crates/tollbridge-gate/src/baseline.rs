@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::observation::{Observation, PANIC_CHECK};
 
-/// CI runs one replicate for this many of the baseline. More would add little to what the
-/// baseline's own error allows the gate to detect.
-const BASELINE_REPLICATES_PER_CI_REPLICATE: usize = 8;
+/// CI runs a second replicate if the baseline has this many. With fewer, the baseline's own error
+/// limits what the gate can detect.
+const MIN_REPLICATE_COUNT_FOR_SECOND_RUN: usize = 8;
 
 /// The result of one check in one run, as a baseline stores it.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -60,7 +60,7 @@ impl Results {
 
     /// Returns how many replicates CI runs against this baseline.
     pub fn count_ci_replicates(&self) -> usize {
-        (self.count_replicates() / BASELINE_REPLICATES_PER_CI_REPLICATE).max(1)
+        if self.count_replicates() < MIN_REPLICATE_COUNT_FOR_SECOND_RUN { 1 } else { 2 }
     }
 
     /// Reads a baseline's file. A workload without one has an empty baseline.

@@ -24,6 +24,9 @@ pub enum Regression {
     /// A seed without a baseline may have no violator.
     #[error("it has violators, and no baseline that allows any")]
     NoBaseline,
+    /// Several runs have no value, or an infinite one.
+    #[error("several of its values are missing or infinite")]
+    NoValue,
     /// The violators, summed over all runs, exceed their bound.
     #[error("it has {count} violators, expected at most {max_count} from the baseline")]
     Violators {
@@ -65,6 +68,12 @@ pub fn judge_check(baseline: &Series, new: &Series) -> Result<(), Regression> {
     if count == 0 {
         return Ok(());
     }
+    let count_missing =
+        |series: &Series| series.values().flatten().filter(|s| s.excess == f32::INFINITY).count();
+    // One run can miss its precondition by chance.
+    if count_missing(new) > 1 + count_missing(baseline) {
+        return Err(Regression::NoValue);
+    }
     let max_count = compute_violator_bound(strata.iter().map(|&(old, new)| (old, new.len())));
     if count > max_count {
         return Err(Regression::Violators { count, max_count });
@@ -92,7 +101,7 @@ pub fn compute_violator_bound<'a>(strata: impl Iterator<Item = (&'a [Sample], us
     (mean + MAX_VIOLATOR_DEVIATIONS * variance.sqrt() + RARE_FAULT_VIOLATOR_COUNT) as u64
 }
 
-/// Compares the mean excess with Student's prediction bound.
+/// Compares the mean excess with the limit or Student's prediction bound, whichever is higher.
 fn judge_excess(old: &[Sample], new: &[Sample]) -> Result<(), Regression> {
     let [old, new] =
         [old, new].map(|samples| Vec::from_iter(samples.iter().map(|s| f64::from(s.excess))));
@@ -101,7 +110,8 @@ fn judge_excess(old: &[Sample], new: &[Sample]) -> Result<(), Regression> {
     let is_count = old.iter().chain(&new).all(|excess| excess.fract() == 0.0);
     let deviation = (&old).std_dev().max(if is_count { MIN_COUNT_DEVIATION } else { 0.0 });
     let error = deviation * (1.0 / old_count + 1.0 / new_count).sqrt();
-    let max_excess = old.mean() + distribution.inverse_cdf(1.0 - SIGNIFICANCE_LEVEL) * error;
+    let bound = old.mean() + distribution.inverse_cdf(1.0 - SIGNIFICANCE_LEVEL) * error;
+    let max_excess = bound.max(0.0);
     let excess = new.mean();
     if excess <= max_excess { Ok(()) } else { Err(Regression::Excess { excess, max_excess }) }
 }
@@ -172,6 +182,15 @@ mod tests {
         assert_eq!(judge_check(&near, &build_summary(&[0.02])), Ok(()));
         assert!(judge_check(&near, &build_summary(&[0.1])).is_err());
         assert!(judge_check(&near, &build_summary(&[f32::INFINITY])).is_err());
+    }
+
+    #[test]
+    fn two_runs_without_a_value_fail() {
+        let (baseline, mut new) = (build_series(16, |_, _| 0), build_series(1, |_, _| 0));
+        for (seed, expected) in [(3, Ok(())), (4, Err(Regression::NoValue))] {
+            new.insert(Some(seed), vec![Sample { violator_count: 1, excess: f32::INFINITY }]);
+            assert_eq!(judge_check(&baseline, &new), expected);
+        }
     }
 
     #[test]
