@@ -6,6 +6,8 @@ import { isMobileDevice } from "./device.js";
 const MAX_FIREFOX_CONNECTION_COUNT = 12;
 /** Chromium keeps the last 10,000 RTP packets of each connection, up to 17 MiB, in its event log. */
 const MAX_CHROMIUM_CONNECTION_COUNT = 48;
+/** These logs take at most a tenth of the memory that the browser reports. */
+const CONNECTION_COUNT_PER_GIB = 6;
 
 const canGenerateAudio = () => "MediaStreamTrackGenerator" in self;
 const isFirefox = () => navigator.userAgent.includes("Firefox/");
@@ -33,8 +35,9 @@ export function getRtpSupport(enabledPlatforms = [], forcedPath) {
   if (!isEnabled || !("RTCRtpScriptTransform" in self)) {
     return { maxConnectionCount: 0, canSend: false };
   }
+  const memoryGib = Reflect.get(navigator, "deviceMemory") ?? Infinity;
   const maxConnectionCount = isFirefox()
     ? MAX_FIREFOX_CONNECTION_COUNT
-    : MAX_CHROMIUM_CONNECTION_COUNT;
+    : Math.min(MAX_CHROMIUM_CONNECTION_COUNT, Math.ceil(CONNECTION_COUNT_PER_GIB * memoryGib));
   return { maxConnectionCount, canSend: canGenerateAudio() };
 }

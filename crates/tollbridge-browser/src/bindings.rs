@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::Serialize;
 use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_skip_line};
 use tollbridge_proto::transport::{Carrier, Reachability};
-use tollbridge_proto::{Duration, Event, Instant, SkipReason, Status};
+use tollbridge_proto::{Bitrate, Duration, Event, Instant, SkipReason, Status};
 use wasm_bindgen::prelude::*;
 
 use crate::connection_table::ConnectionCounts;
@@ -116,6 +116,7 @@ struct StatusBody {
     sharing: Sharing,
     transport: &'static str,
     connections: ConnectionCounts,
+    cpu_upload_limit_kbps: Option<u64>,
     nat: &'static str,
     #[serde(flatten)]
     status: Status,
@@ -235,6 +236,7 @@ impl BrowserViewer {
                 self.media.push_chunk(segment.get_chunk(), std::slice::from_ref(segment), 1);
             self.write_media(bytes);
         }
+        self.driver.cpu_limiter.record_timeout(self.woke_at, read_clock());
     }
 
     /// Starts a new WebM stream at the latest keyframe.
@@ -261,6 +263,7 @@ impl BrowserViewer {
             sharing: selector.get_sharing(),
             transport: if selector.needs_websocket() { "websocket" } else { "webrtc" },
             connections: self.driver.connections.count_connections(),
+            cpu_upload_limit_kbps: self.driver.cpu_limiter.get_max_upload().map(Bitrate::as_kbps),
             nat: match self.driver.connections.nat_test.get_reachability() {
                 Reachability::Open => "open",
                 Reachability::Cone => "cone",

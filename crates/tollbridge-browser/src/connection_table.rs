@@ -12,7 +12,8 @@ use crate::host::{ConnectionId, Host};
 use crate::rtp::{AudioDirection, RtpSupport};
 
 /// The connections to viewers. Each costs 0.7 kbit/s in both directions while it is idle.
-pub const MAX_CONNECTION_COUNT: usize = 100;
+/// Chromium allows a page 500, including the closed ones that it has not collected.
+pub const MAX_CONNECTION_COUNT: usize = 256;
 /// WebRTC connections that are created ahead of use, which saves each end a round trip of STUN.
 pub const SPARE_COUNT: usize = 2;
 /// A NAT may drop the mapping of a spare connection after 30 s.

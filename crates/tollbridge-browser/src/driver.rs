@@ -10,6 +10,7 @@ use tollbridge_proto::{
 
 use crate::address_families::select_addresses;
 use crate::connection_table::{ConnectionTable, Route};
+use crate::cpu_limiter::CpuLimiter;
 use crate::host::{ConnectionId, Host};
 use crate::origin_directory::{Listener, OriginDirectory};
 use crate::rtp::RtpSupport;
@@ -48,6 +49,7 @@ pub struct Driver<H> {
     pub peer: Peer<StandardSuite>,
     pub connections: ConnectionTable<H>,
     pub selector: TransportSelector,
+    pub cpu_limiter: CpuLimiter,
     directory: OriginDirectory,
     /// The selector's results that the peer runs with.
     limits: ViewerLimits,
@@ -75,6 +77,7 @@ impl<H: Host> Driver<H> {
             connections: ConnectionTable::new(host, options.rtp, options.ufrag_seed),
             limits: selector.get_limits(),
             selector,
+            cpu_limiter: CpuLimiter::new(now),
             directory,
             transport: None,
             buffer: Vec::new(),
@@ -187,6 +190,7 @@ impl<H: Host> Driver<H> {
     pub fn send_datagram(&mut self, now: Instant) -> bool {
         self.buffer.clear();
         let Some(transmit) = self.peer.poll_transmit(now, &mut self.buffer) else { return false };
+        self.cpu_limiter.record_sent_bytes(transmit.wire_bytes);
         self.dial_locator(now, transmit.destination);
         self.connections.send_datagram(now, transmit.destination, &self.buffer);
         self.report_connection(transmit.destination);
@@ -268,7 +272,8 @@ impl<H: Host> Driver<H> {
     }
 
     fn apply_selection(&mut self, now: Instant) {
-        let limits = self.selector.get_limits();
+        let max_upload = self.cpu_limiter.get_max_upload();
+        let limits = ViewerLimits { max_upload, ..self.selector.get_limits() };
         if std::mem::replace(&mut self.limits, limits) != limits {
             self.peer.set_limits(now, limits);
             // An open connection would go on sending ICE checks.
