@@ -27,14 +27,14 @@ impl Difference {
         let changes = || pairs.iter().map(|(old, new)| new - old);
         Self {
             old_mean: pairs.iter().map(|(old, _)| old).mean(),
-            change: changes().mean(),
+            change: changes().sum::<f64>() / pairs.len() as f64,
             error: changes().std_dev() / (pairs.len() as f64).sqrt(),
         }
     }
 
     /// Returns whether chance is an unlikely cause of the change.
     pub fn is_significant(&self) -> bool {
-        self.change.abs() > MIN_ERROR_RATIO * self.error
+        self.change.is_infinite() || self.change.abs() > MIN_ERROR_RATIO * self.error
     }
 }
 

@@ -48,7 +48,12 @@ impl PlayerLog {
     }
 
     /// Returns the number of chunks published in `interval_s` that were skipped or not reported.
+    /// Panics if the reports stop within it before the broadcast's end, which breaks promise 2.
     pub fn count_unplayed_chunks(&self, interval_s: &Range<f64>) -> usize {
+        if let Some(last) = self.lines.last().filter(|_| !self.has_ended) {
+            let next_s = get_chunk_time(last.chunk + 1).as_secs_f64();
+            assert!(next_s >= interval_s.end, "no chunk is reported from {next_s} s on");
+        }
         let chunk_count = (0..)
             .map(|chunk| get_chunk_time(chunk).as_secs_f64())
             .take_while(|time_s| *time_s < interval_s.end)

@@ -10,7 +10,7 @@ use crate::support::run_tollbridge;
 /// Longer than the idle timeout of a connection.
 const LONG_PARTITION_S: f64 = 8.0;
 
-/// Counts the violators of promise 3 and the breaches of invariants. Panics on any other failure.
+/// Counts the violators of promise 3. Panics on any other failure, such as a breach of an invariant.
 fn check_schedule(arguments: &str, seed: u64, checks: &mut Checks) {
     let directory = tempfile::tempdir().expect("a temporary directory can be created");
     let replicate = get_replicate();
@@ -22,16 +22,14 @@ fn check_schedule(arguments: &str, seed: u64, checks: &mut Checks) {
     let text = String::from_utf8_lossy(&output.stdout);
     let lines: Vec<_> = text.lines().filter_map(|line| line.strip_prefix("  ")).collect();
     assert_eq!(output.status.code(), Some((!lines.is_empty()).into()), "{command}: {output:?}");
-    ["promise 3", "invariants"].iter().for_each(|name| checks.add_violators(name, 0, ""));
+    checks.add_violators("promise 3", 0, "");
     for line in lines {
-        let (name, count) = match line.split(' ').collect::<Vec<_>>()[..] {
-            ["promise", "3:", count, "more", "viewers"] => ("promise 3", count),
-            ["promise", "3:", ..] => ("promise 3", "1"),
-            [count, "breaches", ..] => ("invariants", count),
+        let count = match line.split(' ').collect::<Vec<_>>()[..] {
+            ["promise", "3:", count, "more", "viewers"] => count.parse().expect("it is a number"),
+            ["promise", "3:", ..] => 1,
             _ => panic!("{line}: {command}"),
         };
-        let count = count.parse().expect("the count is a number");
-        checks.add_violators(name, count, &format!("{line}: {command}"));
+        checks.add_violators("promise 3", count, &format!("{line}: {command}"));
     }
 }
 

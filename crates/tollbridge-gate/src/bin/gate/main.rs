@@ -26,7 +26,7 @@ enum Command {
         /// Seeds in place of each workload's own, separated by commas
         #[arg(long, value_name = "LIST", value_delimiter = ',')]
         seeds: Vec<u64>,
-        /// Replace the baseline of each check that has significantly fewer violators
+        /// Replace the baseline of each check on which NEW_COMMIT has significantly fewer violators than that baseline
         #[arg(long, conflicts_with = "seeds")]
         tighten: bool,
     },

@@ -1,6 +1,6 @@
 //! Runs the workloads of a commit in a checkout of its own, and keeps their observations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -17,11 +17,11 @@ const CARGO_ARGUMENTS: &str = "test --locked --no-default-features -p tollbridge
 /// The runs to make.
 #[derive(Debug, clap::Args)]
 pub struct Selection {
-    /// Run only the workloads whose function name contains one of these
+    /// Run only the workloads whose module path and name contain one of these
     #[arg(value_name = "FILTER")]
     filters: Vec<String>,
     /// Number of replicates, from 0 on
-    #[arg(long, value_name = "N", default_value_t = 16)]
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(2..))]
     replicates: u16,
 }
 
@@ -36,33 +36,38 @@ pub fn measure_commit(
     let hash = run_git(repository, &["rev-parse", "--verify", &format!("{commit}^{{commit}}")])?;
     let directory = repository.join("target/gate");
     let checkout = directory.join("checkout");
+    run_git(repository, &["cat-file", "-e", &format!("{hash}:crates/tollbridge-gate")])
+        .with_context(|| {
+            format!("commit {commit} precedes the gate, so its tests record nothing")
+        })?;
     if !checkout.exists() {
         run_git(repository, &["clone", "--shared", "--no-checkout", ".", "target/gate/checkout"])?;
     }
     run_git(&checkout, &["checkout", "--force", "--detach", &hash])?;
-    ensure!(
-        checkout.join("crates/tollbridge-gate").exists(),
-        "commit {commit} precedes the gate, so its tests record no observations"
-    );
 
     let seeds = join_numbers(seeds.iter().copied());
     let output_directory = directory.join(format!("observations/{hash}/seeds-{seeds}"));
     std::fs::create_dir_all(&output_directory)?;
-    let mut command = Command::new("cargo");
-    command.current_dir(&checkout).args(CARGO_ARGUMENTS.split(' ')).args(&selection.filters);
+    let build_command = || {
+        let mut command = Command::new("cargo");
+        command.current_dir(&checkout).args(CARGO_ARGUMENTS.split(' ')).args(&selection.filters);
+        command
+    };
+    let list = read_output(build_command().arg("--list"))?;
+    let mut command = build_command();
     command.env(REPLICATES_VARIABLE, join_numbers((0..selection.replicates).map(u64::from)));
     command.env(OUTPUT_VARIABLE, &output_directory).env_remove(SEEDS_VARIABLE);
     command.envs((!seeds.is_empty()).then_some((SEEDS_VARIABLE, &seeds)));
-    let status = command.stdout(std::io::stderr()).status().context("cannot start cargo")?;
-    ensure!(status.success(), "the tests of commit {commit} ended with {status}");
+    read_output(command.stdout(std::io::stderr()))?;
 
+    let paths = list.lines().filter_map(|line| line.strip_suffix(": test"));
+    let names: BTreeSet<_> = paths.filter_map(|path| path.rsplit("::").next()).collect();
     let mut workloads = BTreeMap::new();
     for (workload, mut observations) in read_directory(&output_directory)? {
-        let Selection { filters, replicates } = selection;
-        if !filters.is_empty() && !filters.iter().any(|filter| workload.contains(filter)) {
+        if !names.contains(workload.as_str()) {
             continue;
         }
-        observations.retain(|observation| observation.replicate < *replicates);
+        observations.retain(|observation| observation.replicate < selection.replicates);
         if let Some(panic) = observations.iter().find(|o| o.check == PANIC_CHECK) {
             bail!("{workload} panics at commit {commit}: {panic}");
         }
@@ -73,10 +78,13 @@ pub fn measure_commit(
 }
 
 fn run_git(directory: &Path, arguments: &[&str]) -> anyhow::Result<String> {
-    let mut command = Command::new("git");
-    command.current_dir(directory).args(arguments).stderr(Stdio::inherit());
-    let output = command.output().context("cannot start git")?;
-    ensure!(output.status.success(), "git {} ended with {}", arguments.join(" "), output.status);
+    read_output(Command::new("git").current_dir(directory).args(arguments))
+}
+
+fn read_output(command: &mut Command) -> anyhow::Result<String> {
+    let output = command.stderr(Stdio::inherit()).output();
+    let output = output.with_context(|| format!("cannot start {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} ended with {}", output.status);
     Ok(String::from_utf8_lossy(&output.stdout).trim().into())
 }
 
