@@ -4,6 +4,7 @@ use crate::connection::{ConnectionTable, DueSessions, SessionTimers};
 use crate::delivery::Availability;
 use crate::parameters::{BASE_MISS_TIMEOUT, Deadlines, HEARTBEAT_INTERVAL};
 use crate::session::SessionId;
+use crate::stream::MAX_STRIPE_COUNT;
 use crate::wire::{Advertisement, StripeSet};
 use crate::{CHUNK_DURATION, Duration, Instant};
 
@@ -18,8 +19,8 @@ pub struct Advertiser {
     heartbeats: SessionTimers,
     refreshes: SessionTimers,
     refresh_interval: Option<Duration>,
-    /// When the base layer last took bids.
-    base_subscribable_at: Option<Instant>,
+    /// When each stripe last took bids.
+    subscribable_at: [Option<Instant>; MAX_STRIPE_COUNT],
 }
 
 impl Advertiser {
@@ -30,7 +31,7 @@ impl Advertiser {
             heartbeats: SessionTimers::default(),
             refreshes: SessionTimers::default(),
             refresh_interval,
-            base_subscribable_at: None,
+            subscribable_at: [None; MAX_STRIPE_COUNT],
         }
     }
 
@@ -65,12 +66,19 @@ impl Advertiser {
         previous - self.stripes.subscribable
     }
 
-    /// Returns whether the base layer takes bids again, after it took none for [`BASE_MISS_TIMEOUT`].
-    /// The neighbours that the same failure has hit cannot wait for the next periodic advertisement.
-    pub fn poll_base_recovery(&mut self, now: Instant) -> bool {
-        self.stripes.subscribable.contains(0)
-            && (self.base_subscribable_at.replace(now))
-                .is_some_and(|subscribable_at| now - subscribable_at > BASE_MISS_TIMEOUT)
+    /// Returns whether all neighbours must be told at once of a stripe that takes bids after it took
+    /// none for [`BASE_MISS_TIMEOUT`]. With `has_free_slot`, the periodic advertisements would
+    /// delay the stripe's spread at each hop. A base layer that has recovered is announced without
+    /// one too, for the neighbours that the same failure has hit.
+    pub fn poll_announcement(&mut self, now: Instant, has_free_slot: bool) -> bool {
+        let mut is_due = false;
+        for stripe in self.stripes.subscribable.iter() {
+            is_due |= match self.subscribable_at[stripe].replace(now) {
+                Some(time) => now - time > BASE_MISS_TIMEOUT && (has_free_slot || stripe == 0),
+                None => has_free_slot,
+            };
+        }
+        is_due
     }
 
     /// Starts the timers of `id`, which is sent an advertisement at `now`, unless they run already.

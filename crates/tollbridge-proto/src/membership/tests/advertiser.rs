@@ -81,7 +81,20 @@ fn recovery_of_the_base_layer_is_reported_once_and_only_after_a_stall() {
     let is_reported = |&millis: &u64| {
         let is_stalled = millis == 300 || (1_000..2_000).contains(&millis);
         update_stripes(&mut advertiser, if is_stalled { 800 } else { 100 }, [100; 3]);
-        advertiser.poll_base_recovery(Instant::from_test_millis(millis))
+        advertiser.poll_announcement(Instant::from_test_millis(millis), false)
     };
     assert_eq!((0..3_000).step_by(100).filter(is_reported).collect::<Vec<_>>(), [2_000]);
+}
+
+#[test]
+fn opened_enhancement_stripe_is_announced_once_and_only_with_a_free_slot() {
+    for (has_free_slot, expected) in [(false, &[][..]), (true, &[0, 500, 2_500])] {
+        let mut advertiser = Advertiser::new(None);
+        let is_announced = |&millis: &u64| {
+            let is_late = millis < 500 || millis == 800 || (1_500..2_500).contains(&millis);
+            update_stripes(&mut advertiser, 100, [100, if is_late { 2_000 } else { 100 }, 100]);
+            advertiser.poll_announcement(Instant::from_test_millis(millis), has_free_slot)
+        };
+        assert_eq!((0..3_000).step_by(100).filter(is_announced).collect::<Vec<_>>(), expected);
+    }
 }

@@ -463,7 +463,7 @@ impl Relay {
     }
 
     /// Advertises to the idle children, to those of the `withdrawn` stripes, and to those in turn.
-    /// A viewer that has recovered its base layer advertises to every neighbour.
+    /// A viewer announces a newly opened stripe to every neighbour.
     fn advertise_to_children<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
@@ -474,7 +474,8 @@ impl Relay {
         let mut urgent = self.advertiser.poll_heartbeats(now, endpoint.get_connections());
         let affected = withdrawn.iter().flat_map(|stripe| self.allocator.iter_children(stripe));
         urgent.extend(affected.map(|child| child.id));
-        if !self.is_origin && self.advertiser.poll_base_recovery(now) {
+        let has_free_slot = self.get_spare() >= get_stripe_wire_rate(&stream.get_layout(), 0);
+        if !self.is_origin && self.advertiser.poll_announcement(now, has_free_slot) {
             let neighbours = endpoint.get_connections().iter();
             let responsive = neighbours.filter(|other| other.is_responsive());
             urgent.extend(responsive.map(|other| other.get_id()));
