@@ -313,6 +313,40 @@ impl Subscriptions {
         context: &SchedulingContext<'_>,
         random: &mut fastrand::Rng,
     ) -> Option<Need> {
+        let needs = self.advance_layers(context).filter(|_| !self.layers.is_reserving())?;
+        let is_unavailable =
+            |need: &&Need| context.suppliers.iter().all(|other| other.get_ask(need).is_none());
+        needs.iter().find(is_unavailable).or_else(|| random.choice(&needs)).copied()
+    }
+
+    /// Adds the reserved layer if it has all its parents, and then reserves the next.
+    pub fn complete_reservation(&mut self, context: &SchedulingContext<'_>) {
+        let get_stripes = || context.layout.get_stripes(self.layers.get_layer_count());
+        if self.layers.is_reserving()
+            && get_stripes().all(|stripe| self.parents.has_working_parent(stripe))
+        {
+            self.advance_layers(context);
+            self.update_needs(context);
+        }
+    }
+
+    /// Takes steps until one adds no layer. Returns the needs of the next layer, if the downlink
+    /// allows it.
+    fn advance_layers(&mut self, context: &SchedulingContext<'_>) -> Option<SmallVec<[Need; 8]>> {
+        loop {
+            let layer_count = self.layers.get_layer_count();
+            let needs = self.step_toward_next_layer(context)?;
+            if self.layers.get_layer_count() == layer_count {
+                return Some(needs);
+            }
+        }
+    }
+
+    /// Reserves or adds the next layer. Returns its needs, if the downlink allows it.
+    fn step_toward_next_layer(
+        &mut self,
+        context: &SchedulingContext<'_>,
+    ) -> Option<SmallVec<[Need; 8]>> {
         let (now, layer) = (context.now, self.layers.get_layer_count());
         let fitting_count = count_fitting_layers(&context.layout, context.downlink_limit)
             .min(self.count_safe_layers(context));
@@ -337,11 +371,7 @@ impl Subscriptions {
             let missing_count = stripes.filter(lacks_parent).count();
             self.layers.update_upgrade(now, min_chunk, (&needs, missing_count), &context.suppliers);
         }
-        let is_unavailable =
-            |need: &&Need| context.suppliers.iter().all(|other| other.get_ask(need).is_none());
-        let need = needs.iter().find(is_unavailable).or_else(|| random.choice(&needs));
-        need.copied()
-            .filter(|_| !self.layers.is_reserving() && self.layers.get_layer_count() == layer)
+        Some(needs)
     }
 
     /// Records what the viewer still lacks after its bids. `upgrade` is a stripe of the next layer.

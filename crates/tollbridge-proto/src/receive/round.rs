@@ -26,6 +26,7 @@ impl Receiver {
     /// Runs the round that an event or a deadline has made due.
     pub fn run_due_round<S: Suite>(&mut self, input: RoundInput<'_, S>, commands: &mut Commands) {
         if let Some(round) = &mut self.start_round(input, commands) {
+            self.subscriptions.complete_reservation(&round.context);
             self.finish_round(round);
         }
     }

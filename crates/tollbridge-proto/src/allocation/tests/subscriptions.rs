@@ -196,6 +196,24 @@ fn pull_ends_with_a_bid_only_if_its_segment_misses_the_due_time() {
     }
 }
 
+#[test]
+fn last_grant_of_a_layer_adds_it_and_reserves_the_next_without_a_tick() {
+    let advertisements = [Advertisement::for_idle_uplink(0)];
+    let mut context = create_context(1, &Subtree(1), &advertisements);
+    let mut subscriptions = run_upgrades(&mut context);
+    let mut context = create_context(LAYER_COUNT, &Subtree(1), &advertisements);
+    subscriptions.update_upgrade(&context, &mut fastrand::Rng::with_seed(1));
+    subscriptions.update_needs(&context);
+    for stripe in 1..count_stripes(LAYER_COUNT) {
+        assert_eq!(subscriptions.layers.get_layer_count(), context.layout.get_layer(stripe));
+        let need = subscriptions.get_needs()[stripe];
+        subscriptions.place_bid(&mut context, &need, None);
+        subscriptions.parents.handle_grant(context.now, PARENT, stripe, &TreePath::default());
+        subscriptions.complete_reservation(&context);
+    }
+    assert_eq!(subscriptions.layers.get_layer_count(), LAYER_COUNT);
+}
+
 proptest! {
     #[test]
     fn viewer_upgrades_to_the_lower_of_its_downlink_and_its_limit(
