@@ -10,7 +10,9 @@ mod tests;
 
 use tollbridge_proto::link::{Report, Stamp};
 use tollbridge_proto::session::{HEADER_BYTES, TAG_BYTES};
-use tollbridge_proto::wire::{Advertisement, Block, Message, Query, StripeSet, TreePath};
+use tollbridge_proto::wire::{
+    Advertisement, Block, ChunkMask, Message, Query, StripeSet, TreePath,
+};
 use tollbridge_proto::{Bitrate, CHUNK_DURATION, MAX_DATAGRAM_BYTES};
 
 pub use self::hook::PlaintextHook;
@@ -110,7 +112,8 @@ impl Injector {
                 falsify_capacity(advertisement, self.requested_stripes);
             }
             (Fault::FalseCapacity, &mut Message::Revoke { stripe, is_draining: false }) => {
-                message = Message::Grant { stripe, path: TreePath::default() };
+                message =
+                    Message::Grant { stripe, path: TreePath::default(), chunks: ChunkMask::ALL };
             }
             (Fault::FalseSubtree, message) => falsify_demand(message),
             (Fault::FalseFeedback, Message::Report(report)) => {

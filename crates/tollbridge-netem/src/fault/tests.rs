@@ -10,8 +10,14 @@ use super::*;
 const STAMP: [u8; Stamp::BYTES] = [1, 2, 3, 4];
 const DECLINE: Message<'_> = Message::Decline { stripe: 1, chunk: 7, is_held: true };
 const DEMAND: Demand = Demand { stripe: 2, value: 5 };
-const BID: Bid =
-    Bid { demand: DEMAND, subtree_size: 1, is_relay: false, max_price: None, first_chunk: Some(3) };
+const BID: Bid = Bid {
+    demand: DEMAND,
+    subtree_size: 1,
+    is_relay: false,
+    max_price: None,
+    first_chunk: Some(3),
+    chunks: ChunkMask::ALL,
+};
 
 fn build_block(chunk: u32, body: &[u8]) -> Message<'_> {
     let path = TreePath::default();
@@ -52,7 +58,7 @@ fn corrupt_changes_only_the_body_of_a_block() {
 #[test]
 fn withhold_removes_blocks_and_declines_and_keeps_grants() {
     let hook = &mut Fault::Withhold.create_hook(0);
-    let grant = Message::Grant { stripe: 1, path: TreePath::default() };
+    let grant = Message::Grant { stripe: 1, path: TreePath::default(), chunks: ChunkMask::ALL };
     assert_rewrite(hook, &[build_block(7, &[1]), DECLINE, grant.clone()], &[grant]);
     assert_rewrite(hook, &[build_block(8, &[1])], &[]);
 }
@@ -99,7 +105,7 @@ fn false_capacity_advertises_free_uplink_and_refuses_nothing() {
             Message::Advertisement(honest),
         ],
         &[
-            Message::Grant { stripe: 2, path: TreePath::default() },
+            Message::Grant { stripe: 2, path: TreePath::default(), chunks: ChunkMask::ALL },
             Message::Advertisement(expected),
         ],
     );

@@ -7,7 +7,7 @@ use super::parent_selector::MIN_BASE_SLOT_COUNT;
 use super::{Need, SchedulingContext, Supplier, value};
 use crate::parameters::{BASE_SILENCE_TIMEOUT, MAX_HORIZON};
 use crate::session::SessionId;
-use crate::wire::Bid;
+use crate::wire::{Bid, ChunkMask};
 use crate::{Bitrate, Duration, Instant};
 
 /// The share of a supplier's budget that must be spare for a backup which only shortens gaps. The
@@ -84,6 +84,7 @@ impl BackupParent {
             is_relay: false,
             max_price: Some(self.value),
             first_chunk: Some(self.first_chunk),
+            chunks: ChunkMask::ALL,
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::Instant;
 use crate::connection::SessionMap;
 use crate::session::SessionId;
 use crate::stream::MAX_STRIPE_COUNT;
-use crate::wire::StripeSet;
+use crate::wire::{ChunkMask, StripeSet};
 
 /// One granted subscription.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -19,6 +19,7 @@ pub struct Child {
     pub value: u16,
     /// Pushes start at this chunk. Without one, the child requests each segment.
     pub first_chunk: Option<u32>,
+    pub chunks: ChunkMask,
     /// Whether the child has stopped acknowledging, so that its credit has expired.
     pub is_silent: bool,
     pub is_relay: bool,
@@ -51,7 +52,11 @@ impl Child {
 
     /// Returns the size of the child's subtree. That of a silent base child has left it.
     fn count_live_peers(&self) -> u32 {
-        if self.is_silent && self.stripe == 0 { 1 } else { self.subtree_size.into() }
+        if self.is_silent && self.stripe == 0 {
+            self.subtree_size.min(1).into()
+        } else {
+            self.subtree_size.into()
+        }
     }
 
     fn get_key(&self) -> ChildKey {
@@ -103,8 +108,9 @@ type SeedRank = (bool, u16, u32, SessionId);
 
 #[derive(Debug, Clone, Copy, Default)]
 struct StripeTotals {
-    child_count: u32,
-    /// The children that have credit, from whichever chunk.
+    /// The phases of all children.
+    phase_count: u32,
+    /// The phases of the children that have credit, from whichever chunk.
     credit_count: u32,
     descendant_count: u32,
     /// The most valuable child that relays the stripe.
@@ -124,6 +130,8 @@ pub struct ChildTable {
     seed_candidates: Vec<BTreeSet<SeedRank>>,
     stripes_by_session: SessionMap<StripeSet>,
     session_count: usize,
+    /// The number of subscriptions that cover each phase.
+    phase_loads: [u32; ChunkMask::PHASE_COUNT as usize],
 }
 
 impl ChildTable {
@@ -162,9 +170,9 @@ impl ChildTable {
         stripes.iter().filter(is_unseeded).collect()
     }
 
-    /// Returns each stripe that has children, with their number.
-    pub fn iter_child_counts(&self) -> impl Iterator<Item = (usize, u32)> {
-        let counts = self.totals.iter().map(|totals| totals.child_count);
+    /// Returns each stripe that has children, with the number of their phases.
+    pub fn iter_phase_counts(&self) -> impl Iterator<Item = (usize, u32)> {
+        let counts = self.totals.iter().map(|totals| totals.phase_count);
         counts.enumerate().filter(|&(_, count)| count > 0)
     }
 
@@ -173,11 +181,31 @@ impl ChildTable {
         let mut later_counts = [0; MAX_STRIPE_COUNT];
         let later = (Bound::Excluded((chunk, ChildKey::MAX)), Bound::Unbounded);
         for (_, key) in self.credits.range(later) {
-            later_counts[key.get_stripe()] += 1;
+            later_counts[key.get_stripe()] += self.children[key].chunks.count_phases();
         }
         let counts = self.totals.iter().zip(later_counts);
         (counts.map(|(totals, later_count)| totals.credit_count - later_count).enumerate())
             .filter(|&(_, count)| count > 0)
+    }
+
+    /// Returns at most `max_count` phases of `offered`, those with the least load first. The adjacent
+    /// phases count too, since a slow uplink takes more than a chunk period for one segment.
+    pub fn select_phases(&self, offered: ChunkMask, max_count: u64) -> ChunkMask {
+        let (mut loads, mut selected) = (self.phase_loads, ChunkMask::EMPTY);
+        for _ in 0..max_count {
+            let get_load = |phase: u32| loads[(phase % ChunkMask::PHASE_COUNT) as usize];
+            let sum_loads = |&phase: &u32| {
+                get_load(phase + ChunkMask::PHASE_COUNT - 1)
+                    + 3 * get_load(phase)
+                    + get_load(phase + 1)
+            };
+            let Some(phase) = (offered - selected).iter_phases().min_by_key(sum_loads) else {
+                break;
+            };
+            loads[phase as usize] += 1;
+            selected = selected | ChunkMask::from_chunk(phase);
+        }
+        selected
     }
 
     pub fn iter_children(&self, stripe: usize) -> impl Iterator<Item = &Child> {
@@ -194,7 +222,7 @@ impl ChildTable {
     pub fn set_child(&mut self, child: Child) {
         let stripe = usize::from(child.stripe);
         let get_indexed_fields =
-            |c: &Child| (c.value, c.first_chunk, c.is_silent, c.is_relay, c.grant_number);
+            |c: &Child| (c.value, c.first_chunk, c.chunks, c.is_silent, c.is_relay, c.grant_number);
         match self.children.insert(child.get_key(), child) {
             // Most renewals change no index.
             Some(previous) if get_indexed_fields(&previous) == get_indexed_fields(&child) => {
@@ -234,10 +262,11 @@ impl ChildTable {
         let stripe = usize::from(child.stripe);
         self.ranking.insert(self.get_rank(child));
         let totals = &mut self.totals[stripe];
-        totals.child_count += 1;
+        child.chunks.iter_phases().for_each(|phase| self.phase_loads[phase as usize] += 1);
+        totals.phase_count += child.chunks.count_phases();
         totals.descendant_count += child.count_live_peers();
         if let Some(first_chunk) = child.get_credit() {
-            totals.credit_count += 1;
+            totals.credit_count += child.chunks.count_phases();
             self.credits.insert((first_chunk, child.get_key()));
         }
         if let Some(candidates) = self.seed_candidates.get_mut(stripe) {
@@ -249,10 +278,11 @@ impl ChildTable {
         let stripe = usize::from(child.stripe);
         self.ranking.remove(&self.get_rank(child));
         let totals = &mut self.totals[stripe];
-        totals.child_count -= 1;
+        child.chunks.iter_phases().for_each(|phase| self.phase_loads[phase as usize] -= 1);
+        totals.phase_count -= child.chunks.count_phases();
         totals.descendant_count -= child.count_live_peers();
         if let Some(first_chunk) = child.get_credit() {
-            totals.credit_count -= 1;
+            totals.credit_count -= child.chunks.count_phases();
             self.credits.remove(&(first_chunk, child.get_key()));
         }
         if let Some((candidates, rank)) =

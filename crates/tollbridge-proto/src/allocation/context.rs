@@ -2,13 +2,17 @@
 
 use super::Supplier;
 use crate::parameters::Deadlines;
+use crate::session::SessionId;
 use crate::stream::{Layout, get_chunk_at};
+use crate::wire::ChunkMask;
 use crate::{Bitrate, Duration, Instant, Mechanisms};
 
 /// What a viewer holds and passes on of each stripe.
 pub trait RelayState {
     /// Returns the number of peers that receive `stripe` through the viewer, itself included.
     fn get_subtree_size(&self, stripe: usize) -> u16;
+    /// Returns the chunks of `stripe` that the viewer has granted to any child.
+    fn get_relayed_chunks(&self, stripe: usize) -> ChunkMask;
     /// Returns the age at which a segment of `stripe` is expected.
     fn get_expected_lag(&self, stripe: usize) -> Duration;
     fn get_newest_chunk(&self, stripe: usize) -> Option<u32>;
@@ -39,7 +43,11 @@ pub struct SchedulingContext<'a> {
     pub suppliers: Vec<Supplier<'a>>,
 }
 
-impl SchedulingContext<'_> {
+impl<'a> SchedulingContext<'a> {
+    pub fn find_supplier(&self, id: SessionId) -> Option<&Supplier<'a>> {
+        self.suppliers.iter().find(|supplier| supplier.id == id)
+    }
+
     /// Returns the chunk that suppliers push when a bid that is sent now has passed `uplink_delay`.
     pub fn predict_bid_arrival_chunk(&self) -> u32 {
         get_chunk_at(

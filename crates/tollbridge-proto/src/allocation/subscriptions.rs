@@ -1,16 +1,18 @@
 //! A viewer's side of the allocation: its layers, its stripes, their parents and its bids.
 
+mod secondary_parents;
+
 use smallvec::SmallVec;
 
 use super::backup_parent::BackupParent;
 use super::chunk_evaluator::ChunkEvaluator;
-use super::pull_selector::PullSelector;
+use super::secondary_selector::{MIN_PARENT_PRICE, SecondarySelector};
 use super::stripe_selector::StripeSelector;
 use super::{LayerController, Need, ParentSelector, SchedulingContext, Supplier};
 use crate::parameters::{Deadlines, count_fitting_layers, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::{Layout, SegmentStore, StreamCrypto};
-use crate::wire::{Bids, PeerTag, StripeSet, TreePath};
+use crate::wire::{Bid, Bids, PeerTag, StripeSet, TreePath};
 use crate::{Bitrate, Duration, Instant, LAYER_COUNT};
 
 /// The share of the horizon that is left of a chunk when the top layer yields a full downlink to it.
@@ -21,6 +23,8 @@ const PACING_GAIN: f64 = 1.3;
 const MIN_PACING_FACTOR: f64 = 1.5;
 /// The share of the downlink that pushes take while no pause would reach their parents in time.
 const SAFE_CAPACITY_SHARE: f64 = 0.85;
+/// The share of a leaf's queries for a cheaper supplier that ask for secondary parents.
+const SECONDARY_QUERY_SHARE: f64 = 0.3;
 
 /// The layers whose parents may push.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,7 +48,7 @@ pub struct Subscriptions {
     pub layers: LayerController,
     backup: Option<BackupParent>,
     stripes: StripeSelector,
-    pulls: PullSelector,
+    secondaries: SecondarySelector,
     evaluator: ChunkEvaluator,
     /// The layout of the last update.
     layout: Layout,
@@ -62,7 +66,7 @@ impl Subscriptions {
             layers: LayerController::new(random.fork()),
             backup: None,
             stripes: StripeSelector::new(random.fork()),
-            pulls: PullSelector::default(),
+            secondaries: SecondarySelector::default(),
             evaluator: ChunkEvaluator::default(),
             layout: Layout::default(),
             credit: Credit { has_base: false, layer_count: LAYER_COUNT },
@@ -119,11 +123,13 @@ impl Subscriptions {
         self.parents.get_path(stripe).append_tag(self.tag)
     }
 
-    /// Returns the parent of each stripe that has one, and the backup of the base layer.
+    /// Returns the parents, the secondary parents, and the backup of the base layer.
     pub fn list_parents(&self) -> SmallVec<[SessionId; 16]> {
         let parents =
             self.get_needs().iter().filter_map(|need| self.parents.get_parent(need.stripe));
-        parents.map(|parent| parent.id).chain(self.backup.map(|backup| backup.id)).collect()
+        let secondaries = self.secondaries.iter_granted().map(|secondary| secondary.id);
+        let backup = self.backup.map(|backup| backup.id);
+        parents.map(|parent| parent.id).chain(backup).chain(secondaries).collect()
     }
 
     /// Returns whether `id` is a parent, or has a bid to answer.
@@ -133,7 +139,9 @@ impl Subscriptions {
 
     /// Returns whether `id` is a parent of `stripe`, or has a bid for it to answer.
     pub fn is_stripe_supplier(&self, stripe: usize, id: SessionId) -> bool {
-        self.parents.is_supplier(stripe, id) || self.find_backup(stripe, id).is_some()
+        self.parents.is_supplier(stripe, id)
+            || self.find_backup(stripe, id).is_some()
+            || self.secondaries.is_supplier(stripe, id)
     }
 
     /// Starts, replaces or ends the second subscription to the base layer. It moves to an origin
@@ -141,7 +149,8 @@ impl Subscriptions {
     pub fn update_backup(&mut self, context: &SchedulingContext<'_>, is_needed: bool) {
         let need = self.stripes.get_needs().first().filter(|_| is_needed);
         let backup = need.and_then(|need| {
-            let is_eligible = |id| !self.parents.is_supplier(0, id);
+            let is_eligible =
+                |id| !self.parents.is_supplier(0, id) && !self.secondaries.is_supplier(0, id);
             let current = (self.backup)
                 .filter(|backup| is_eligible(backup.id) && !backup.is_expired(context.now))
                 .map(|backup| backup.update_value(context));
@@ -188,14 +197,26 @@ impl Subscriptions {
                 || expensive.is_none_or(|other| get_price(&other) < unmet.value)
                 || random.bool()
         };
-        self.unmet.filter(is_preferred).or(expensive)
+        self.unmet.filter(is_preferred).or_else(|| {
+            // A subtree size of 0 asks for secondary parents.
+            let need = expensive?;
+            let is_secondary = !need.is_relay()
+                && get_price(&need) >= MIN_PARENT_PRICE
+                && random.f64() < SECONDARY_QUERY_SHARE;
+            Some(if is_secondary { Need { subtree_size: 0, ..need } } else { need })
+        })
     }
 
     /// Returns all that the viewer holds or bids for at `id`.
     pub fn build_bids(&self, id: SessionId) -> Bids {
         let build_bid = |need: &Need| {
-            (self.parents.build_bid(id, need, self.has_credit(need.stripe)))
-                .or_else(|| Some(self.find_backup(need.stripe, id)?.build_bid(need)))
+            let (stripe, has_credit) = (need.stripe, self.has_credit(need.stripe));
+            if let Some(bid) = self.parents.build_bid(id, need, has_credit) {
+                return Some(Bid { chunks: self.secondaries.get_parent_chunks(stripe), ..bid });
+            }
+            let credit = has_credit.then(|| self.parents.get_push_start(stripe, true).unwrap_or(0));
+            (self.secondaries.build_bid(id, stripe, credit))
+                .or_else(|| Some(self.find_backup(stripe, id)?.build_bid(need)))
         };
         self.get_needs().iter().filter_map(build_bid).collect()
     }
@@ -223,7 +244,7 @@ impl Subscriptions {
     /// Records that the parent of `stripe` has pushed all of `chunk`.
     pub fn record_push(&mut self, stripe: usize, chunk: u32) {
         if !self.evaluator.is_evaluated(chunk) {
-            self.parents.record_delivery(stripe, true);
+            self.record_delivery(stripe, chunk, true);
         }
     }
 
@@ -245,7 +266,6 @@ impl Subscriptions {
             let mask = store.get_complete_mask(chunk);
             let complete = received.iter().filter(|stripe| mask >> stripe & 1 == 1).collect();
             if let Some(header) = store.get_header(chunk) {
-                self.pulls.retain_stripes(complete);
                 let count = header.layout.count_complete_layers(store.get_playable_mask(chunk));
                 let chunks = (chunk, deadlines.get_live_chunk());
                 self.layers.record_chunk(now, chunks, count, was_paused);
@@ -254,7 +274,7 @@ impl Subscriptions {
                 let parent = self.parents.get_parent(stripe);
                 let is_push_expected = parent.is_some_and(|parent| parent.first_chunk <= chunk);
                 if has_feed && is_push_expected && self.has_credit(stripe) {
-                    self.parents.record_delivery(stripe, false);
+                    self.record_delivery(stripe, chunk, false);
                 }
             }
         }
@@ -284,9 +304,6 @@ impl Subscriptions {
         self.layers.set_layout(context.layout);
         self.layers.limit_layers(context.max_layer_count);
         self.layers.set_uplink_delay(context.uplink_delay);
-        if context.uplink_delay > Duration::ZERO {
-            self.pulls.retain_stripes(StripeSet::EMPTY);
-        }
         let (was_received, was_reserved) =
             (self.stripes.get_received(), self.stripes.get_reserved());
         let may_retain = self.credit.layer_count == LAYER_COUNT;
@@ -294,7 +311,6 @@ impl Subscriptions {
         let (received, reserved) = (self.stripes.get_received(), self.stripes.get_reserved());
         if (received, reserved) != (was_received, was_reserved) {
             self.parents.retain_stripes(context.now, received | reserved);
-            self.pulls.retain_stripes(received);
             for stripe in ((received & was_reserved) | (reserved & was_received)).iter() {
                 let first_chunk = self.get_first_missing_chunk(context, stripe, None);
                 self.parents.advance_credit(stripe, first_chunk);
@@ -360,7 +376,8 @@ impl Subscriptions {
         let compute_need =
             |stripe| self.stripes.compute_need(context, &self.layers, &self.parents, stripe);
         let needs: SmallVec<[Need; 8]> = stripes.clone().map(compute_need).collect();
-        let lacks_parent = |stripe: &usize| context.mechanisms.push && self.needs_parent(*stripe);
+        let lacks_parent =
+            |stripe: &usize| context.mechanisms.push && !self.parents.has_working_parent(*stripe);
         if self.layers.is_reserving() || !(0..stripes.start).any(|stripe| lacks_parent(&stripe)) {
             // A backlog would fill the downlink's queue before a failed trial can be noticed.
             let min_chunk = match context.is_capped {
@@ -378,7 +395,8 @@ impl Subscriptions {
     /// While `is_base_silent` it bids for no enhancement, so none may raise its neighbours' prices.
     pub fn update_unmet_need(&mut self, upgrade: Option<Need>, is_base_silent: bool) {
         let is_unmet = |need: &&Need| {
-            self.needs_parent(need.stripe) && self.parents.get_bid_receiver(need.stripe).is_none()
+            !self.parents.has_working_parent(need.stripe)
+                && self.parents.get_bid_receiver(need.stripe).is_none()
         };
         let unmet = self.get_needs().iter().filter(is_unmet).max_by_key(|need| need.value);
         self.unmet = unmet.copied().or(upgrade).filter(|need| need.stripe == 0 || !is_base_silent);
@@ -395,29 +413,8 @@ impl Subscriptions {
         let first_chunk = self.get_first_missing_chunk(context, need.stripe, requested_chunk);
         let SchedulingContext { now, deadlines, mechanisms, suppliers, .. } = context;
         let has_bid = mechanisms.push
-            && !self.pulls.is_pulled(need.stripe)
             && self.parents.place_bid(*now, deadlines, (need, first_chunk), suppliers);
         self.parents.get_bid_receiver(need.stripe).filter(|_| has_bid)
-    }
-
-    /// Releases the parent of `need` if it belongs to the viewer's top layer, and the neighbours'
-    /// idle uplink carries it for less.
-    pub fn update_pull(&mut self, context: &SchedulingContext<'_>, need: &Need) {
-        // A late segment then costs one layer, which promise 4 allows.
-        let top_stripes = context.layout.get_stripes(self.layers.get_layer_count().max(1) - 1);
-        self.pulls.retain_stripes(top_stripes.clone().collect());
-        if !top_stripes.contains(&need.stripe) {
-            return;
-        }
-        let horizon = context.deadlines.get_horizon();
-        let max_cost = self.parents.get_max_cost(context.now, need, horizon, &context.suppliers);
-        // The receive window opens only within the downlink that the pushes leave.
-        let has_headroom = self.stripes.fits_downlink(need.rate, context.downlink_capacity);
-        let max_cost = max_cost.filter(|cost| cost.is_finite() && has_headroom);
-        self.pulls.update_stripe(need, &context.suppliers, horizon, max_cost);
-        if self.pulls.is_pulled(need.stripe) {
-            self.parents.release_parent(context.now, need.stripe);
-        }
     }
 
     /// Grants or withdraws credit. `get_requested_chunk` returns the newest chunk of a stripe that
@@ -436,6 +433,9 @@ impl Subscriptions {
                     self.get_first_missing_chunk(context, stripe, get_requested_chunk(stripe));
                 let first_chunk = missing_chunk.max(context.deadlines.get_first_chunk_within(lag));
                 self.parents.advance_credit(stripe, first_chunk);
+                for secondary in self.secondaries.iter_granted().filter(|s| s.stripe == stripe) {
+                    self.parents.mark_changed(secondary.id);
+                }
             }
         }
     }
@@ -455,11 +455,6 @@ impl Subscriptions {
 
     fn find_backup(&self, stripe: usize, id: SessionId) -> Option<BackupParent> {
         self.backup.filter(|backup| stripe == 0 && backup.id == id)
-    }
-
-    /// Returns whether `stripe` has no working parent, and is not pulled by choice.
-    fn needs_parent(&self, stripe: usize) -> bool {
-        !self.parents.has_working_parent(stripe) && !self.pulls.is_pulled(stripe)
     }
 
     /// Returns the chunk after those of `stripe` that are held, requested or not needed.

@@ -10,7 +10,7 @@ use crate::connection::{SessionMap, SessionTimers};
 use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::stream::Layout;
-use crate::wire::{Bid, Demand, StripeSet};
+use crate::wire::{Bid, ChunkMask, Demand, StripeSet};
 use crate::{Bitrate, Duration, Instant, LAYER_COUNT};
 
 /// A subscription that is not renewed for this long ends, so that pushes stop without a message.
@@ -75,7 +75,7 @@ impl UplinkAllocator {
 
     /// Returns the rate of the base subscriptions.
     pub fn get_base_rate(&self) -> Bitrate {
-        self.sum_rates(self.children.iter_child_counts().filter(|&(stripe, _)| stripe == 0))
+        self.sum_rates(self.children.iter_phase_counts().filter(|&(stripe, _)| stripe == 0))
     }
 
     pub fn get_lowest_value(&self) -> Option<u16> {
@@ -94,13 +94,17 @@ impl UplinkAllocator {
 
     pub fn count_base_children(&self) -> u32 {
         self.children
-            .iter_child_counts()
+            .iter_phase_counts()
             .find(|(stripe, _)| *stripe == 0)
-            .map_or(0, |(_, count)| count)
+            .map_or(0, |(_, count)| count.div_ceil(ChunkMask::PHASE_COUNT))
     }
 
     pub fn iter_children(&self, stripe: usize) -> impl Iterator<Item = &Child> {
         self.children.iter_children(stripe)
+    }
+
+    pub fn get_child(&self, id: SessionId, stripe: usize) -> Option<&Child> {
+        self.children.get_child(id, stripe)
     }
 
     /// Returns the stripes that `id` holds.
@@ -123,7 +127,7 @@ impl UplinkAllocator {
         let (mut pushed, mut paused) = (Bitrate::ZERO, Bitrate::ZERO);
         for child in self.iter_subscriptions(id) {
             let rate = if child.first_chunk.is_some() { &mut pushed } else { &mut paused };
-            *rate += self.get_rate(child.stripe.into());
+            *rate += self.get_child_rate(child);
         }
         (pushed, paused)
     }
@@ -155,8 +159,17 @@ impl UplinkAllocator {
     /// have been delayed, so a silent child stays silent.
     pub fn renew_child(&mut self, now: Instant, id: SessionId, bid: &Bid) -> Option<Child> {
         let previous = *self.children.get_child(id, bid.demand.stripe.into())?;
+        let chunks = if bid.is_secondary() { previous.chunks } else { bid.chunks };
+        if bid.is_secondary() != (previous.subtree_size == 0) || !chunks.is_subset_of(bid.chunks) {
+            self.release_child(id, previous.stripe.into());
+            return None;
+        }
         let Child { is_silent, grant_number, .. } = previous;
-        self.store_child(Child { is_silent, grant_number, ..self.create_child(now, id, bid) });
+        let child = self.create_child(now, id, bid);
+        self.store_child(Child { is_silent, grant_number, chunks, ..child });
+        if chunks != previous.chunks {
+            self.update_granted();
+        }
         Some(previous)
     }
 
@@ -171,14 +184,21 @@ impl UplinkAllocator {
         budget: Bitrate,
     ) -> Option<Revoked> {
         self.budget = budget;
-        let child = self.create_child(now, id, bid);
+        let mut child = self.create_child(now, id, bid);
         let stripe = usize::from(child.stripe);
         let is_seed = child.is_relay && self.get_unseeded_stripes().contains(stripe);
         let max_price = bid.max_price?.min(child.value) + if is_seed { SEED_VALUE } else { 0 };
-        if max_price < price || stripe >= self.layout.get_stripe_count() {
+        if (max_price < price && !bid.is_secondary()) || stripe >= self.layout.get_stripe_count() {
             return None;
         }
-        let rate = self.get_rate(stripe);
+        // A secondary bid pays no price, and gets the phases that fit the spare uplink.
+        if bid.is_secondary() {
+            let spare = (budget - self.granted) * ChunkMask::PHASE_COUNT.into();
+            let count = spare.as_bps() / self.get_rate(stripe).as_bps();
+            child.chunks = self.children.select_phases(bid.chunks, count.max(1));
+        }
+        let max_price = if bid.is_secondary() { 0 } else { max_price };
+        let rate = self.get_child_rate(&child);
         // Grants may exceed the budget until they are shed; an exchange need not undo that.
         let limit = budget.max(self.granted) - rate;
         let outbid =
@@ -187,7 +207,7 @@ impl UplinkAllocator {
             let revoked = self.release_children(outbid.subscriptions);
             self.store_child(child);
             self.expiries.schedule_session(id, child.expires_at);
-            self.granted += rate;
+            self.update_granted();
             self.grant_count = self.grant_count.wrapping_add(1);
             revoked
         });
@@ -202,7 +222,7 @@ impl UplinkAllocator {
         if stripe == 0 {
             self.protected_sessions.remove(&id);
         }
-        self.granted -= self.get_rate(stripe);
+        self.update_granted();
         Some(child)
     }
 
@@ -229,7 +249,7 @@ impl UplinkAllocator {
     ) -> Revoked {
         self.budget = budget;
         if std::mem::replace(&mut self.layout, layout) != layout {
-            self.granted = self.sum_rates(self.children.iter_child_counts());
+            self.update_granted();
         }
         let mut ended = SmallVec::<[_; 4]>::new();
         for id in self.expiries.take_due_sessions(now) {
@@ -245,7 +265,7 @@ impl UplinkAllocator {
             }
         }
         let stripes = stripes & StripeSet::from_count(layout.get_stripe_count());
-        for (stripe, _) in self.children.iter_child_counts().filter(|(s, _)| !stripes.contains(*s))
+        for (stripe, _) in self.children.iter_phase_counts().filter(|(s, _)| !stripes.contains(*s))
         {
             ended.extend(self.iter_children(stripe).map(|child| (child.id, stripe)));
         }
@@ -280,8 +300,16 @@ impl UplinkAllocator {
         get_stripe_wire_rate(&self.layout, stripe)
     }
 
+    fn get_child_rate(&self, child: &Child) -> Bitrate {
+        ChunkMask::compute_rate(self.get_rate(child.stripe.into()), child.chunks.count_phases())
+    }
+
+    fn update_granted(&mut self) {
+        self.granted = self.sum_rates(self.children.iter_phase_counts());
+    }
+
     fn sum_rates(&self, counts: impl Iterator<Item = (usize, u32)>) -> Bitrate {
-        counts.map(|(stripe, count)| self.get_rate(stripe) * count.into()).sum()
+        counts.map(|(stripe, count)| ChunkMask::compute_rate(self.get_rate(stripe), count)).sum()
     }
 
     fn iter_subscriptions(&self, id: SessionId) -> impl Iterator<Item = &Child> {
@@ -304,14 +332,17 @@ impl UplinkAllocator {
 
     fn create_child(&self, now: Instant, id: SessionId, bid: &Bid) -> Child {
         let (stripe, is_fallback) = (bid.demand.stripe, self.is_fallback(id));
+        let value = self.limit_value(id, bid.demand, &self.layout);
         Child {
             id,
             stripe,
-            value: self.limit_value(id, bid.demand, &self.layout),
+            // A secondary child loses no chunk in a revocation, so it may state less than its layer's value.
+            value: if bid.is_secondary() { value.min(bid.demand.value) } else { value },
+            chunks: bid.chunks,
             first_chunk: bid.first_chunk,
             is_silent: false,
             is_relay: bid.is_relay && !is_fallback,
-            subtree_size: if is_fallback { 1 } else { bid.subtree_size },
+            subtree_size: if is_fallback { bid.subtree_size.min(1) } else { bid.subtree_size },
             grant_number: self.grant_count,
             expires_at: now + CREDIT_DURATION * if stripe == 0 { 2 } else { 1 },
         }
@@ -325,7 +356,8 @@ impl UplinkAllocator {
                 break;
             }
             selection.subscriptions.push((id, stripe));
-            selection.remaining -= self.get_rate(stripe);
+            let child = self.children.get_child(id, stripe).expect("each rank has a child");
+            selection.remaining -= self.get_child_rate(child);
             selection.highest_value = Some(value);
         }
         selection

@@ -3,6 +3,7 @@
 use crate::allocation::Need;
 use crate::parameters::{COMMON_AGE_SHARE, Deadlines};
 use crate::session::SessionId;
+use crate::wire::ChunkMask;
 use crate::{CHUNK_DURATION, Duration};
 
 /// The share of its remaining time for which a pushed segment may be late. A relay waits less than
@@ -27,6 +28,8 @@ pub struct StripePlan {
     /// Earlier chunks are of no use.
     pub first_chunk: u32,
     pub parent: Option<SessionId>,
+    /// The chunks that the parent owes. Secondary parents push the others.
+    pub parent_chunks: ChunkMask,
     /// The parent pushes from this chunk on, and its segments are overdue at this age.
     pub push: Option<(u32, Duration)>,
     /// The age at which any other segment is requested.

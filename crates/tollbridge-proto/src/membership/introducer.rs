@@ -9,11 +9,13 @@ use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
 use crate::parameters::{NEIGHBOUR_SAMPLE_COUNT, get_stripe_wire_rate};
 use crate::session::{Contact, SessionId};
 use crate::stream::Layout;
-use crate::wire::{Advertisement, Query, Reachability};
+use crate::wire::{Advertisement, ChunkMask, Query, Reachability};
 use crate::{Duration, Instant};
 
 /// Offers in the answer to one query, at most.
 const MAX_OFFER_COUNT: usize = 4;
+/// The phases of a stripe that an offered secondary parent has spare uplink for.
+const OFFERED_PHASE_COUNT: u32 = 2;
 /// The weight of an advertisement's uncertainty. An offer reaches many askers, and is used a round
 /// trip later.
 const UNCERTAINTY_WEIGHT: f32 = 2.5;
@@ -72,7 +74,10 @@ impl Introducer {
         let need = Need {
             stripe,
             value: value::limit_value(query.demand, &context.layout),
-            rate: get_stripe_wire_rate(&context.layout, stripe),
+            rate: ChunkMask::compute_rate(
+                get_stripe_wire_rate(&context.layout, stripe),
+                if query.subtree_size == 0 { OFFERED_PHASE_COUNT } else { ChunkMask::PHASE_COUNT },
+            ),
             subtree_size: 1,
             expected_subtree_size: query.subtree_size.max(1).into(),
             lag: Duration::ZERO,

@@ -5,14 +5,15 @@ use crate::delivery::StreamState;
 use crate::link::DownlinkEstimate;
 use crate::session::SessionId;
 use crate::stream::{MAX_BLOCK_BYTES, Segment};
-use crate::wire::{Advertisement, Block, TreePath};
+use crate::wire::{Advertisement, Block, ChunkMask, TreePath};
 use crate::{CHUNK_DURATION, Duration, Instant, Suite};
 
 /// A block that the viewer has a use for, and the relation of its sender to its segment.
 #[derive(Debug, Clone, Copy)]
 pub struct AdmittedBlock {
     arrival: Arrival,
-    is_from_parent: bool,
+    /// Whether the sender is the parent or the secondary parent that owes the segment.
+    is_owed: bool,
     /// Whether the sender supplies the stripe, or has been asked for the segment.
     is_expected: bool,
 }
@@ -31,6 +32,8 @@ impl Receiver {
         let (now, id) = (arrival.now, arrival.sender);
         let (chunk, stripe) = (block.chunk, usize::from(block.stripe));
         let is_from_parent = self.subscriptions.parents.is_parent(stripe, id);
+        let secondary_parent = self.subscriptions.find_secondary_parent(stripe, chunk);
+        let is_owed = secondary_parent.map_or(is_from_parent, |secondary| secondary == id);
         self.subscriptions.record_block(now, stripe, id);
         if let Some(deadlines) = stream.get_deadlines(now) {
             self.flow.record_arrival(deadlines.get_age(chunk), arrival.queue_delay);
@@ -52,7 +55,7 @@ impl Receiver {
         {
             self.request_round(now);
         }
-        Some(AdmittedBlock { arrival, is_from_parent, is_expected })
+        Some(AdmittedBlock { arrival, is_owed, is_expected })
     }
 
     /// Records that the store has accepted `block`.
@@ -70,7 +73,7 @@ impl Receiver {
         self.flow.record_expected_block();
         let remaining_bytes =
             u64::from(block.block_count - block.index - 1) * MAX_BLOCK_BYTES as u64;
-        let progress = (admitted.is_from_parent, remaining_bytes);
+        let progress = (admitted.is_owed, remaining_bytes);
         let answer = self.downloads.record_block(now, id, (chunk, stripe), progress);
         if admitted.arrival.has_window {
             self.downloads.allow_window_stall(id, chunk, stripe);
@@ -80,9 +83,9 @@ impl Receiver {
             commands.push(Command::RecordAnswer { id, round_trip: round_trip.max(min_round_trip) });
         }
         if answer.is_parent_late {
-            self.subscriptions.parents.record_delivery(stripe, false);
+            self.subscriptions.record_delivery(stripe, chunk, false);
             let first_chunk = self.downloads.get_first_owed_chunk(chunk, stripe);
-            self.subscriptions.parents.advance_credit(stripe, first_chunk);
+            self.subscriptions.advance_credit(stripe, chunk, first_chunk);
             self.request_round(now);
         }
     }
@@ -98,7 +101,7 @@ impl Receiver {
             (admitted.arrival.now, segment.get_chunk(), segment.get_stripe());
         let window_bytes = self.downloads.record_segment(now, chunk, stripe);
         self.flow.record_completion(window_bytes);
-        let is_pushed = admitted.is_from_parent && window_bytes == 0;
+        let is_pushed = admitted.is_owed && window_bytes == 0;
         if is_pushed {
             self.subscriptions.record_push(stripe, chunk);
         }
@@ -120,11 +123,12 @@ impl Receiver {
         &mut self,
         now: Instant,
         (id, advertisement): (SessionId, Option<&Advertisement>),
-        (stripe, path): (usize, &TreePath),
+        (stripe, chunks, path): (usize, ChunkMask, &TreePath),
         uplink_delay: Duration,
         commands: &mut Commands,
     ) {
         self.request_round(now);
+        self.subscriptions.handle_secondary_grant(stripe, id, chunks);
         let attachment = self.subscriptions.parents.handle_grant(now, id, stripe, path);
         if self.subscriptions.parents.is_parent(stripe, id) {
             let is_new = self.get_path(stripe) != path;
@@ -152,6 +156,7 @@ impl Receiver {
         commands: &mut Commands,
     ) {
         self.request_round(now);
+        self.subscriptions.remove_secondary_parent(now, id, Some(stripe));
         if stripe == 0 {
             self.subscriptions.remove_backup(id);
         }
@@ -173,7 +178,7 @@ impl Receiver {
         self.request_round(now);
         let answer = self.downloads.record_decline(now, id, (chunk, stripe), is_held);
         if answer.is_parent_late && !self.subscriptions.parents.is_parent(stripe, id) {
-            self.subscriptions.parents.record_delivery(stripe, false);
+            self.subscriptions.record_delivery(stripe, chunk, false);
         }
         if let Some(round_trip) = answer.round_trip {
             commands.push(Command::RecordAnswer { id, round_trip });

@@ -49,9 +49,9 @@ impl Receiver {
             && !round.base.is_silent()
         {
             self.place_bid(round, &need);
-            if self.mechanisms.pull {
-                self.subscriptions.update_pull(&round.context, &need);
-            }
+            let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
+            let id = self.subscriptions.place_secondary_bid(&round.context, &need, requested_chunk);
+            round.commands.extend(id.map(|id| Command::RecordBid { id }));
         }
     }
 

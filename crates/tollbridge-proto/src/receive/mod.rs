@@ -172,6 +172,7 @@ impl Receiver {
     }
 
     pub fn remove_neighbour(&mut self, now: Instant, id: SessionId, key: PublicKey) {
+        self.subscriptions.remove_secondary_parent(now, id, None);
         self.subscriptions.parents.remove_supplier(now, id, key);
         self.subscriptions.remove_backup(id);
         self.downloads.remove_source(now, id);

@@ -105,6 +105,7 @@ impl Receiver {
     /// changed bids.
     fn finish_round<S: Suite>(&mut self, round: &mut Round<'_, S>) {
         let plans = self.plan_stripes(round);
+        self.subscriptions.update_secondary_parents(&round.context);
         let (now, link, base) = (round.context.now, round.link, round.base);
         let received_count = self.subscriptions.layers.get_layer_count();
         let is_lower_layer_late =

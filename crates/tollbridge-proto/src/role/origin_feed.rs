@@ -14,7 +14,7 @@ use crate::parameters::get_stripe_wire_rate;
 use crate::receive::DownloadScheduler;
 use crate::session::{PublicKey, SessionId};
 use crate::stream::{InsertOutcome, Segment};
-use crate::wire::{Advertisement, Block, Message, Pong, Throttle};
+use crate::wire::{Advertisement, Block, ChunkMask, Message, Pong, Throttle};
 use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, Phase, Status, Suite};
 
 /// An origin without a base segment for this long has no feed.
@@ -346,6 +346,7 @@ impl OriginFeed {
                 };
                 let request_age = lag + CHUNK_DURATION * 2;
                 StripePlan {
+                    parent_chunks: ChunkMask::ALL,
                     detects_sequence_gaps: false,
                     need,
                     first_chunk: 0,

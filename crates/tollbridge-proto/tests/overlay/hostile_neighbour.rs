@@ -3,7 +3,9 @@
 use proptest::prelude::*;
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::{self, MAX_BLOCK_BYTES, Segment, get_chunk_time};
-use tollbridge_proto::wire::{Advertisement, Bid, Block, Demand, Message, StripeSet, TreePath};
+use tollbridge_proto::wire::{
+    Advertisement, Bid, Block, ChunkMask, Demand, Message, StripeSet, TreePath,
+};
 use tollbridge_proto::{Bitrate, Counters, Duration, Instant, LAYER_COUNT, Phase, ViewerLimits};
 
 use crate::common::script::{Script, build_ideal_advertisement, run_script};
@@ -57,6 +59,7 @@ fn raise_price(script: &mut Script, relay: usize) {
         subtree_size: 1,
         is_relay: false,
         max_price: Some(u16::MAX),
+        chunks: ChunkMask::ALL,
         first_chunk: None,
     };
     script.send_message(relay, &Message::Bids((1..LAYER_COUNT as u8).map(create_bid).collect()));

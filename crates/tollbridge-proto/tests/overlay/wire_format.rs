@@ -7,7 +7,9 @@ use tollbridge_proto::MAX_DATAGRAM_BYTES;
 use tollbridge_proto::link::Stamp;
 use tollbridge_proto::session::{OVERHEAD_BYTES, PublicKey};
 use tollbridge_proto::stream::{MAX_BLOCK_BYTES, TREE_PATH_BYTES};
-use tollbridge_proto::wire::{Bid, Block, Demand, Message, PeerTag, StripeSet, TreePath};
+use tollbridge_proto::wire::{
+    Bid, Block, ChunkMask, Demand, Message, PeerTag, StripeSet, TreePath,
+};
 
 use crate::common::generator::{Generator, MESSAGE_CODE_COUNT};
 
@@ -96,9 +98,18 @@ fn field_order_is_pinned() {
     let block = Block { stripe: 1, chunk: 300, index: 2, block_count: 3, path, body: &[9, 9] };
     assert_eq!(encode_message(&Message::Block(block)), [0, 1, 0xac, 0x02, 2, 3, 0, 2, 9, 9]);
     let demand = Demand { stripe: 5, value: 6 };
-    let bid =
-        Bid { demand, subtree_size: 7, is_relay: false, max_price: Some(8), first_chunk: Some(9) };
-    assert_eq!(encode_message(&Message::Bids([bid][..].into())), [3, 0, 1, 5, 6, 7, 0, 1, 8, 1, 9]);
+    let bid = Bid {
+        demand,
+        subtree_size: 7,
+        is_relay: false,
+        max_price: Some(8),
+        first_chunk: Some(9),
+        chunks: ChunkMask::ALL,
+    };
+    assert_eq!(
+        encode_message(&Message::Bids([bid][..].into())),
+        [3, 0, 1, 5, 6, 7, 0, 1, 8, 1, 9, 127]
+    );
     assert_eq!(encode_message(&Message::Request { demand, chunk: 7, blocks: 8 }), [6, 5, 6, 7, 8]);
 }
 
@@ -115,9 +126,15 @@ fn values_beyond_their_range_are_malformed() {
             chunk: 0,
             blocks: 0,
         }),
-        [&[4, 0, long_path], &[0; 2 * TreePath::MAX_LENGTH + 2][..]].concat(),
-        vec![3, 0, 1, stripe, 0, 0, 0, 0, 0],
-        [&[3, 0, stripe + 1], &[0; 6 * StripeSet::CAPACITY + 6][..]].concat(),
+        [&[4, 0, long_path], &[0; 2 * TreePath::MAX_LENGTH + 2][..], &[127]].concat(),
+        vec![3, 0, 1, stripe, 0, 0, 0, 0, 0, 127],
+        // A bid and a grant with no phase, and with one beyond the last.
+        vec![3, 0, 1, 0, 0, 0, 0, 0, 0, 0],
+        vec![3, 0, 1, 0, 0, 0, 0, 0, 0, 128],
+        vec![4, 0, 0, 0],
+        vec![4, 0, 0, 128],
+        [&[3, 0, stripe + 1], &[0, 0, 0, 0, 0, 0, 127].repeat(StripeSet::CAPACITY + 1)[..]]
+            .concat(),
         [&[3, 0], &huge_list[..]].concat(),
         [&[18], &huge_list[..]].concat(),
     ] {

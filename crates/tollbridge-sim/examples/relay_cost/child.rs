@@ -5,7 +5,9 @@ use tollbridge_proto::session::{
     Contact, HEADER_BYTES, SessionConfig, SessionEvent, SessionId, Sessions,
 };
 use tollbridge_proto::stream::get_chunk_at;
-use tollbridge_proto::wire::{Advertisement, Bid, Demand, Message, Query, Reachability, StripeSet};
+use tollbridge_proto::wire::{
+    Advertisement, Bid, ChunkMask, Demand, Message, Query, Reachability, StripeSet,
+};
 use tollbridge_proto::{Duration, Instant, LAYER_COUNT, Role};
 use tollbridge_sim::SimulatedSuite;
 
@@ -151,8 +153,14 @@ impl Child {
         Some(match work {
             Work::NewBid => {
                 let (is_relay, first_chunk) = (self.random.bool(), Some(live_chunk + 1));
-                let renewal =
-                    Bid { demand, subtree_size: 1, is_relay, max_price: None, first_chunk };
+                let renewal = Bid {
+                    demand,
+                    subtree_size: 1,
+                    is_relay,
+                    max_price: None,
+                    first_chunk,
+                    chunks: ChunkMask::ALL,
+                };
                 self.bid = Some(renewal);
                 Message::Bids([Bid { max_price: Some(u16::MAX), ..renewal }][..].into())
             }

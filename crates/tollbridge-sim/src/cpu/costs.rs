@@ -101,7 +101,7 @@ impl CpuCosts {
 
 #[cfg(test)]
 mod tests {
-    use tollbridge_proto::wire::{Bid, Demand};
+    use tollbridge_proto::wire::{Bid, ChunkMask, Demand};
 
     use super::*;
 
@@ -114,7 +114,14 @@ mod tests {
 
     fn build_bids(max_price: Option<u16>) -> Message<'static> {
         let demand = Demand { stripe: 0, value: 1 };
-        let bid = Bid { demand, subtree_size: 1, is_relay: true, max_price, first_chunk: None };
+        let bid = Bid {
+            demand,
+            subtree_size: 1,
+            is_relay: true,
+            max_price,
+            first_chunk: None,
+            chunks: ChunkMask::ALL,
+        };
         Message::Bids([bid].into_iter().collect())
     }
 

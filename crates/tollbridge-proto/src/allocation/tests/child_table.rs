@@ -8,7 +8,7 @@ use crate::Instant;
 use crate::allocation::child_table::{Child, ChildTable};
 use crate::allocation::value::SEED_VALUE;
 use crate::session::SessionId;
-use crate::wire::StripeSet;
+use crate::wire::{ChunkMask, StripeSet};
 
 const STRIPE_COUNT: u8 = 3;
 const CHUNK: u32 = 1;
@@ -29,6 +29,7 @@ fn generate_child() -> impl Strategy<Value = Child> {
                 stripe,
                 value,
                 first_chunk,
+                chunks: ChunkMask::ALL,
                 is_silent,
                 is_relay,
                 subtree_size,
@@ -57,8 +58,10 @@ fn assert_indexes(table: &ChildTable, children: &[Child], has_seeds: bool) {
     let sessions: BTreeSet<_> = children.iter().map(|child| child.id).collect();
     assert_eq!(table.get_session_count(), sessions.len());
 
-    let child_counts: BTreeMap<_, _> = table.iter_child_counts().collect();
-    let credit_counts: BTreeMap<_, _> = table.iter_credit_counts(CHUNK).collect();
+    let count_children = |(stripe, phase_count)| (stripe, phase_count / ChunkMask::PHASE_COUNT);
+    let child_counts: BTreeMap<_, _> = table.iter_phase_counts().map(count_children).collect();
+    let credit_counts: BTreeMap<_, _> =
+        table.iter_credit_counts(CHUNK).map(count_children).collect();
     let unseeded = table.get_unseeded_stripes(StripeSet::from_count(STRIPE_COUNT.into()));
     for stripe in 0..STRIPE_COUNT {
         let index = usize::from(stripe);
@@ -67,8 +70,9 @@ fn assert_indexes(table: &ChildTable, children: &[Child], has_seeds: bool) {
         assert_eq!(child_counts.get(&index).map_or(0, |&count| count as usize), expected.len());
         let credit_count = expected.iter().filter(|child| child.has_credit(CHUNK)).count();
         assert_eq!(credit_counts.get(&index).map_or(0, |&count| count as usize), credit_count);
-        let sizes =
-            expected.iter().map(|c| if c.is_silent && index == 0 { 1 } else { c.subtree_size });
+        let sizes = expected.iter().map(|c| {
+            if c.is_silent && index == 0 { c.subtree_size.min(1) } else { c.subtree_size }
+        });
         let descendant_count: u32 = sizes.map(u32::from).sum();
         assert_eq!(table.get_descendant_count(index), descendant_count);
         assert_eq!(unseeded.contains(index), has_seeds && find_seed(children, stripe).is_none());

@@ -7,7 +7,7 @@ mod forward_selector;
 mod layer_controller;
 mod parent_selector;
 mod price;
-mod pull_selector;
+mod secondary_parents;
 mod stripe_selector;
 pub mod subscriptions;
 mod supplier;

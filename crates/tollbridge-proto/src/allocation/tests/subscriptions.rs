@@ -6,8 +6,8 @@ use crate::allocation::chunk_evaluator::ChunkEvaluator;
 use crate::allocation::{Credit, Need, RelayState, SchedulingContext, Subscriptions, Supplier};
 use crate::parameters::{Deadlines, get_layers_wire_rate};
 use crate::session::{PublicKey, SessionId};
-use crate::stream::{Layout, SegmentStore, StreamCrypto, SyntheticSource};
-use crate::wire::{Advertisement, PeerTag, StripeSet, TreePath};
+use crate::stream::{Layout, SegmentStore, StreamCrypto};
+use crate::wire::{Advertisement, ChunkMask, PeerTag, StripeSet, TreePath};
 use crate::{Bitrate, Duration, Instant, LAYER_COUNT, Mechanisms, StandardSuite};
 
 const PARENT: SessionId = SessionId::from_index(0);
@@ -19,6 +19,10 @@ pub struct Subtree(pub u16);
 impl RelayState for Subtree {
     fn get_subtree_size(&self, _: usize) -> u16 {
         self.0
+    }
+
+    fn get_relayed_chunks(&self, _: usize) -> ChunkMask {
+        ChunkMask::EMPTY
     }
 
     fn get_expected_lag(&self, _: usize) -> Duration {
@@ -163,37 +167,6 @@ fn top_layer_yields_to_a_late_lower_layer_only_on_a_full_downlink() {
     assert!(subscriptions.is_lower_layer_late(&context, &store));
     context.downlink_capacity = context.downlink_capacity * 2;
     assert!(!subscriptions.is_lower_layer_late(&context, &store));
-}
-
-#[test]
-fn pull_ends_with_a_bid_only_if_its_segment_misses_the_due_time() {
-    for is_missing in [false, true] {
-        let mut advertisements = vec![Advertisement::for_idle_uplink(0); 8];
-        let mut context = create_context(LAYER_COUNT, &Subtree(1), &advertisements[..1]);
-        context.max_layer_count = 2;
-        let mut subscriptions = run_upgrades(&mut context);
-        let need = *subscriptions.get_needs().iter().find(|need| need.stripe == 1).unwrap();
-
-        advertisements[0].price = 5_000;
-        let mut context = create_context(LAYER_COUNT, &Subtree(1), &advertisements);
-        context.now += Duration::from_secs(10);
-        (0..30).for_each(|_| subscriptions.update_pull(&context, &need));
-        assert!(!subscriptions.parents.has_working_parent(need.stripe));
-        assert_eq!(subscriptions.place_bid(&mut context, &need, None), None);
-
-        let mut store =
-            SegmentStore::<StandardSuite>::new(StandardSuite::derive_verifying_key(&SIGNING_KEY));
-        store.set_window(0, 15);
-        let source = SyntheticSource::<StandardSuite>::new(1, Duration::from_secs(1), 1.0);
-        let header = source.build_header(0, context.layout);
-        for segment in source.generate_segments(&SIGNING_KEY, &header).unwrap() {
-            if !is_missing || segment.get_stripe() != need.stripe {
-                assert!(store.insert_segment(context.now, segment));
-            }
-        }
-        subscriptions.evaluate_due_chunks(context.now, &create_deadlines(1_800), &store, true);
-        assert_eq!(subscriptions.place_bid(&mut context, &need, None).is_some(), is_missing);
-    }
 }
 
 #[test]

@@ -529,6 +529,7 @@ impl DownloadScheduler {
         let lacks_holder = !tried.is_empty() && download.is_some_and(|d| !d.has_busy_holder);
         let lag_weight =
             if pull.is_some() && !lacks_holder { -1.0 } else { tried.len().min(2) as f32 };
+        let is_owed = is_pushed && plan.parent_chunks.contains(chunk);
         let mut cheapest: Option<(f32, &mut Supplier<'a>)> = None;
         for supplier in suppliers {
             let (advertisement, is_parent) =
@@ -550,9 +551,8 @@ impl DownloadScheduler {
                 continue;
             }
             let failure_count = tried.iter().filter(|id| **id == supplier.id).count()
-                + usize::from(is_parent && is_pushed && Some(supplier.id) != source);
-            if need.stripe == 0 && failure_count == 0 && Some(supplier.id) == self.link.base_holder
-            {
+                + usize::from(is_parent && is_owed && Some(supplier.id) != source);
+            if failure_count == 0 && self.is_asked_first(supplier.id, plan, is_pushed && !is_owed) {
                 return Some(supplier);
             }
             let silence = (supplier.silence - CHUNK_DURATION * 2) / silence_divisor;
@@ -575,6 +575,13 @@ impl DownloadScheduler {
             }
         }
         cheapest.map(|(_, supplier)| supplier)
+    }
+
+    /// Returns whether `id` is asked for a segment of `plan` whatever it costs. The parent has a faster
+    /// uplink than a secondary parent that `is_secondary_late`.
+    fn is_asked_first(&self, id: SessionId, plan: &StripePlan, is_secondary_late: bool) -> bool {
+        (is_secondary_late && plan.parent == Some(id))
+            || (plan.need.stripe == 0 && self.link.base_holder == Some(id))
     }
 
     fn find_index(&self, chunk: u32, stripe: usize) -> Option<usize> {

@@ -23,10 +23,12 @@ pub fn plan_stripe(
     // Duplicates would add to a queue in the downlink.
     let is_hedged =
         layer + 1 < subscriptions.layers.get_layer_count() && !is_paused && !flow.is_queued;
+    let secondary_lag = subscriptions.predict_secondary_lag(context, need);
     let overdue_age = StripePlan::compute_overdue_age(
-        need,
+        // The measured lag follows the few segments of a secondary parent too slowly.
+        &Need { lag: need.lag.max(secondary_lag.unwrap_or_default()), ..*need },
         &context.deadlines,
-        parent.and_then(|parent| parent.predict_lag(need)),
+        parent.and_then(|parent| parent.predict_lag(need)).max(secondary_lag),
         parent.is_some_and(|parent| parent.is_stalled(stripe)),
         // The slowest relays carry the small stripes of the first enhancement.
         is_hedged || layer == 1,
@@ -37,6 +39,7 @@ pub fn plan_stripe(
         // A stripe that is relayed and not played needs no chunk before its credit.
         first_chunk: subscriptions.layers.get_first_chunk(layer).or(push_start).unwrap_or(0),
         parent: parent.map(|parent| parent.id),
+        parent_chunks: subscriptions.get_parent_chunks(stripe),
         push: (push_start.filter(|_| subscriptions.has_credit(stripe)))
             .map(|chunk| (chunk, overdue_age + flow.queue_delay)),
         request_age: match is_paused {

@@ -9,7 +9,7 @@ use crate::delivery::tests::{PLAYOUT_DELAY, SIGNING_KEY, create_deadlines, get_s
 use crate::receive::requests::{Answer, DownloadScheduler, LinkState, Request, Schedule};
 use crate::session::SessionId;
 use crate::stream::{SegmentStore, StreamCrypto};
-use crate::wire::Advertisement;
+use crate::wire::{Advertisement, ChunkMask};
 use crate::{CHUNK_DURATION, Duration, Instant, StandardSuite};
 
 const START: Instant = Instant::from_test_millis(0);
@@ -33,6 +33,7 @@ impl Viewer {
         let mut store = SegmentStore::new(StandardSuite::derive_verifying_key(&SIGNING_KEY));
         store.set_window(0, 50);
         let create_plan = |&stripe| StripePlan {
+            parent_chunks: ChunkMask::ALL,
             need: Need::for_leaf(stripe),
             first_chunk: 0,
             parent: None,

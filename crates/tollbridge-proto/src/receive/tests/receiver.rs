@@ -12,7 +12,7 @@ use crate::link::LinkEstimate;
 use crate::receive::{Arrival, Command, Commands, Receiver, RoundInput, SegmentAge};
 use crate::session::{PublicKey, SessionId};
 use crate::stream::InsertOutcome;
-use crate::wire::{Advertisement, Bid, Block, PeerTag, TreePath};
+use crate::wire::{Advertisement, Bid, Block, ChunkMask, PeerTag, TreePath};
 use crate::{Bitrate, Counters, Duration, Instant, LAYER_COUNT, Mechanisms, StandardSuite};
 
 const SUPPLIER: SessionId = SessionId::from_index(0);
@@ -71,7 +71,8 @@ impl Viewer {
     }
 
     fn receive_grant(&mut self, id: SessionId, stripe: usize) {
-        let (sender, grant) = ((id, self.advertisements.first()), (stripe, &TreePath::default()));
+        let (sender, grant) =
+            ((id, self.advertisements.first()), (stripe, ChunkMask::ALL, &TreePath::default()));
         self.receiver.handle_grant(self.now, sender, grant, Duration::ZERO, &mut self.commands);
     }
 

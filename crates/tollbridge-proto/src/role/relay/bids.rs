@@ -49,10 +49,10 @@ impl Relay {
                 (Some(old), new) if new != Some(old) => self.uploads.cancel_pushes(id, stripe, new),
                 _ => {}
             }
-            let answer = match path.filter(|_| is_held) {
+            let answer = match path.zip(self.allocator.get_child(id, stripe.into())) {
                 // Blocks carry the path, but none flows around a loop.
                 Some(_) if bid.max_price.is_none() && is_subscribable => continue,
-                Some(path) => Message::Grant { stripe, path },
+                Some((path, child)) => Message::Grant { stripe, path, chunks: child.chunks },
                 None => Message::Revoke { stripe, is_draining: false },
             };
             endpoint.send_message(now, id, &answer);

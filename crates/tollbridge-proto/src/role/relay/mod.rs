@@ -291,7 +291,8 @@ impl Relay {
 
     /// Pushes a verified segment to the children whose credit covers it.
     pub fn forward_segment(&mut self, segment: &Arc<Segment>) {
-        for child in self.allocator.iter_children(segment.get_stripe()) {
+        let children = self.allocator.iter_children(segment.get_stripe());
+        for child in children.filter(|child| child.chunks.contains(segment.get_chunk())) {
             if child.has_credit(segment.get_chunk()) {
                 let transfer = Transfer::for_push(child.id, segment);
                 self.uploads.push_transfer(transfer, child.get_push_value());
@@ -311,8 +312,9 @@ impl Relay {
         path: &TreePath,
     ) {
         if !self.advertiser.get_subscribable_stripes().contains(stripe) {
-            let grant = Message::Grant { stripe: stripe as u8, path: path.clone() };
             for child in self.allocator.iter_children(stripe) {
+                let (path, chunks) = (path.clone(), child.chunks);
+                let grant = Message::Grant { stripe: stripe as u8, path, chunks };
                 endpoint.send_message(now, child.id, &grant);
             }
         }

@@ -92,7 +92,12 @@ impl Relay {
         (chunk, stripe): (u32, u8),
         value: u16,
     ) {
-        let Some(segment) = stream.get_store().get_segment(chunk, stripe.into()) else { return };
+        let child = self.allocator.get_child(id, stripe.into());
+        let segment = stream.get_store().get_segment(chunk, stripe.into());
+        let Some(segment) = segment.filter(|_| child.is_none_or(|own| own.chunks.contains(chunk)))
+        else {
+            return;
+        };
         let (transfer, uplink) = (Transfer::for_push(id, segment), self.describe_uplink(stream));
         let requester = self.describe_requester(id, stripe);
         if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {

@@ -11,9 +11,9 @@ use tollbridge_proto::stream::{Epoch, MAX_BLOCK_BYTES, TREE_PATH_BYTES, Timeline
 use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, SignedClaim, TokenMessage};
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
-    Advertisement, Bid, Block, ClockReport, Demand, EndReport, EpochState, FeedAnswer, FeedStatus,
-    Message, OriginFeedState, OriginFlags, OtherPublishers, OwnerReport, Participation, PeerTag,
-    Pong, Query, Rank, Reachability, StripeSet, Throttle, TreePath,
+    Advertisement, Bid, Block, ChunkMask, ClockReport, Demand, EndReport, EpochState, FeedAnswer,
+    FeedStatus, Message, OriginFeedState, OriginFlags, OtherPublishers, OwnerReport, Participation,
+    PeerTag, Pong, Query, Rank, Reachability, StripeSet, Throttle, TreePath,
 };
 
 /// Number of variants of [`Message`].
@@ -61,7 +61,11 @@ impl<'a> Generator<'a, '_> {
             1 => Message::Padding(self.generate_body()?),
             REPORT_CODE => self.generate_report()?,
             3 => Message::Bids((0..stripe).map(|_| self.generate_bid()).collect::<Result<_>>()?),
-            4 => Message::Grant { stripe, path: self.generate_path()? },
+            4 => Message::Grant {
+                stripe,
+                path: self.generate_path()?,
+                chunks: self.generate_chunks()?,
+            },
             5 => Message::Revoke { stripe, is_draining: flag },
             6 => Message::Request {
                 demand: self.generate_demand()?,
@@ -288,7 +292,15 @@ impl<'a> Generator<'a, '_> {
             is_relay: self.input.arbitrary()?,
             max_price: self.generate_option(Self::generate_value)?,
             first_chunk: self.generate_option(Self::generate_chunk)?,
+            chunks: self.generate_chunks()?,
         })
+    }
+
+    /// Generates a mask that is not empty.
+    fn generate_chunks(&mut self) -> Result<ChunkMask> {
+        let bits = self.input.int_in_range(1..=(1 << ChunkMask::PHASE_COUNT) - 1_u32)?;
+        let phases = ChunkMask::ALL.iter_phases().filter(|phase| bits >> phase & 1 == 1);
+        Ok(phases.map(ChunkMask::from_chunk).collect())
     }
 
     fn generate_advertisement(&mut self) -> Result<Advertisement> {

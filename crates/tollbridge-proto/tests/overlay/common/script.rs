@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use arbitrary::{Result, Unstructured};
 use tollbridge_proto::link::Stamp;
-use tollbridge_proto::wire::{Advertisement, Message, StripeSet, TreePath};
+use tollbridge_proto::wire::{Advertisement, ChunkMask, Message, StripeSet, TreePath};
 use tollbridge_proto::{Duration, Instant};
 
 use super::generator::{CLOSE_CODE, Generator, MESSAGE_CODE_COUNT};
@@ -52,7 +52,10 @@ impl Script {
                 {
                     for bid in bids.iter().filter(|bid| bid.max_price.is_some()) {
                         let (stripe, path) = (bid.demand.stripe, TreePath::default());
-                        self.send_message(sender, &Message::Grant { stripe, path });
+                        self.send_message(
+                            sender,
+                            &Message::Grant { stripe, path, chunks: ChunkMask::ALL },
+                        );
                     }
                 }
             }
