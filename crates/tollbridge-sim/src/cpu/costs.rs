@@ -21,8 +21,13 @@ pub struct CpuCosts {
     pub send_datagram_us: f64,
     /// Building, sealing and queueing one datagram.
     pub seal_us: f64,
-    /// Added on the event loop for each datagram over WebRTC: DTLS, SCTP and its acknowledgements.
-    pub data_channel_us: f64,
+    /// Added on the event loop, and on a send thread, for each datagram that is sent as RTP. It
+    /// includes the packets that return.
+    pub rtp_us: [f64; 2],
+    /// The same for the data channel, whose acknowledgements take most of it.
+    pub data_channel_us: [f64; 2],
+    /// The DTLS handshake of one connection: on the event loop, and on a worker.
+    pub dtls_handshake_us: [f64; 2],
     /// The public-key operations of one handshake, on a worker.
     pub key_exchange_us: f64,
     /// The rest of a handshake, on the event loop.
@@ -49,7 +54,9 @@ impl Default for CpuCosts {
             send_call_us: 6.0,
             send_datagram_us: 1.9,
             seal_us: 1.0,
-            data_channel_us: 0.5,
+            rtp_us: [0.7, 2.1],
+            data_channel_us: [4.3, 3.7],
+            dtls_handshake_us: [110.0, 295.0],
             key_exchange_us: 295.0,
             handshake_us: 40.0,
             message_us: 0.7,

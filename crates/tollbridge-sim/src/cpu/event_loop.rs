@@ -11,7 +11,7 @@ use tollbridge_proto::inbox::{
 };
 use tollbridge_proto::link::Link;
 use tollbridge_proto::session::MAX_INITIATION_AGE;
-use tollbridge_proto::transport::TransportId;
+use tollbridge_proto::transport::Carrier;
 use tollbridge_proto::{Duration, Instant, Locator, PacketBuffer, Peer, Transmit};
 
 use super::OriginCpu;
@@ -152,6 +152,22 @@ impl EventLoop {
         None
     }
 
+    /// Charges what a datagram that is sent on `carrier` costs beyond one over UDP.
+    pub fn charge_webrtc_datagram(&mut self, now: Instant, carrier: Carrier) {
+        let costs_us = match carrier {
+            Carrier::Rtp => self.cpu.costs.rtp_us,
+            Carrier::Channel => self.cpu.costs.data_channel_us,
+        };
+        self.charge_datagram(now, costs_us, 1.0 / self.cpu.factor);
+    }
+
+    /// Charges the DTLS handshake of a new connection. It delays other work, but not that connection.
+    pub fn charge_dtls_handshake(&mut self, now: Instant) {
+        let [loop_us, worker_us] = self.cpu.costs.dtls_handshake_us;
+        self.workers.charge_work(now, worker_us);
+        self.charge_work(now, loop_us / self.cpu.factor);
+    }
+
     /// Takes the peer's next timeout, and returns when the loop must run next.
     pub fn arm_timer(&mut self, now: Instant, peer_timeout: Instant) -> Instant {
         self.peer_timeout = peer_timeout;
@@ -244,10 +260,7 @@ impl EventLoop {
     }
 
     fn handle_datagram(&mut self, now: Instant, peer: &mut Origin, mut input: QueuedInput) {
-        let mut cost_us = self.cpu.costs.compute_datagram_cost(&input.datagram, self.size);
-        if input.source.get_transport() == TransportId::WEBRTC {
-            cost_us += self.cpu.costs.data_channel_us;
-        }
+        let cost_us = self.cpu.costs.compute_datagram_cost(&input.datagram, self.size);
         self.charge_work(now, cost_us * self.cpu.get_weight(input.source.get_address()));
         let wait = self.clock.convert_to_local(now) - input.arrival;
         self.load.max_wait_ms = self.load.max_wait_ms.max(wait.as_millis());
@@ -281,19 +294,16 @@ impl EventLoop {
     }
 
     fn charge_transmit(&mut self, now: Instant, locator: Locator) {
-        let CpuCosts { send_call_us, send_datagram_us, seal_us, data_channel_us, .. } =
-            self.cpu.costs;
+        let CpuCosts { send_call_us, send_datagram_us, seal_us, .. } = self.cpu.costs;
         let destination = locator.get_address();
-        let is_data_channel = locator.get_transport() == TransportId::WEBRTC;
         let is_new_call = self.destination.replace(destination) != Some(destination);
         let cost_us = send_datagram_us + send_call_us * f64::from(is_new_call);
-        let weight = self.cpu.get_weight(destination);
+        self.charge_datagram(now, [seal_us, cost_us], self.cpu.get_weight(destination));
+    }
+
+    fn charge_datagram(&mut self, now: Instant, [loop_us, sender_us]: [f64; 2], weight: f64) {
         let sender_count = f64::from(self.cpu.worker_count.min(MAX_SEND_THREAD_COUNT));
-        self.senders.charge_work(now, cost_us * weight / sender_count);
-        let loop_cost_us = (seal_us + data_channel_us * f64::from(is_data_channel)) * weight;
-        self.charge_work(now, loop_cost_us);
-        self.send_us += loop_cost_us;
-        let wait = self.senders.get_resume_time() - self.thread.get_resume_time().max(now);
-        self.send_wait_us += wait.as_micros() as f64;
+        self.senders.charge_work(now, sender_us * weight / sender_count);
+        self.charge_work(now, loop_us * weight);
     }
 }

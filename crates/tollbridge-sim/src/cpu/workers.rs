@@ -17,6 +17,7 @@ pub const JOBS_PER_HANDSHAKE: f64 = 2.0;
 /// The pool, as one thread with the speed of all.
 pub struct Workers {
     thread: Thread,
+    speed: f64,
     job_cost_us: f64,
     /// The urgent jobs and the others, each with the time of its submission.
     queues: [VecDeque<(Instant, KeyExchange<SimulatedSuite>)>; 2],
@@ -28,6 +29,7 @@ impl Workers {
         let speed = cpu.factor * f64::from(cpu.worker_count);
         Self {
             thread: Thread::new(cpu.factor),
+            speed,
             job_cost_us: cpu.costs.key_exchange_us / JOBS_PER_HANDSHAKE / speed,
             queues: Default::default(),
             handshake_count: 0,
@@ -36,6 +38,11 @@ impl Workers {
 
     pub fn submit_job(&mut self, now: Instant, job: KeyExchange<SimulatedSuite>) {
         self.queues[usize::from(!job.is_urgent())].push_back((now, job));
+    }
+
+    /// Adds work that takes one worker of a full-size origin `cost_us`.
+    pub fn charge_work(&mut self, now: Instant, cost_us: f64) {
+        self.thread.charge_work(now, cost_us / self.speed);
     }
 
     /// Returns when [`poll_result`](Self::poll_result) is next due, or [`Instant::NEVER`].

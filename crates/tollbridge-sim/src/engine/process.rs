@@ -109,6 +109,12 @@ impl<P: SimulatedPeer> Process<P> {
         let (source, start) = match arrival {
             None | Some(Arrival::Udp) => (address.into(), 0),
             Some(Arrival::Message { source, byte_count }) => (source, bytes.len() - byte_count),
+            Some(Arrival::NewConnection) => {
+                if let Runtime::EventLoop(event_loop) = &mut self.runtime {
+                    event_loop.charge_dtls_handshake(now);
+                }
+                return;
+            }
             Some(Arrival::Nothing) => return,
         };
         let datagram = &mut bytes[start..];
@@ -162,7 +168,13 @@ impl<P: SimulatedPeer> Process<P> {
             }
             match self.poll_peer(now, buffer) {
                 Some(transmit) if transmit.destination.get_transport() == TransportId::WEBRTC => {
-                    self.webrtc.as_mut()?.send_datagram(now, transmit, buffer.clone());
+                    let carrier =
+                        self.webrtc.as_mut()?.send_datagram(now, transmit, buffer.clone());
+                    if let (Runtime::EventLoop(event_loop), Some(carrier)) =
+                        (&mut self.runtime, carrier)
+                    {
+                        event_loop.charge_webrtc_datagram(now, carrier);
+                    }
                     buffer.clear();
                 }
                 Some(transmit) => return Some(transmit),

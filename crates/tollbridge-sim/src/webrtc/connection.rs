@@ -162,6 +162,10 @@ impl Connection {
         is_due
     }
 
+    pub fn get_send_carrier(&self) -> Carrier {
+        self.selector.get_send_carrier()
+    }
+
     pub fn get_buffered_bytes(&self) -> usize {
         self.association.get_buffered_bytes()
     }

@@ -19,7 +19,7 @@ use nat_test::NatTest;
 use rustc_hash::FxHashMap;
 use tollbridge_netem::scenario::Client;
 use tollbridge_proto::transport::{
-    ConnectionProperties, IceNatTest, Signal, TransportId, TransportProperties,
+    Carrier, ConnectionProperties, IceNatTest, Signal, TransportId, TransportProperties,
 };
 use tollbridge_proto::{Duration, Instant, Locator, Peer, Transmit};
 
@@ -77,6 +77,8 @@ pub enum Arrival {
         source: Locator,
         byte_count: usize,
     },
+    /// The packet has made an origin accept a connection.
+    NewConnection,
     Nothing,
 }
 
@@ -153,6 +155,7 @@ impl WebRtcTransport {
         let Some((id, frame, message)) = Frame::decode(packet) else {
             return if self.kind.is_browser() { Arrival::Nothing } else { Arrival::Udp };
         };
+        let is_new = !self.connections.contains_key(&id);
         match (frame, &mut self.nat_test) {
             (Frame::BindingRequest, _) => {
                 self.outgoing.push_back(Outgoing::new(source, id, Frame::BindingResponse(source)));
@@ -160,7 +163,7 @@ impl WebRtcTransport {
             (Frame::BindingResponse(mapped), Some(test)) => {
                 test.classifier.record_mapped_address(now, id, mapped.into());
             }
-            (Frame::Request { step: 0 }, _) if !self.connections.contains_key(&id) => {
+            (Frame::Request { step: 0 }, _) if is_new => {
                 self.accept_connection(now, source, id);
             }
             _ => {}
@@ -180,23 +183,31 @@ impl WebRtcTransport {
         let (byte_count, answer) = connection.handle_frame(now, source, frame, message);
         self.outgoing.extend(answer);
         self.poll_connection(now, id);
-        byte_count
-            .map_or(Arrival::Nothing, |byte_count| Arrival::Message { source: locator, byte_count })
+        match byte_count {
+            Some(byte_count) => Arrival::Message { source: locator, byte_count },
+            None if is_new => Arrival::NewConnection,
+            None => Arrival::Nothing,
+        }
     }
 
-    /// Queues the peer's `datagram`, and dials its destination if necessary.
-    pub fn send_datagram(&mut self, now: Instant, transmit: Transmit, datagram: Vec<u8>) {
+    /// Queues the peer's `datagram`, and dials its destination if necessary. Returns the
+    /// carrier of that connection.
+    pub fn send_datagram(
+        &mut self,
+        now: Instant,
+        transmit: Transmit,
+        datagram: Vec<u8>,
+    ) -> Option<Carrier> {
         self.unreported.push(transmit.destination);
-        let Some(id) = self.find_or_dial(now, transmit.destination) else { return };
-        if let Some(connection) = self.connections.get_mut(&id) {
-            let overhead_bytes = (connection.reported_properties)
-                .map_or(TransportProperties::WEBRTC.overhead_bytes, |own| {
-                    own.outbound.overhead_bytes
-                });
-            let datagram_bytes = transmit.wire_bytes - UDP_HEADER_BYTES - overhead_bytes;
-            connection.push_message(now, datagram, datagram_bytes);
-        }
+        let id = self.find_or_dial(now, transmit.destination)?;
+        let connection = self.connections.get_mut(&id)?;
+        let overhead_bytes = (connection.reported_properties)
+            .map_or(TransportProperties::WEBRTC.overhead_bytes, |own| own.outbound.overhead_bytes);
+        let datagram_bytes = transmit.wire_bytes - UDP_HEADER_BYTES - overhead_bytes;
+        connection.push_message(now, datagram, datagram_bytes);
+        let carrier = connection.get_send_carrier();
         self.poll_connection(now, id);
+        Some(carrier)
     }
 
     /// Appends the next packet to `buffer`.
