@@ -9,7 +9,5 @@ Listed as a limit at 5b53e60, and shown in a test by a developer, which is a mod
 - **Incomplete at first:** Four addresses together still filled the table. A new address now evicts a session of the largest address in a sample
   of 32, if that has at least four. It needs a cookie, so a forged source evicts nothing. An index by count was rejected for its memory in every node.
 - **Cost:** In a full table, viewers of a large NAT can lose their session to new addresses.
-- **Open:** Base bids of the highest value from many keys still take an origin's uplink,
-  unless the stream has tokens. In the expected failure `base_bids_of_many_keys_at_one_address_displace_no_viewer`, a viewer had no base parent for 19.5 of 20 s.
-  Limiting the value of a large address was rejected without a trial: a carrier's NAT holds the viewers that need an origin most.
+- **Not covered:** [Base bids from many keys](one-host-takes-base-layers.md).
 - **Test:** `keys_of_one_host_leave_a_session_for_another_host`, `keys_of_a_few_hosts_leave_a_session_for_another_host`, `flood_of_one_address_leaves_an_admission_for_another`.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use super::value::{PREEMPTION_MARGIN, SEED_VALUE};
+use super::value::{EXCESS_BASE_DISCOUNT, PREEMPTION_MARGIN, SEED_VALUE};
 use crate::Instant;
 use crate::connection::SessionMap;
 use crate::session::SessionId;
@@ -23,6 +23,8 @@ pub struct Child {
     /// Whether the child has stopped acknowledging, so that its credit has expired.
     pub is_silent: bool,
     pub is_relay: bool,
+    /// Whether it is a base subscription beyond its network's share.
+    pub(super) is_excess: bool,
     pub(super) subtree_size: u16,
     /// Orders the children by the time of their grant.
     pub(super) grant_number: u32,
@@ -35,9 +37,10 @@ impl Child {
         self.get_credit().is_some_and(|first_chunk| first_chunk <= chunk)
     }
 
-    /// Returns the value of the child's pushes in the upload queue.
+    /// Returns the value of the child's pushes in the upload queue. The subtree of an excess is not
+    /// believed, since its pushes could otherwise keep all leaves' pushes waiting.
     pub fn get_push_value(&self) -> u16 {
-        let is_relayed_base = self.stripe == 0 && self.subtree_size > 1;
+        let is_relayed_base = self.stripe == 0 && self.subtree_size > 1 && !self.is_excess;
         self.value.saturating_add(if is_relayed_base {
             super::value::RELAYED_BASE_VALUE
         } else {
@@ -63,11 +66,12 @@ impl Child {
         ChildKey::new(self.id, self.stripe.into())
     }
 
-    /// Returns the child's value, less what a revocation would not interrupt.
+    /// Returns the child's value, less what a revocation would not interrupt or an excess loses.
     pub(super) fn get_discounted_value(&self) -> u16 {
         self.value.saturating_sub(match (self.is_silent, self.stripe) {
             (true, 0) => self.value / 4,
             (true, _) => self.value,
+            (false, 0) if self.is_excess => EXCESS_BASE_DISCOUNT,
             // The margin pays for an interruption, which a child without credit does not have.
             (false, 1..) if self.first_chunk.is_none() => PREEMPTION_MARGIN * 5 / 6,
             (false, _) => 0,
@@ -221,8 +225,9 @@ impl ChildTable {
     /// Adds `child`, or replaces the one with its session and stripe.
     pub fn set_child(&mut self, child: Child) {
         let stripe = usize::from(child.stripe);
-        let get_indexed_fields =
-            |c: &Child| (c.value, c.first_chunk, c.chunks, c.is_silent, c.is_relay, c.grant_number);
+        let get_indexed_fields = |c: &Child| {
+            (c.value, c.first_chunk, c.chunks, c.is_silent, c.is_relay, c.is_excess, c.grant_number)
+        };
         match self.children.insert(child.get_key(), child) {
             // Most renewals change no index.
             Some(previous) if get_indexed_fields(&previous) == get_indexed_fields(&child) => {

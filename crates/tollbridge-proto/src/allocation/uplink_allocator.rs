@@ -1,11 +1,16 @@
 //! The transportation step: a relay grants its uplink to the most valuable bids.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use smallvec::SmallVec;
 
 use super::child_table::{Child, ChildTable};
-use super::value::{self, MAX_ENHANCEMENT_SEED_VALUE, PROTECTED_FALLBACK_VALUE, SEED_VALUE};
+use super::network_shares::NetworkShares;
+use super::value::{
+    self, BASE_VALUE, EXCESS_BASE_DISCOUNT, MAX_ENHANCEMENT_SEED_VALUE, MAX_EXCESS_OUTBID_VALUE,
+    PROTECTED_FALLBACK_VALUE, SEED_VALUE,
+};
 use crate::connection::{SessionMap, SessionTimers};
 use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
 use crate::session::SessionId;
@@ -19,6 +24,13 @@ const CREDIT_DURATION: Duration = Duration::from_millis(2_400);
 
 /// Children that have lost their subscriptions.
 pub type Revoked = SmallVec<[Child; 2]>;
+
+/// The sender of a bid.
+#[derive(Debug, Clone, Copy)]
+pub struct Bidder {
+    pub id: SessionId,
+    pub address: IpAddr,
+}
 
 /// The least valuable children whose removal would make room.
 #[derive(Debug, Default)]
@@ -41,6 +53,7 @@ pub struct UplinkAllocator {
     fallback_sessions: SessionMap<bool>,
     /// Those of them whose base subscription has [`PROTECTED_FALLBACK_VALUE`].
     protected_sessions: BTreeSet<SessionId>,
+    shares: NetworkShares,
     /// The budget of the last bid or update.
     budget: Bitrate,
     is_seeding: bool,
@@ -60,6 +73,7 @@ impl UplinkAllocator {
             silent_stripes: SessionMap::default(),
             fallback_sessions: SessionMap::default(),
             protected_sessions: BTreeSet::new(),
+            shares: NetworkShares::default(),
             budget: Bitrate::ZERO,
             is_seeding,
             layout: Layout::default(),
@@ -80,6 +94,15 @@ impl UplinkAllocator {
 
     pub fn get_lowest_value(&self) -> Option<u16> {
         self.lowest_value
+    }
+
+    /// Returns the value that a neighbour at `address` would have to outbid. It includes the
+    /// discount that a further base subscription of its network would have.
+    pub fn get_lowest_value_for(&self, address: IpAddr) -> Option<u16> {
+        let value = self.lowest_value?;
+        let is_excess = value > MAX_EXCESS_OUTBID_VALUE
+            && !self.shares.has_room(address, self.count_base_slots());
+        Some(value + if is_excess { EXCESS_BASE_DISCOUNT } else { 0 })
     }
 
     /// Returns the number of subscriptions.
@@ -157,7 +180,12 @@ impl UplinkAllocator {
 
     /// Updates the subscription that `bid` renews, and returns it as it was before. The bid may
     /// have been delayed, so a silent child stays silent.
-    pub fn renew_child(&mut self, now: Instant, id: SessionId, bid: &Bid) -> Option<Child> {
+    pub fn renew_child(
+        &mut self,
+        now: Instant,
+        Bidder { id, address }: Bidder,
+        bid: &Bid,
+    ) -> Option<Child> {
         let previous = *self.children.get_child(id, bid.demand.stripe.into())?;
         let chunks = if bid.is_secondary() { previous.chunks } else { bid.chunks };
         if bid.is_secondary() != (previous.subtree_size == 0) || !chunks.is_subset_of(bid.chunks) {
@@ -166,19 +194,19 @@ impl UplinkAllocator {
         }
         let Child { is_silent, grant_number, .. } = previous;
         let child = self.create_child(now, id, bid);
-        self.store_child(Child { is_silent, grant_number, chunks, ..child });
+        self.store_child(Child { is_silent, grant_number, chunks, ..child }, address);
         if chunks != previous.chunks {
             self.update_granted();
         }
         Some(previous)
     }
 
-    /// Grants `bid` for a stripe that `id` does not hold, if it pays `price` and fits `budget`, if
+    /// Grants `bid` for a stripe that its bidder does not hold, if it pays `price` and fits `budget`, if
     /// necessary in place of children that it outbids. Returns those, or `None` for a refusal.
     pub fn grant_bid(
         &mut self,
         now: Instant,
-        id: SessionId,
+        Bidder { id, address }: Bidder,
         bid: &Bid,
         price: u16,
         budget: Bitrate,
@@ -187,7 +215,10 @@ impl UplinkAllocator {
         let mut child = self.create_child(now, id, bid);
         let stripe = usize::from(child.stripe);
         let is_seed = child.is_relay && self.get_unseeded_stripes().contains(stripe);
-        let max_price = bid.max_price?.min(child.value) + if is_seed { SEED_VALUE } else { 0 };
+        let is_excess =
+            child.value >= BASE_VALUE && !self.shares.has_room(address, self.count_base_slots());
+        let value = child.value - if is_excess { EXCESS_BASE_DISCOUNT } else { 0 };
+        let max_price = bid.max_price?.min(value) + if is_seed { SEED_VALUE } else { 0 };
         if (max_price < price && !bid.is_secondary()) || stripe >= self.layout.get_stripe_count() {
             return None;
         }
@@ -205,7 +236,7 @@ impl UplinkAllocator {
             self.select_children(limit, max_price.saturating_sub(value::PREEMPTION_MARGIN));
         let revoked = (budget >= rate && outbid.remaining <= limit).then(|| {
             let revoked = self.release_children(outbid.subscriptions);
-            self.store_child(child);
+            self.store_child(child, address);
             self.expiries.schedule_session(id, child.expires_at);
             self.update_granted();
             self.grant_count = self.grant_count.wrapping_add(1);
@@ -221,6 +252,7 @@ impl UplinkAllocator {
         self.silent_stripes.get_mut(id).remove(stripe);
         if stripe == 0 {
             self.protected_sessions.remove(&id);
+            self.shares.release_slot(id);
         }
         self.update_granted();
         Some(child)
@@ -277,7 +309,7 @@ impl UplinkAllocator {
 
     /// Adds or replaces `child`. The base subscriptions of fallback sessions are protected until they
     /// end, as long as they leave the budget for one seed of each stripe when they start.
-    fn store_child(&mut self, mut child: Child) {
+    fn store_child(&mut self, mut child: Child, address: IpAddr) {
         if child.stripe == 0 && self.is_fallback(child.id) {
             let seed_rate =
                 get_layers_wire_rate(&self.layout, LAYER_COUNT) * u64::from(self.is_seeding);
@@ -289,7 +321,16 @@ impl UplinkAllocator {
                 child.value = PROTECTED_FALLBACK_VALUE;
             }
         }
+        if child.value >= BASE_VALUE {
+            child.is_excess = !self.shares.acquire_slot(child.id, address, self.count_base_slots());
+        } else if child.stripe == 0 {
+            self.shares.release_slot(child.id);
+        }
         self.children.set_child(child);
+    }
+
+    fn count_base_slots(&self) -> u64 {
+        self.budget.as_bps() / self.get_rate(0).as_bps()
     }
 
     fn is_fallback(&self, id: SessionId) -> bool {
@@ -341,6 +382,7 @@ impl UplinkAllocator {
             chunks: bid.chunks,
             first_chunk: bid.first_chunk,
             is_silent: false,
+            is_excess: false,
             is_relay: bid.is_relay && !is_fallback,
             subtree_size: if is_fallback { bid.subtree_size.min(1) } else { bid.subtree_size },
             grant_number: self.grant_count,

@@ -1,6 +1,9 @@
 //! Decides which transfers outside the subscriptions a relay takes on.
 
+use std::net::IpAddr;
+
 use super::Transfer;
+use super::network_debts::NetworkDebts;
 use crate::allocation::value;
 use crate::connection::SessionMap;
 use crate::session::SessionId;
@@ -44,13 +47,16 @@ pub struct Requester {
     pub pushed_rate: Bitrate,
     /// The rate of its subscriptions without credit, whose segments it requests.
     pub paused_rate: Bitrate,
+    pub address: Option<IpAddr>,
 }
 
 /// Admits a transfer only within two limits: on the uplink's debt, which depends on the transfer's
-/// value, and on the receiver's own debt, which counts the transfers that delay children.
+/// value, and on the receiver's own debt, which counts the transfers that delay children. A
+/// network that has exceeded its share of the base transfers gets a lower limit of the first kind.
 #[derive(Debug, Default)]
 pub struct RequestAdmission {
     debts: SessionMap<Debt>,
+    network_debts: NetworkDebts,
 }
 
 impl RequestAdmission {
@@ -129,6 +135,12 @@ impl RequestAdmission {
         let (debt, is_base) = (self.debts.get_mut(transfer.id), transfer.segment.get_stripe() == 0);
         let is_within_limit = |repaid_at: Instant| repaid_at - now < uplink.horizon;
         let is_overloaded = uplink.debt > value::get_repair_debt_limit(uplink.horizon);
+        let address = requester.address.filter(|_| is_base);
+        if is_overloaded
+            && address.is_some_and(|ip| self.network_debts.get_debt(now, ip) >= uplink.horizon)
+        {
+            return false;
+        }
         let is_admitted = if is_base && is_overloaded && !transfer.is_partial() {
             // The backlogs of the first requesters must leave room for the later ones' first segments.
             debt.base_repaid_at - now <= CHUNK_DURATION / BASE_RATE_FACTOR
@@ -145,6 +157,11 @@ impl RequestAdmission {
         }
         if is_admitted && is_base {
             charge_bytes(&mut debt.base_repaid_at, uplink.base_rate * BASE_RATE_FACTOR);
+        }
+        if let Some(address) = address.filter(|_| is_admitted) {
+            let rate = share + uplink.base_rate * BASE_RATE_FACTOR;
+            let duration = rate.get_transfer_time(transfer.get_wire_bytes());
+            self.network_debts.add_debt(now, address, duration, uplink.horizon * 2);
         }
         is_admitted
     }

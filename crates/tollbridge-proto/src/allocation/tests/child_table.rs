@@ -25,6 +25,7 @@ fn generate_child() -> impl Strategy<Value = Child> {
             grant_number,
         )| {
             Child {
+                is_excess: false,
                 id: SessionId::from_index(index),
                 stripe,
                 value,

@@ -160,6 +160,21 @@ fn overloaded_uplink_serves_each_neighbour_the_start_of_its_base_backlog_and_rep
 }
 
 #[test]
+fn network_beyond_its_share_gets_base_segments_only_while_the_uplink_is_not_overloaded() {
+    let overloaded = UplinkState { debt: Duration::from_millis(500), ..FULL_UPLINK };
+    let (mut admission, value) = (RequestAdmission::default(), Need::for_leaf(0).value);
+    let mut count_admitted = |uplink, host, indices: std::ops::Range<u16>| {
+        let requester = Requester { address: Some([192, 0, 2, host].into()), ..Default::default() };
+        let transfers = indices.map(|index| create_transfer(index, 0, 0));
+        transfers.filter(|t| admission.admit_request(START, uplink, &requester, t, value)).count()
+    };
+    // The share is the horizon at three times the base rate, or 30 segments of the mean size.
+    assert!((20..=40).contains(&count_admitted(&overloaded, 1, 0..200)));
+    assert_eq!(count_admitted(&overloaded, 2, 200..210), 10);
+    assert_eq!(count_admitted(&FULL_UPLINK, 1, 300..500), 200);
+}
+
+#[test]
 fn idle_uplink_adds_nothing_to_the_debt_of_a_neighbour() {
     let (mut admission, transfer) = (RequestAdmission::default(), create_transfer(0, 1, 0));
     let idle = UplinkState { debt: Duration::from_millis(100), ..FULL_UPLINK };

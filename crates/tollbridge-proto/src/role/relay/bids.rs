@@ -1,7 +1,7 @@
 //! Starts, renews and ends the subscriptions of children.
 
-use super::Relay;
-use crate::allocation::Child;
+use super::{Relay, get_address};
+use crate::allocation::{Bidder, Child};
 use crate::connection::Endpoint;
 use crate::delivery::StreamState;
 use crate::session::SessionId;
@@ -18,6 +18,8 @@ impl Relay {
         bids: &[Bid],
         get_path: impl Fn(&Bid) -> Option<TreePath>,
     ) {
+        let Some(address) = get_address(endpoint, id) else { return };
+        let bidder = Bidder { id, address };
         let stripes: StripeSet = bids.iter().map(|bid| usize::from(bid.demand.stripe)).collect();
         for stripe in (self.allocator.get_stripes(id) - stripes).iter() {
             self.allocator.release_child(id, stripe);
@@ -32,7 +34,7 @@ impl Relay {
             // The seed of the base layer must be a relay that viewers behind cone NATs can reach.
             let bid = &Bid { is_relay: bid.is_relay && !(stripe == 0 && is_symmetric), ..*bid };
             let is_subscribable = subscribable.contains(stripe.into());
-            let previous = self.allocator.renew_child(now, id, bid);
+            let previous = self.allocator.renew_child(now, bidder, bid);
             // A late renewal keeps its suspended subscription, which resumes if the queue stands.
             if silent.contains(stripe.into()) {
                 continue;
@@ -41,10 +43,10 @@ impl Relay {
             let is_held = previous.is_some()
                 || (path.is_some()
                     && is_subscribable
-                    && self.grant_bid(endpoint, stream, now, id, bid));
+                    && self.grant_bid(endpoint, stream, now, bidder, bid));
             match (previous.and_then(|child| child.first_chunk), bid.first_chunk) {
                 (None, Some(first_chunk)) if is_held => {
-                    self.backfill_credit(stream, now, id, bid.demand, first_chunk)
+                    self.backfill_credit(endpoint, stream, now, id, bid.demand, first_chunk)
                 }
                 (Some(old), new) if new != Some(old) => self.uploads.cancel_pushes(id, stripe, new),
                 _ => {}
@@ -82,18 +84,18 @@ impl Relay {
         endpoint: &mut Endpoint<S>,
         stream: &StreamState<S>,
         now: Instant,
-        id: SessionId,
+        bidder: Bidder,
         bid: &Bid,
     ) -> bool {
         let (price, budget) = (self.price.get_value(), self.budget.get_budget());
-        let Some(revoked) = self.allocator.grant_bid(now, id, bid, price, budget) else {
+        let Some(revoked) = self.allocator.grant_bid(now, bidder, bid, price, budget) else {
             return false;
         };
         for child in &revoked {
             self.revoke_child(endpoint, stream, now, child);
         }
-        self.advertiser.add_child(now, id);
-        self.feedback.watch_receiver(now, &endpoint.get_connections()[id]);
+        self.advertiser.add_child(now, bidder.id);
+        self.feedback.watch_receiver(now, &endpoint.get_connections()[bidder.id]);
         true
     }
 

@@ -5,6 +5,7 @@ mod bids;
 mod introductions;
 mod requests;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use crate::allocation::{
@@ -261,7 +262,10 @@ impl Relay {
         deadline: Instant,
         id: SessionId,
     ) {
-        let advertisement = self.build_advertisement(endpoint, stream);
+        let mut advertisement = self.build_advertisement(endpoint, stream);
+        if let Some(address) = get_address(endpoint, id) {
+            advertisement.lowest_value = self.allocator.get_lowest_value_for(address);
+        }
         endpoint.send_message(deadline, id, &Message::Advertisement(advertisement));
     }
 
@@ -379,7 +383,7 @@ impl Relay {
         self.allocator.set_silent_stripes(id, silent);
         let mut withheld = self.withheld_pushes.remove(id);
         if silent.is_empty() {
-            self.backfill_withheld_pushes(stream, now, id, &withheld);
+            self.backfill_withheld_pushes(endpoint, stream, now, id, &withheld);
         } else {
             // After a longer silence, the receiver has requested the segments elsewhere.
             if !silent.contains(0) {
@@ -491,4 +495,8 @@ impl Relay {
             self.send_advertisement(endpoint, stream, now + PIGGYBACK_DELAY, id);
         }
     }
+}
+
+fn get_address<S: Suite>(endpoint: &Endpoint<S>, id: SessionId) -> Option<IpAddr> {
+    endpoint.get_sessions().get_locator(id).map(|locator| locator.get_address().ip())
 }

@@ -1,6 +1,6 @@
 //! Sends the segments that no subscription's rate covers: answers to requests, and backfill.
 
-use super::Relay;
+use super::{Relay, get_address};
 use crate::allocation::value;
 use crate::connection::Endpoint;
 use crate::delivery::{Requester, StreamState, Transfer, UplinkState};
@@ -34,7 +34,7 @@ impl Relay {
             let transfer = Transfer::for_request(id, segment, blocks);
             let value = self.allocator.limit_value(id, demand, &stream.get_layout());
             let (uplink, requester) =
-                (self.describe_uplink(stream), self.describe_requester(id, stripe));
+                (self.describe_uplink(stream), self.describe_requester(endpoint, id, stripe));
             if self.admission.admit_request(now, &uplink, &requester, &transfer, value) {
                 self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
                 return self.feedback.watch_receiver(now, connection);
@@ -52,6 +52,7 @@ impl Relay {
     /// Pushes the held segments that a new credit covers.
     pub(super) fn backfill_credit<S: Suite>(
         &mut self,
+        endpoint: &Endpoint<S>,
         stream: &StreamState<S>,
         now: Instant,
         id: SessionId,
@@ -63,7 +64,7 @@ impl Relay {
         for chunk in
             first_chunk.max(newest_chunk.saturating_sub(BACKFILL_CHUNK_COUNT))..=newest_chunk
         {
-            self.backfill_segment(stream, now, id, (chunk, demand.stripe), value);
+            self.backfill_segment(endpoint, stream, now, id, (chunk, demand.stripe), value);
         }
     }
 
@@ -71,6 +72,7 @@ impl Relay {
     /// them from late ones, and would request them only once they are overdue.
     pub(super) fn backfill_withheld_pushes<S: Suite>(
         &mut self,
+        endpoint: &Endpoint<S>,
         stream: &StreamState<S>,
         now: Instant,
         id: SessionId,
@@ -79,13 +81,14 @@ impl Relay {
         for &(chunk, stripe) in withheld {
             let child = self.allocator.iter_children(stripe.into()).find(|child| child.id == id);
             if let Some(child) = child.filter(|child| child.has_credit(chunk)) {
-                self.backfill_segment(stream, now, id, (chunk, stripe), child.value);
+                self.backfill_segment(endpoint, stream, now, id, (chunk, stripe), child.value);
             }
         }
     }
 
     fn backfill_segment<S: Suite>(
         &mut self,
+        endpoint: &Endpoint<S>,
         stream: &StreamState<S>,
         now: Instant,
         id: SessionId,
@@ -99,7 +102,7 @@ impl Relay {
             return;
         };
         let (transfer, uplink) = (Transfer::for_push(id, segment), self.describe_uplink(stream));
-        let requester = self.describe_requester(id, stripe);
+        let requester = self.describe_requester(endpoint, id, stripe);
         if self.admission.admit_backfill(now, &uplink, &requester, &transfer) {
             self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
         }
@@ -119,9 +122,14 @@ impl Relay {
         }
     }
 
-    fn describe_requester(&self, id: SessionId, stripe: u8) -> Requester {
+    fn describe_requester<S: Suite>(
+        &self,
+        endpoint: &Endpoint<S>,
+        id: SessionId,
+        stripe: u8,
+    ) -> Requester {
         let (pushed_rate, paused_rate) = self.allocator.get_held_rates(id);
         let is_child = self.allocator.get_stripes(id).contains(stripe.into());
-        Requester { is_child, pushed_rate, paused_rate }
+        Requester { is_child, pushed_rate, paused_rate, address: get_address(endpoint, id) }
     }
 }
