@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 use std::time::Instant as SystemInstant;
 
@@ -86,6 +87,9 @@ pub enum ChannelError {
     /// The remote end has closed DTLS or SCTP.
     #[error("the remote end has closed the connection")]
     Closed,
+    /// The DTLS library has panicked.
+    #[error("DTLS has panicked")]
+    Panicked,
     /// A record has this size, which no packet has.
     #[error("a record of {0} bytes exceeds {MAX_PACKET_BYTES}")]
     OversizedRecord(usize),
@@ -106,6 +110,7 @@ pub struct Channel {
     now: Instant,
     dtls_timeout: Instant,
     is_connected: bool,
+    has_panicked: bool,
     keys: Option<Box<SessionKeys>>,
     association: Association,
 }
@@ -128,6 +133,7 @@ impl Channel {
             now,
             dtls_timeout: now,
             is_connected: false,
+            has_panicked: false,
             keys: None,
             association: Association::new(profile.behaviour),
         }
@@ -147,7 +153,7 @@ impl Channel {
 
     /// Returns whether datagrams can be sent.
     pub fn is_open(&self) -> bool {
-        self.association.get_state() == State::Open
+        self.association.get_state() == State::Open && !self.has_panicked
     }
 
     /// Returns when [`Self::handle_timeout`] is due.
@@ -168,11 +174,13 @@ impl Channel {
         if !self.is_connected || now >= self.dtls_timeout {
             self.handle_timeout(now, emit)?;
         }
-        if packet.len() <= MAX_PACKET_BYTES {
-            // Anybody can provoke most errors. After a genuine one, the connection times out.
-            let _ = self.dtls.handle_packet(packet);
-        }
-        self.drain_output(now, emit)
+        self.contain_panic(|channel| {
+            if packet.len() <= MAX_PACKET_BYTES {
+                // Anybody can provoke most errors. After a genuine one, the connection times out.
+                let _ = channel.dtls.handle_packet(packet);
+            }
+            channel.drain_output(now, emit)
+        })
     }
 
     /// Runs the timers.
@@ -182,9 +190,11 @@ impl Channel {
         emit: &mut impl FnMut(ChannelEvent<'_>),
     ) -> Result<(), ChannelError> {
         self.now = self.now.max(now);
-        self.dtls
-            .handle_timeout(self.epoch.1 + std::time::Duration::from(self.now - self.epoch.0))?;
-        self.drain_output(now, emit)
+        let system_now = self.epoch.1 + std::time::Duration::from(self.now - self.epoch.0);
+        self.contain_panic(|channel| {
+            channel.dtls.handle_timeout(system_now)?;
+            channel.drain_output(now, emit)
+        })
     }
 
     /// Appends the packet of `datagram` to `output`, if the channel is open. It ignores a
@@ -229,8 +239,24 @@ impl Channel {
         now: Instant,
         emit: &mut impl FnMut(ChannelEvent<'_>),
     ) -> Result<(), ChannelError> {
-        self.dtls.close()?;
-        self.drain_output(now, emit)
+        self.contain_panic(|channel| {
+            channel.dtls.close()?;
+            channel.drain_output(now, emit)
+        })
+    }
+
+    /// Anybody can reach `dimpl`, which asserts on some input. That ends only this connection.
+    fn contain_panic(
+        &mut self,
+        call: impl FnOnce(&mut Self) -> Result<(), ChannelError>,
+    ) -> Result<(), ChannelError> {
+        if !self.has_panicked {
+            match catch_unwind(AssertUnwindSafe(|| call(self))) {
+                Ok(result) => return result,
+                Err(_) => self.has_panicked = true,
+            }
+        }
+        Err(ChannelError::Panicked)
     }
 
     fn send_queued_datagrams(&mut self, now: Instant, emit: &mut impl FnMut(ChannelEvent<'_>)) {

@@ -186,7 +186,16 @@ fn oversized_certificate_is_refused_without_a_panic() {
             let certificate = Certificate { certificate, ..Certificate::from_seed([8; 32]) };
             let mut pair = Pair::with_client_certificate(version, &certificate);
             pair.run_network(|_| true);
-            assert!(pair.ends[SERVER].take_keys().is_none());
+            assert!(pair.ends[SERVER].take_keys().is_none() && !pair.ends[SERVER].has_panicked);
         }
     }
+}
+
+#[test]
+fn panic_while_handling_a_packet_ends_only_the_channel() {
+    let mut pair = Pair::open(ProtocolVersion::DTLS1_3);
+    let packet = pair.seal_datagram(CLIENT, b"datagram");
+    let result = pair.ends[SERVER].handle_packet(pair.now, &packet, &mut |_| panic!("injected"));
+    assert!(matches!(result, Err(ChannelError::Panicked)));
+    assert_eq!(pair.seal_datagram(SERVER, b"datagram"), []);
 }

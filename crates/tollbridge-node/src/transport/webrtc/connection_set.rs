@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use tollbridge_proto::transport::ConnectionProperties;
 use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
 use tollbridge_webrtc::MAX_PACKET_BYTES;
 use tollbridge_webrtc::stun::Message;
@@ -141,6 +142,8 @@ impl ConnectionSet {
                 jobs.start_job(job, workers);
             }
             if let Some(properties) = connection.poll_properties() {
+                let ConnectionProperties { outbound, inbound, .. } = properties;
+                tracing::debug!(%locator, ?outbound, ?inbound, "a WebRTC connection has new carriers");
                 peer.set_connection_properties(locator, Some(properties));
             }
             for datagram in connection.take_held_datagrams() {
