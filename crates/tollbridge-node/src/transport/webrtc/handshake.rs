@@ -14,6 +14,8 @@ use crate::workers::Workers;
 const MAX_PACKET_COUNT: usize = 48;
 /// The packets that wait for a job.
 const MAX_WAITING_COUNT: usize = 8;
+/// RTP and RTCP wait until the end, so they leave room for a repeated flight.
+const MAX_WAITING_RTP_COUNT: usize = 4;
 
 /// The event loop's part of a handshake.
 pub(super) struct Handshake {
@@ -77,7 +79,8 @@ impl Handshake {
     }
 
     pub fn queue_packet(&mut self, packet: &[u8]) {
-        if self.packet_count < MAX_PACKET_COUNT && self.waiting_packets.len() < MAX_WAITING_COUNT {
+        let max_count = if is_dtls(packet) { MAX_WAITING_COUNT } else { MAX_WAITING_RTP_COUNT };
+        if self.packet_count < MAX_PACKET_COUNT && self.waiting_packets.len() < max_count {
             self.packet_count += 1;
             self.waiting_packets.push(packet.to_vec());
         }
@@ -172,5 +175,39 @@ impl JobQueue {
 
     pub fn poll_finished_job(&mut self) -> Option<Job> {
         self.finished_jobs.try_recv().inspect(|_| self.running_count -= 1).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tollbridge_webrtc::{Behaviour, Certificate};
+
+    use super::*;
+
+    /// Returns the number of jobs that `packets` cause, when each arrives after the previous job.
+    fn count_jobs(packets: impl Iterator<Item = [u8; 20]>) -> usize {
+        let certificate = Arc::new(Certificate::from_seed([1; 32]));
+        let profile =
+            ChannelProfile { role: DtlsRole::Server, certificate, behaviour: Behaviour::Native };
+        let (mut handshake, mut jobs) = (Handshake::new(profile), JobQueue::new());
+        let causes_job = |packet: &[u8; 20]| {
+            handshake.queue_packet(packet);
+            let job = handshake.poll_job(Instant::ZERO, ([192, 0, 2, 1], 9).into(), &mut jobs);
+            job.into_iter().for_each(|job| jobs.start_job(job, None));
+            jobs.poll_finished_job().map(|job| handshake.finish_job(job).unwrap()).is_some()
+        };
+        packets.filter(causes_job).count()
+    }
+
+    #[test]
+    fn malformed_packets_cause_a_bounded_number_of_jobs() {
+        assert_eq!(count_jobs(std::iter::repeat_n([22; 20], 1_000)), MAX_PACKET_COUNT);
+    }
+
+    #[test]
+    fn early_rtp_leaves_room_for_a_repeated_flight() {
+        assert_eq!(count_jobs(std::iter::repeat_n([128; 20], 100).chain([[22; 20]])), 1);
     }
 }
