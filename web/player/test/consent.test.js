@@ -87,6 +87,39 @@ describe("the consent to share", { timeout: 180_000, concurrency: 4 }, () => {
     }
   });
 
+  /** @type {[attributes: string, cardId: string, playerWidth: number][]} */
+  const narrowCases = [
+    ["", "sharing-question", 288],
+    [GRANTED, "sharing-question", 288],
+    [GRANTED, "quality-menu", 288],
+    [GRANTED, "sharing-notice", 328],
+  ];
+  for (const [attributes, cardId, playerWidth] of narrowCases) {
+    const name = `a player of ${playerWidth} pixels shows all of #${cardId} ${attributes}`;
+    test(name.trim(), async (context) => {
+      const page = await (await createProfile(context, BLOCKED_SOUND_SCRIPT))(attributes);
+      await setStatus(page, { link: "unknown", layer_kbps: [300, 700, 1400, 2600, 4500] });
+      await page.locator("#sharing-question").getByText("mobile data").waitFor();
+      if (cardId !== "sharing-question") {
+        await page.locator("#sharing-yes").click();
+        await page.locator(`[aria-controls="${cardId}"]`).dispatchEvent("click");
+      }
+      for (const id of [cardId, "timeline"]) await page.locator(`#${id}`).waitFor();
+      await page.$eval(
+        "tollbridge-player",
+        (player, width) => void (player.style.width = `${width}px`),
+        playerWidth,
+      );
+      const overflowPx = await page.$eval("#cards", (own) => own.scrollHeight - own.clientHeight);
+      assert.equal(overflowPx, 0);
+      const [card, player] = await Promise.all(
+        [`#${cardId}`, "tollbridge-player"].map((selector) => page.locator(selector).boundingBox()),
+      );
+      assert.ok(card && player && card.y >= player.y);
+      assert.ok(card.y + card.height <= player.y + player.height);
+    });
+  }
+
   test("no key and no other control answers by itself", async (context) => {
     const page = await (await createProfile(context, BLOCKED_SOUND_SCRIPT))("autofocus");
     await page.getByText("Share, sound on", { exact: true }).waitFor();
