@@ -155,6 +155,16 @@ impl UplinkAllocator {
         (pushed, paused)
     }
 
+    /// Returns the rate at which the descendants of the children receive enhancements. Base bids can
+    /// take that much uplink from other relays.
+    pub fn get_relayed_enhancement_rate(&self) -> Bitrate {
+        let enhancements = self.children.iter_phase_counts().filter(|&(stripe, _)| stripe > 0);
+        self.sum_rates(enhancements.map(|(stripe, own_count)| {
+            let count = self.children.get_descendant_count(stripe);
+            (stripe, count.saturating_mul(ChunkMask::PHASE_COUNT).saturating_sub(own_count))
+        }))
+    }
+
     /// Returns the stripes that need a relay.
     pub fn get_unseeded_stripes(&self) -> StripeSet {
         self.children.get_unseeded_stripes(StripeSet::from_count(self.layout.get_stripe_count()))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::receiver_pacer::ReceiverPacer;
 use crate::connection::{SessionMap, SessionTimers};
-use crate::parameters::get_wire_bytes;
+use crate::parameters::{MAX_HORIZON, get_wire_bytes};
 use crate::session::SessionId;
 use crate::stream::{BlockMask, Segment, get_chunk_time};
 use crate::{Bitrate, Duration, Instant};
@@ -74,6 +74,27 @@ struct QueueEntry {
     is_requested: bool,
 }
 
+/// The wire bytes of the waiting transfers.
+#[derive(Debug, Default)]
+struct Backlog {
+    bytes: u64,
+    base_bytes: u64,
+}
+
+impl Backlog {
+    fn add_transfer(&mut self, transfer: &Transfer) {
+        let bytes = transfer.get_wire_bytes();
+        self.bytes += bytes;
+        self.base_bytes += if transfer.segment.get_stripe() == 0 { bytes } else { 0 };
+    }
+
+    fn remove_transfer(&mut self, transfer: &Transfer) {
+        let bytes = transfer.get_wire_bytes();
+        self.bytes -= bytes;
+        self.base_bytes -= if transfer.segment.get_stripe() == 0 { bytes } else { 0 };
+    }
+}
+
 /// Orders transfers by deadline, which a higher value advances, and accounts for the uplink that
 /// requests take beyond the subscriptions. A segment waits at most once for each receiver.
 #[derive(Debug, Default)]
@@ -87,7 +108,9 @@ pub struct UploadScheduler {
     /// The started enhancement transfer that base transfers have interrupted.
     interrupted: Option<Transfer>,
     transfer_count: u64,
-    waiting_bytes: u64,
+    backlog: Backlog,
+    /// The smoothed time that the uplink needs for the waiting base segments.
+    base_delay: Duration,
     max_waiting_bytes: Option<u64>,
     /// Bytes outside the subscriptions that the uplink has not yet made up for.
     debt_bytes: u64,
@@ -101,12 +124,17 @@ pub struct UploadScheduler {
 
 impl UploadScheduler {
     pub fn get_backlog_bytes(&self) -> u64 {
-        self.waiting_bytes
+        self.backlog.bytes
     }
 
     /// Returns the time for which the uplink would have to send nothing else to pay its debt.
     pub fn get_debt(&self) -> Duration {
         self.capacity.get_transfer_time(self.debt_bytes)
+    }
+
+    /// Returns the time for which a base segment typically waits, over the last few updates.
+    pub fn get_base_delay(&self) -> Duration {
+        self.base_delay
     }
 
     /// Returns the capacity of the last update.
@@ -132,7 +160,7 @@ impl UploadScheduler {
         if let Some(entry) = entries.iter_mut().find(|e| (e.chunk, e.stripe) == (chunk, stripe))
             && let Some(queued) = self.waiting.get_mut(&entry.key)
         {
-            self.waiting_bytes -= queued.get_wire_bytes();
+            self.backlog.remove_transfer(queued);
             if Arc::ptr_eq(&queued.segment, &transfer.segment) {
                 queued.blocks |= transfer.blocks;
                 queued.is_requested |= transfer.is_requested;
@@ -141,7 +169,7 @@ impl UploadScheduler {
                 *queued = transfer;
             }
             entry.is_requested = queued.is_requested;
-            self.waiting_bytes += queued.get_wire_bytes();
+            self.backlog.add_transfer(queued);
         } else {
             let advance_ms = (f64::from(value) * ADVANCE_MS_PER_VALUE) as i64;
             self.transfer_count += 1;
@@ -149,10 +177,10 @@ impl UploadScheduler {
                 (false, get_chunk_time(chunk).as_millis() as i64 - advance_ms, self.transfer_count);
             entries.push(QueueEntry { key, chunk, stripe, is_requested: transfer.is_requested });
             self.oldest_chunks.schedule_session(id, chunk);
-            self.waiting_bytes += transfer.get_wire_bytes();
+            self.backlog.add_transfer(&transfer);
             self.waiting.insert(key, transfer);
         }
-        while self.max_waiting_bytes.is_some_and(|max_bytes| self.waiting_bytes > max_bytes)
+        while self.max_waiting_bytes.is_some_and(|max_bytes| self.backlog.bytes > max_bytes)
             && let Some((key, transfer)) = self.waiting.pop_last()
         {
             self.remove_entry(key, &transfer);
@@ -161,9 +189,9 @@ impl UploadScheduler {
 
     /// Queues `transfer`, which no subscription's rate covers.
     pub fn push_extra_transfer(&mut self, transfer: Transfer, value: u16) {
-        let previous_bytes = self.waiting_bytes;
+        let previous_bytes = self.backlog.bytes;
         self.push_transfer(transfer, value);
-        self.debt_bytes += self.waiting_bytes.saturating_sub(previous_bytes);
+        self.debt_bytes += self.backlog.bytes.saturating_sub(previous_bytes);
     }
 
     /// Drops the waiting pushes of `stripe` to `id` that the credit `first_chunk` does not cover.
@@ -258,7 +286,7 @@ impl UploadScheduler {
     /// Drops every waiting transfer.
     pub fn cancel_all_transfers(&mut self) {
         (self.waiting, self.entries_by_receiver, self.oldest_chunks) = Default::default();
-        self.waiting_bytes = 0;
+        self.backlog = Backlog::default();
     }
 
     pub fn remove_receiver(&mut self, id: SessionId) {
@@ -278,10 +306,15 @@ impl UploadScheduler {
         pushed: Bitrate,
     ) {
         // The transfers to a throttled receiver wait for its downlink, and not for this uplink.
-        let throttled_bytes = (self.pacer.iter_throttled_receivers())
+        let mut throttled = Backlog::default();
+        (self.pacer.iter_throttled_receivers())
             .flat_map(|id| self.entries_by_receiver.get(id).into_iter().flatten())
-            .filter_map(|entry| self.waiting.get(&entry.key).map(Transfer::get_wire_bytes));
-        let backlog_bytes = self.waiting_bytes.saturating_sub(throttled_bytes.sum());
+            .filter_map(|entry| self.waiting.get(&entry.key))
+            .for_each(|transfer| throttled.add_transfer(transfer));
+        let backlog_bytes = self.backlog.bytes.saturating_sub(throttled.bytes);
+        let base_bytes = self.backlog.base_bytes.saturating_sub(throttled.base_bytes);
+        let base_delay = capacity.get_transfer_time(base_bytes).min(MAX_HORIZON);
+        self.base_delay = (self.base_delay * 3 + base_delay) / 4;
         let minima = &mut self.backlog_minima;
         while minima.pop_back_if(|(_, bytes)| *bytes >= backlog_bytes).is_some() {}
         minima.push_back((now, backlog_bytes));
@@ -292,7 +325,7 @@ impl UploadScheduler {
         self.debt_bytes = self
             .debt_bytes
             .saturating_sub(paid_bytes)
-            .min(self.waiting_bytes + capacity.get_transfer_bytes(MAX_UNQUEUED_DEBT))
+            .min(self.backlog.bytes + capacity.get_transfer_bytes(MAX_UNQUEUED_DEBT))
             .max(standing_bytes);
         self.capacity = capacity;
     }
@@ -337,9 +370,9 @@ impl UploadScheduler {
         });
         if later_blocks != 0 {
             let burst = Transfer { blocks: transfer.blocks ^ later_blocks, ..transfer.clone() };
-            self.waiting_bytes -= transfer.get_wire_bytes();
+            self.backlog.remove_transfer(transfer);
             transfer.blocks = later_blocks;
-            self.waiting_bytes += transfer.get_wire_bytes();
+            self.backlog.add_transfer(transfer);
             return Some(burst);
         }
         let (key, transfer) = first.remove_entry();
@@ -353,13 +386,15 @@ impl UploadScheduler {
             return;
         }
         for entry in self.entries_by_receiver.get_mut(id).extract_if(.., |entry| predicate(entry)) {
-            self.waiting_bytes -= self.waiting.remove(&entry.key).map_or(0, |t| t.get_wire_bytes());
+            if let Some(transfer) = self.waiting.remove(&entry.key) {
+                self.backlog.remove_transfer(&transfer);
+            }
         }
     }
 
     /// Accounts for `transfer`, which has left the queue.
     fn remove_entry(&mut self, key: QueueKey, transfer: &Transfer) {
-        self.waiting_bytes -= transfer.get_wire_bytes();
+        self.backlog.remove_transfer(transfer);
         let entries = self.entries_by_receiver.get_mut(transfer.id);
         if let Some(index) = entries.iter().position(|entry| entry.key == key) {
             entries.swap_remove(index);

@@ -1,8 +1,7 @@
-//! When a round bids for a parent, and at what price at most.
+//! When a round bids for a parent.
 
 use super::round::Round;
 use super::{Command, Receiver};
-use crate::allocation::value::MIN_SEED_VALUE;
 use crate::allocation::{Need, Supplier};
 use crate::parameters::{get_layers_wire_rate, get_stripe_wire_rate};
 use crate::{Duration, LAYER_COUNT, Suite};
@@ -82,20 +81,10 @@ impl Receiver {
     }
 
     fn place_bid<S: Suite>(&mut self, round: &mut Round<'_, S>, need: &Need) {
-        let need = &Need { value: self.get_max_price(round, need), ..*need };
+        let need = &round.limit_need(need);
         let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
         if let Some(id) = self.subscriptions.place_bid(&mut round.context, need, requested_chunk) {
             round.commands.push(Command::RecordBid { id });
         }
-    }
-
-    /// Returns the most that a bid for `need` may pay. A newcomer knows its origin before the relays
-    /// that the origin offers. It displaces no seed while it tries those, and requests its backlog.
-    fn get_max_price<S: Suite>(&self, round: &Round<'_, S>, need: &Need) -> u16 {
-        let is_trying_relays = need.stripe == 0
-            && !self.subscriptions.parents.has_had_parent(0)
-            && !self.shortage.lacks_base_parent(round.context.now)
-            && round.has_viewer_session;
-        if is_trying_relays { MIN_SEED_VALUE } else { need.value }
     }
 }

@@ -51,6 +51,7 @@ pub struct Receiver {
     max_layer_count: usize,
     /// When an event has made a round due.
     round_at: Instant,
+    first_round_at: Option<Instant>,
 }
 
 impl Receiver {
@@ -70,6 +71,7 @@ impl Receiver {
             mechanisms,
             max_layer_count,
             round_at: Instant::NEVER,
+            first_round_at: None,
         }
     }
 

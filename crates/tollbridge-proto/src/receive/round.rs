@@ -6,11 +6,15 @@ use super::flow::FlowInput;
 use super::requests::{BasePull, LinkState, plan_stripe};
 use super::supplier_filter::{FilterInput, select_base_holder};
 use super::{Command, Commands, Receiver, RoundInput};
+use crate::allocation::value::JOIN_VALUE;
 use crate::allocation::{Need, SchedulingContext};
 use crate::delivery::{BaseLayer, StreamState, StripePlan};
 use crate::link::LinkEstimate;
 use crate::parameters::count_fitting_layers;
-use crate::{Instant, LAYER_COUNT, Suite};
+use crate::{Duration, Instant, LAYER_COUNT, Suite};
+
+/// The time that a new viewer needs to reach the offered relays, even if its first dials fail.
+const JOIN_DURATION: Duration = Duration::from_millis(1_500);
 
 /// The input and the output of the current round.
 pub(super) struct Round<'a, S: Suite> {
@@ -18,8 +22,18 @@ pub(super) struct Round<'a, S: Suite> {
     pub stream: &'a StreamState<S>,
     pub link: LinkEstimate,
     pub base: BaseLayer,
-    pub has_viewer_session: bool,
+    /// Whether the viewer is new, and still tries the relays that its origin has offered.
+    pub is_joining: bool,
     pub commands: &'a mut Commands,
+}
+
+impl<S: Suite> Round<'_, S> {
+    /// Returns `need` with the value of its bids and requests. Those of a joining viewer displace no
+    /// seed, and an origin may leave them to the relays.
+    pub fn limit_need(&self, need: &Need) -> Need {
+        let value = if self.is_joining && need.stripe == 0 { JOIN_VALUE } else { need.value };
+        Need { value, ..*need }
+    }
 }
 
 impl Receiver {
@@ -43,6 +57,9 @@ impl Receiver {
         let Some(round) = &mut self.start_round(input, commands) else { return };
         let (context, store) = (&round.context, round.stream.get_store());
         let (now, subscriptions) = (context.now, &mut self.subscriptions);
+        if !has_feed {
+            self.shortage.record_outage(now);
+        }
         let has_feed = has_feed && !self.flow.get_state().is_closed;
         subscriptions.evaluate_due_chunks(now, &context.deadlines, store, has_feed);
         let upgrade =
@@ -64,7 +81,7 @@ impl Receiver {
         commands: &'a mut Commands,
     ) -> Option<Round<'a, S>> {
         self.round_at = Instant::NEVER;
-        let RoundInput { now, stream, link, has_viewer_session, .. } = input;
+        let RoundInput { now, stream, link, .. } = input;
         let (layout, downlink) = (stream.get_layout(), &link.downlink);
         let capped_count = (downlink.subscription_cap)
             .map_or(LAYER_COUNT, |rate| count_fitting_layers(&layout, rate));
@@ -98,7 +115,8 @@ impl Receiver {
         for id in self.filter.filter_suppliers(&mut context, &filter_input) {
             self.subscriptions.parents.record_foreign_epoch(now, id);
         }
-        Some(Round { context, stream, link, base, has_viewer_session, commands })
+        let is_joining = now - *self.first_round_at.get_or_insert(now) < JOIN_DURATION;
+        Some(Round { context, stream, link, base, is_joining, commands })
     }
 
     /// Bids for the stripes without a working parent, requests the overdue segments, and sends the
@@ -155,7 +173,13 @@ impl Receiver {
         let plan_need = |need| {
             let parent = self.maintain_parent(round, need);
             let link = (&round.link.downlink, &flow);
-            plan_stripe(&round.context, &self.subscriptions, link, need, parent.as_ref())
+            plan_stripe(
+                &round.context,
+                &self.subscriptions,
+                link,
+                &round.limit_need(need),
+                parent.as_ref(),
+            )
         };
         needs.iter().filter_map(plan_need).collect()
     }

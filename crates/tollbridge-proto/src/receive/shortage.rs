@@ -8,6 +8,8 @@ use crate::{Duration, Instant};
 #[derive(Debug, Default)]
 pub struct ShortageDetector {
     base_parent_lost_at: Option<Instant>,
+    /// When the viewer last had no origin with the feed.
+    outage_at: Option<Instant>,
     is_refused: bool,
     /// When the viewer last found no base parent, while its origin advertised no uplink for it.
     shortage_at: Option<Instant>,
@@ -16,7 +18,8 @@ pub struct ShortageDetector {
 }
 
 impl ShortageDetector {
-    /// Returns whether the viewer has had neither a base parent nor a picture for a whole horizon.
+    /// Returns whether the viewer has had neither a base parent nor a picture for a whole horizon
+    /// with the feed.
     pub fn is_refused(&self) -> bool {
         self.is_refused
     }
@@ -79,7 +82,13 @@ impl ShortageDetector {
     }
 
     pub fn record_playout(&mut self, now: Instant, horizon: Duration, has_picture: bool) {
-        self.is_refused = !has_picture && self.get_orphan_duration(now) > horizon;
+        let has_had_feed = self.outage_at.is_none_or(|outage_at| now - outage_at > horizon);
+        self.is_refused = !has_picture && self.get_orphan_duration(now) > horizon && has_had_feed;
+    }
+
+    /// Records that no origin with the feed answers. That time shows no shortage of uplink.
+    pub fn record_outage(&mut self, now: Instant) {
+        self.outage_at = Some(now);
     }
 
     /// Records whether the viewer lacks capacity before its first picture. That state lasts while

@@ -17,5 +17,6 @@ mod partition;
 mod recovery;
 mod reported_capacity;
 mod route_change;
+mod rush;
 mod shortage;
 mod slow_link;

@@ -40,6 +40,19 @@ fn run_updates(
 }
 
 #[test]
+fn base_delay_follows_the_waiting_base_segments_alone() {
+    let mut scheduler = UploadScheduler::default();
+    (0..10).for_each(|index| queue_push(&mut scheduler, index, 1, 0));
+    let expected = CAPACITY.get_transfer_time(scheduler.get_backlog_bytes());
+    (0..10).for_each(|index| queue_push(&mut scheduler, index, 1, 1));
+    run_updates(&mut scheduler, 0..1_000, CAPACITY);
+    assert!((expected * 9 / 10..=expected).contains(&scheduler.get_base_delay()));
+    (0..10).for_each(|index| scheduler.cancel_pushes(SessionId::from_index(index), 0, None));
+    run_updates(&mut scheduler, 1_000..2_000, CAPACITY);
+    assert!(scheduler.get_base_delay() < expected / 10);
+}
+
+#[test]
 fn deferred_receiver_delays_neither_others_nor_its_own_base_layer() {
     let mut scheduler = UploadScheduler::default();
     for (index, chunk, stripe) in [(0, 0, 1), (1, 1, 1), (0, 2, 0)] {

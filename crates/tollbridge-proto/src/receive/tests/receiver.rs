@@ -5,6 +5,7 @@ use proptest::prelude::*;
 
 use crate::allocation::Supplier;
 use crate::allocation::tests::subscriptions::Subtree;
+use crate::allocation::value::JOIN_VALUE;
 use crate::delivery::tests::get_segment;
 use crate::delivery::tests::stream_state::create_stream;
 use crate::delivery::{StreamState, UploadScheduler};
@@ -64,7 +65,6 @@ impl Viewer {
             relay: &Subtree(1),
             spare: Bitrate::ZERO,
             is_behind_symmetric_nat: false,
-            has_viewer_session: true,
         };
         receiver.run_periodic_round(input, true, &mut self.random, commands);
         std::mem::take(commands)
@@ -133,6 +133,24 @@ fn newcomer_requests_its_backlog_and_gives_credit_after_its_first_segment() {
     assert_eq!((bid.demand.stripe, bid.max_price.is_some(), bid.first_chunk), (0, true, None));
     let bid = find_bids(&create_joined_viewer().run_tick(10), SUPPLIER).unwrap()[0];
     assert_eq!((bid.demand.stripe, bid.max_price, bid.first_chunk.is_some()), (0, None, true));
+}
+
+#[test]
+fn base_bids_and_requests_have_the_join_value_only_at_first() {
+    let mut viewer = Viewer::new(1);
+    for (elapsed_ms, is_joining) in [(10, true), (1_600, false)] {
+        viewer.run_tick(elapsed_ms);
+        let commands = (0..12).flat_map(|_| viewer.run_tick(100));
+        let values: Vec<_> = commands
+            .filter_map(|command| match command {
+                Command::SendRequest(request) => Some(request.demand.value),
+                Command::SendBids { bids, .. } => bids.first()?.max_price,
+                _ => None,
+            })
+            .collect();
+        assert!(!values.is_empty());
+        assert!(values.iter().all(|&value| (value == JOIN_VALUE) == is_joining), "{values:?}");
+    }
 }
 
 #[test]

@@ -24,6 +24,16 @@ fn viewer_is_refused_only_without_a_parent_and_a_picture_for_a_horizon() {
 }
 
 #[test]
+fn viewer_is_refused_only_a_horizon_after_an_outage() {
+    let mut detector = create_orphan();
+    detector.record_outage(Instant::from_test_millis(10_000));
+    for (elapsed, expected) in [(HORIZON, false), (HORIZON * 2, true)] {
+        detector.record_playout(Instant::from_test_millis(10_000) + elapsed, HORIZON, false);
+        assert_eq!(detector.is_refused(), expected);
+    }
+}
+
+#[test]
 fn refused_viewer_changes_its_origin_less_often_and_one_that_pulls_the_base_layer_never() {
     let (mut detector, now) = (create_orphan(), Instant::from_test_millis(4_000));
     assert_eq!(detector.get_max_origin_duration(now, create_base_layer(100), HORIZON), None);

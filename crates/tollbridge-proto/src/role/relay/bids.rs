@@ -1,7 +1,7 @@
 //! Starts, renews and ends the subscriptions of children.
 
 use super::{Relay, get_address};
-use crate::allocation::{Bidder, Child};
+use crate::allocation::{Bidder, Child, value};
 use crate::connection::Endpoint;
 use crate::delivery::StreamState;
 use crate::session::SessionId;
@@ -31,8 +31,10 @@ impl Relay {
         let mut has_answered = false;
         for bid in bids {
             let stripe = bid.demand.stripe;
-            // The seed of the base layer must be a relay that viewers behind cone NATs can reach.
-            let bid = &Bid { is_relay: bid.is_relay && !(stripe == 0 && is_symmetric), ..*bid };
+            // Only open peers reach a symmetric NAT. Such a viewer is never the seed of the base
+            // layer, and that of an enhancement only while it has a child.
+            let is_reached = !is_symmetric || (stripe > 0 && bid.subtree_size > 1);
+            let bid = &Bid { is_relay: bid.is_relay && is_reached, ..*bid };
             let is_subscribable = subscribable.contains(stripe.into());
             let previous = self.allocator.renew_child(now, bidder, bid);
             // A late renewal keeps its suspended subscription, which resumes if the queue stands.
@@ -87,6 +89,13 @@ impl Relay {
         bidder: Bidder,
         bid: &Bid,
     ) -> bool {
+        // Joins would fill every slot but the seeds', which the next lost base parent would then cost.
+        if bid.demand.stripe == 0
+            && bid.max_price == Some(value::JOIN_VALUE)
+            && self.rush.is_rush(now)
+        {
+            return false;
+        }
         let (price, budget) = (self.price.get_value(), self.budget.get_budget());
         let Some(revoked) = self.allocator.grant_bid(now, bidder, bid, price, budget) else {
             return false;

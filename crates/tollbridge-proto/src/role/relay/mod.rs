@@ -9,15 +9,15 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use crate::allocation::{
-    BaseLoad, BudgetController, BudgetInput, CpuLimit, Price, UplinkAllocator, estimate_capacity,
-    value,
+    BaseLoad, BudgetController, BudgetInput, CpuLimit, HOP_QUEUE_DELAY, Price, UplinkAllocator,
+    estimate_capacity, value,
 };
 use crate::audience::aggregation::UplinkSample;
 use crate::connection::{Endpoint, SessionMap};
 pub use crate::delivery::ACKNOWLEDGEMENT_INTERVAL;
 use crate::delivery::{
-    Availability, DeclinePacer, FeedbackMonitor, RequestAdmission, StreamState, Transfer,
-    Transmitter, UploadScheduler,
+    Availability, DeclinePacer, FeedbackMonitor, RequestAdmission, RushDetector, StreamState,
+    Transfer, Transmitter, UploadScheduler,
 };
 use crate::link::LinkLoad;
 use crate::membership::{Advertiser, Introducer, Neighbours};
@@ -75,6 +75,7 @@ pub struct Relay {
     feedback: FeedbackMonitor,
     introducer: Introducer,
     price: Price,
+    rush: RushDetector,
     /// For how long an origin with an uncertain uplink has had room for every stripe that its
     /// neighbours lack, but not for the whole layer of one.
     blocked_layer_duration: Duration,
@@ -106,6 +107,7 @@ impl Relay {
             budget: BudgetController::default(),
             cpu_limit: CpuLimit::default(),
             is_overloaded: false,
+            rush: RushDetector::default(),
             declines: DeclinePacer::default(),
             feedback: FeedbackMonitor::default(),
             introducer: Introducer::new(random),
@@ -266,6 +268,9 @@ impl Relay {
         if let Some(address) = get_address(endpoint, id) {
             advertisement.lowest_value = self.allocator.get_lowest_value_for(address);
         }
+        if self.neighbours.is_behind_symmetric_nat(id) {
+            advertisement.unseeded = StripeSet::EMPTY;
+        }
         endpoint.send_message(deadline, id, &Message::Advertisement(advertisement));
     }
 
@@ -275,6 +280,10 @@ impl Relay {
         stream: &StreamState<S>,
     ) -> Advertisement {
         let mut advertisement = self.advertiser.describe_stripes();
+        // Children would otherwise request each queued push elsewhere, and so sustain the queues.
+        if let Some(lag) = advertisement.get_lag(0).filter(|_| self.is_origin) {
+            advertisement.set_lag(0, lag + (self.uploads.get_base_delay() - HOP_QUEUE_DELAY));
+        }
         advertisement.budget_kbps = self.budget.get_budget().as_kbps() as u32;
         // An origin's last base slot has exactly that rate, and would fit no bid if it were rounded down.
         let spare = self.get_spare();

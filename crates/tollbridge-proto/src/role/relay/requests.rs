@@ -35,7 +35,10 @@ impl Relay {
             let value = self.allocator.limit_value(id, demand, &stream.get_layout());
             let (uplink, requester) =
                 (self.describe_uplink(stream), self.describe_requester(endpoint, id, stripe));
-            if self.admission.admit_request(now, &uplink, &requester, &transfer, value) {
+            let is_join = stripe == 0 && demand.value == value::JOIN_VALUE;
+            if (!is_join || self.admit_join_request(now, &uplink, &transfer))
+                && self.admission.admit_request(now, &uplink, &requester, &transfer, value)
+            {
                 self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
                 return self.feedback.watch_receiver(now, connection);
             }
@@ -47,6 +50,20 @@ impl Relay {
         if packet.is_new {
             self.send_advertisement(endpoint, stream, packet.deadline, id);
         }
+    }
+
+    /// Returns whether a joining viewer may have `transfer`. An origin leaves a rush to the relays,
+    /// once those have more uplink to yield than it has itself.
+    fn admit_join_request(
+        &mut self,
+        now: Instant,
+        uplink: &UplinkState,
+        transfer: &Transfer,
+    ) -> bool {
+        !self.is_origin
+            || transfer.is_partial()
+            || self.allocator.get_relayed_enhancement_rate() <= uplink.budget
+            || self.rush.admit_request(now, uplink, transfer)
     }
 
     /// Pushes the held segments that a new credit covers.
