@@ -86,22 +86,22 @@ impl Child {
 
 /// A stripe and a session index, ordered by stripe.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct ChildKey(u32);
+struct ChildKey(u64);
 
 impl ChildKey {
-    const MAX: Self = Self(u32::MAX);
+    const MAX: Self = Self(u64::MAX);
 
     fn new(id: SessionId, stripe: usize) -> Self {
-        Self(Self::for_stripe(stripe).0 | id.get_index() as u32)
+        Self(Self::for_stripe(stripe).0 | id.get_index() as u64)
     }
 
     /// Returns the least key of `stripe`.
     fn for_stripe(stripe: usize) -> Self {
-        Self((stripe as u32) << u16::BITS)
+        Self((stripe as u64) << u32::BITS)
     }
 
     fn get_stripe(self) -> usize {
-        (self.0 >> u16::BITS) as usize
+        (self.0 >> u32::BITS) as usize
     }
 }
 

@@ -27,6 +27,9 @@ impl SessionId {
     }
 
     #[cfg(test)]
+    pub(crate) const MAX: Self = Self((1 << ID_BIT_COUNT) - 1);
+
+    #[cfg(test)]
     pub(crate) const fn from_index(index: u16) -> Self {
         Self(index as u32)
     }

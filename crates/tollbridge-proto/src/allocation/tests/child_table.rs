@@ -14,19 +14,16 @@ const STRIPE_COUNT: u8 = 3;
 const CHUNK: u32 = 1;
 
 fn generate_child() -> impl Strategy<Value = Child> {
-    let identity = (0..5_u16, 0..STRIPE_COUNT);
+    let identity = (
+        prop_oneof![4 => (0..4_u16).prop_map(SessionId::from_index), 1 => Just(SessionId::MAX)],
+        0..STRIPE_COUNT,
+    );
     let credit = prop::option::of(prop_oneof![0..3_u32, Just(u32::MAX)]);
     (identity, 3_000..3_003_u16, credit, any::<(bool, bool, u16)>(), 0..2_u32).prop_map(
-        |(
-            (index, stripe),
-            value,
-            first_chunk,
-            (is_silent, is_relay, subtree_size),
-            grant_number,
-        )| {
+        |((id, stripe), value, first_chunk, (is_silent, is_relay, subtree_size), grant_number)| {
             Child {
                 is_excess: false,
-                id: SessionId::from_index(index),
+                id,
                 stripe,
                 value,
                 first_chunk,
