@@ -48,6 +48,15 @@ loss of about 0.01 of efficiency. A hidden stall does keep a grown buffer from s
 **The wait ends 1.4 s after the last packet, and at a disconnect,** so that a standby takes over about as early as before. In three runs each with a
 killed UDP sender, that took 2.6 to 2.8 s, against 2.6 to 2.7 s. Stalls of 0.5 to 0.9 s caused no takeover.
 
+**A lasting rise of the feed's delay is hidden too.** If no backlog follows the stall, every read waits until the correction of drift has removed
+the rise: after 0.4 s, reads wait for more than 0.16 s during 41 s. Before, the picture was held once for that time. In the simulator, with every chunk
+420 ms late (generated audiences 201 to 204, 60 viewers), no promise broke. That costs less than the held picture, except to newcomers at 2 s:
+
+| Playout delay | Late by | Quality efficiency | Base skip ratio | First picture, 95th percentile |
+|---|---|---|---|---|
+| 3 s | 0, 420 ms | 0.975, 0.972 | 0, 0 | 2.1, 2.1 s |
+| 2 s | 0, 420 ms | 0.970, 0.954 | 0.0002, 0.0007 | 2.1, 4.7 s |
+
 **Sparse pictures keep a wait of 0.24 s.** At 1 frame/s, a picture is pending in every second.
 
 ## What failed

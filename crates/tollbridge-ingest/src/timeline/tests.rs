@@ -359,8 +359,9 @@ fn jump_within_a_pause_of_either_track_keeps_lip_sync_throughout() {
     }
 }
 
-#[test]
-fn lip_sync_returns_after_any_mix_of_jumps_pauses_and_stalls() {
+/// Plays 4,000 feeds with up to three jumps, two pauses and a stall, and asserts the bounds on their
+/// loss of lip sync. Returns the total loss.
+fn measure_bounded_sync_loss() -> i64 {
     let (mut random, mut total_ms) = (TestRunner::deterministic(), 0);
     for jump_count in (0..4).cycle().take(4000) {
         let [video_ms, audio_ms, stall_ms] = [(); 3].map(|()| {
@@ -381,4 +382,17 @@ fn lip_sync_returns_after_any_mix_of_jumps_pauses_and_stalls() {
         total_ms += loss_ms;
     }
     assert!(total_ms / 4000 <= 100, "{total_ms} ms in 4000 feeds");
+    total_ms
+}
+
+#[test]
+fn lip_sync_returns_after_any_mix_of_jumps_pauses_and_stalls() {
+    measure_bounded_sync_loss();
+}
+
+/// Known issue: after several such events within seconds, the offsets can differ until they are made equal.
+#[test]
+#[should_panic(expected = "lip sync is lost temporarily")]
+fn any_mix_of_jumps_pauses_and_stalls_keeps_lip_sync_throughout() {
+    assert_eq!(measure_bounded_sync_loss(), 0, "lip sync is lost temporarily");
 }

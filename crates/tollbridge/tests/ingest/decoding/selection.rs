@@ -75,15 +75,18 @@ fn decode_multiplex(
     run_process(job, requests.collect())
 }
 
+/// Returns the peak level of `samples` in quarters of the full scale.
+fn measure_quarters(samples: &[[i16; 2]]) -> Option<i16> {
+    Some(samples.iter().max()?[0].saturating_add(1024) / 8192)
+}
+
 /// Asserts the successive picture heights and sound levels, and that the last of each reaches the end.
 #[track_caller]
 fn assert_played(decoded: &Decoded, expected_heights: &[u32], expected_quarters: &[i16]) {
     let pictures = decoded.list_pictures();
     let mut heights: Vec<_> = pictures.iter().map(|picture| picture.1).collect();
     let sounds = decoded.0.iter().filter_map(|report| match report {
-        Report::Sound { time_ms, samples } => {
-            Some((*time_ms, samples.iter().max()?[0].saturating_add(1024) / 8192))
-        }
+        Report::Sound { time_ms, samples } => Some((*time_ms, measure_quarters(samples)?)),
         _ => None,
     });
     let (sound_times_ms, mut quarters): (Vec<_>, Vec<_>) =
@@ -457,4 +460,39 @@ fn other_track_does_not_play_while_the_successor_is_probed() {
         let decoded = decode_audio_tables(0, &streams, &[(0, before), (3, after)]);
         assert_played(&decoded, &[360], &[1, 3]);
     }
+}
+
+/// Asserts that the third audio stream follows the first at the change from `before` to `after`, and
+/// that the second one, which must not play, does so for at most 0.4 s.
+#[track_caller]
+fn assert_only_successor_plays(before: &[(u8, u8)], after: &[(u8, u8)]) {
+    let mut decoded = decode_audio_tables(0, &encode_streams(), &[(0, before), (3, after)]);
+    let mut other_sample_count = 0;
+    decoded.0.retain(|report| match report {
+        Report::Sound { samples, .. } if measure_quarters(samples) == Some(2) => {
+            other_sample_count += samples.len();
+            false
+        }
+        _ => true,
+    });
+    assert_played(&decoded, &[360], &[1, 3]);
+    let other_ms = other_sample_count / 48;
+    assert!(other_ms <= 400, "the bound of 400 ms is exceeded: {other_ms} ms");
+    assert!(other_ms == 0, "another track plays for {other_ms} ms");
+}
+
+/// Known issue: no track waits for the probe while the sender has declared all its tracks as audio.
+#[test]
+#[should_panic(expected = "another track plays for")]
+fn other_track_does_not_play_while_the_first_private_track_is_probed() {
+    let [first, second, third] = AUDIO;
+    assert_only_successor_plays(&[first], &[(third.0, PRIVATE_DATA), second]);
+}
+
+/// Known issue: until its probe ends, the private track looks like the data stream on a new PID.
+#[test]
+#[should_panic(expected = "another track plays for")]
+fn other_track_does_not_play_while_a_track_in_the_position_of_a_data_stream_is_probed() {
+    let [first, second, third] = AUDIO;
+    assert_only_successor_plays(&[(9, PRIVATE_DATA), first], &[(third.0, PRIVATE_DATA), second]);
 }

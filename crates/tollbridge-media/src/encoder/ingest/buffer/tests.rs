@@ -8,6 +8,8 @@ const FRAME_MS: i64 = 40;
 const JITTER_MS: i64 = DEFAULT_JITTER_BUFFER_MS as i64;
 /// The delay of a feed without lateness.
 const LEVEL_MS: i64 = CHUNK_MS + JITTER_MS;
+/// The longest wait of a read once the position has followed a change of the feed's delay.
+const MAX_SETTLED_WAIT_MS: i64 = 160;
 
 /// One output picture, as the indexes of the input frames that its pixels and its sound hold.
 #[derive(Debug, Clone, Copy)]
@@ -101,10 +103,15 @@ fn list_picture_steps(output: &[OutputFrame]) -> Vec<i64> {
     steps
 }
 
-/// Asserts that the last 2 s of `output` are in sync and about `delay_ms` behind their media time.
+/// Asserts that the last 2 s of `output` are in sync and about `delay_ms` behind their media time,
+/// and that no read of them has waited for more than `MAX_SETTLED_WAIT_MS`.
 fn assert_final_state(output: &[OutputFrame], delay_ms: i64) {
     let last_frames = &output[output.len() - 50..];
     assert!(last_frames.iter().all(|frame| frame.is_in_sync), "{last_frames:?}");
+    assert!(
+        last_frames.iter().all(|frame| frame.wait_ms <= MAX_SETTLED_WAIT_MS),
+        "{last_frames:?}"
+    );
     let actual_ms = last_frames[0].read_ms - last_frames[0].picture_index * FRAME_MS;
     assert!((actual_ms - delay_ms).abs() <= 200, "the delay is {actual_ms} ms, not {delay_ms}");
 }
@@ -463,6 +470,56 @@ fn first_short_stall_repeats_no_picture() {
         Some(if time_ms < 3000 { time_ms } else { time_ms.max(3400) })
     });
     assert_eq!(list_picture_steps(&output), [1], "the first stall repeats a picture");
+}
+
+/// Returns the duration of the silence in `output`.
+fn measure_silence(output: &[OutputFrame]) -> i64 {
+    output.iter().filter(|frame| frame.audio_index.is_none()).count() as i64 * FRAME_MS
+}
+
+/// Known issue: a read waits for `MEDIA_TIMEOUT_MS` at most.
+#[test]
+#[should_panic(expected = "the first long stall repeats a picture")]
+fn first_long_stall_repeats_no_picture() {
+    let stall_ms = 800;
+    let (output, underrun_count) = play_feed(12_000, |_, time_ms| {
+        Some(if time_ms < 4000 { time_ms } else { time_ms.max(4000 + stall_ms) })
+    });
+    let is_repeat = |pair: &&[OutputFrame]| pair[0].picture_index == pair[1].picture_index;
+    let repeated_ms = output.windows(2).filter(is_repeat).count() as i64 * FRAME_MS;
+    let silence_ms = measure_silence(&output);
+    assert_eq!((underrun_count, list_picture_steps(&output).pop()), (0, Some(1)));
+    assert!(repeated_ms.max(silence_ms) <= stall_ms, "{repeated_ms} ms and {silence_ms} ms");
+    assert_bounded_delay(&output, 12_000, 0);
+    assert_eq!(repeated_ms, 0, "the first long stall repeats a picture");
+}
+
+/// Known issue: a picture of MPEG-TS is complete only when the next one starts.
+#[test]
+#[should_panic(expected = "the fall of the frame rate pauses the sound")]
+fn fall_to_two_pictures_per_second_inserts_no_silence() {
+    let interval_ms = 480;
+    let (output, underrun_count) = play_feed(30_000, |kind, time_ms| match kind {
+        TrackKind::Video if time_ms < 4000 => Some(time_ms + FRAME_MS),
+        TrackKind::Video => ((time_ms - 4000) % interval_ms == 0).then_some(time_ms + interval_ms),
+        TrackKind::Audio => Some((time_ms / 120 + 1) * 120),
+    });
+    let silence_ms = measure_silence(&output);
+    assert!(underrun_count == 0 && silence_ms <= interval_ms, "{underrun_count}, {silence_ms} ms");
+    assert_eq!(silence_ms, 0, "the fall of the frame rate pauses the sound");
+}
+
+#[test]
+fn lasting_rise_of_the_delay_inserts_no_silence_and_reads_stop_waiting() {
+    for rise_ms in (100..=500).step_by(100) {
+        let (output, underrun_count) = play_feed(120_000, |_, time_ms| {
+            Some(if time_ms < 4000 { time_ms } else { time_ms + rise_ms })
+        });
+        assert_eq!((underrun_count, measure_silence(&output)), (0, 0), "{rise_ms} ms");
+        // The correction of drift moves the position by 1 ms per chunk.
+        let mut settled = output.iter().filter(|frame| frame.read_ms > 6000 + rise_ms * CHUNK_MS);
+        assert!(settled.all(|frame| frame.wait_ms <= DRIFT_TOLERANCE_MS), "{rise_ms} ms");
+    }
 }
 
 #[test]
