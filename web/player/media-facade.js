@@ -25,6 +25,9 @@ export class MediaFacade extends HTMLElement {
     video.addEventListener("playing", () => {
       for (const { resolve } of this.#playRequests.splice(0)) resolve();
     });
+    video.addEventListener("playblocked", () => {
+      this.#rejectPlayRequests("the browser requires a user gesture to play", "NotAllowedError");
+    });
     // A value that the page has assigned before the element's definition hides the accessor.
     for (const name of ["muted", "volume"].filter((name) => Object.hasOwn(this, name))) {
       const value = Reflect.get(this, name);
@@ -55,7 +58,7 @@ export class MediaFacade extends HTMLElement {
   }
 
   /**
-   * Resolves once the picture moves, and rejects if `pause` is called first.
+   * Resolves once the picture moves, and rejects if `pause` is called first or the browser refuses.
    * @returns {Promise<void>}
    */
   play() {
@@ -70,7 +73,15 @@ export class MediaFacade extends HTMLElement {
   pause() {
     this.#isPausePending = this.#video.readyState === this.#video.HAVE_NOTHING;
     if (!this.#isPausePending) this.#getTimeShift()?.setPaused(true);
-    const error = new DOMException("pause() has interrupted play()", "AbortError");
+    this.#rejectPlayRequests("pause() has interrupted play()", "AbortError");
+  }
+
+  /**
+   * @param {string} message
+   * @param {string} name The name of the `DOMException`.
+   */
+  #rejectPlayRequests(message, name) {
+    const error = new DOMException(message, name);
     for (const { reject } of this.#playRequests.splice(0)) reject(error);
   }
 }

@@ -121,7 +121,8 @@ export class TimeShift {
   #startPlayback() {
     const video = this.#video;
     video.play().catch((error) => {
-      if (error.name !== "NotAllowedError" || video.muted) return;
+      if (error.name !== "NotAllowedError") return;
+      if (video.muted) return void video.dispatchEvent(new Event("playblocked"));
       video.muted = true;
       video.dispatchEvent(new Event("soundblocked"));
       this.#startPlayback();

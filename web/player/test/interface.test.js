@@ -60,6 +60,20 @@ describe("the element's interface", { timeout: 180_000, concurrency: 4 }, () => 
     await clickButton(page, "Pause");
   });
 
+  test("play rejects where the browser blocks even muted playback", async (context) => {
+    const script = `window.originalPlay = HTMLMediaElement.prototype.play;
+      HTMLMediaElement.prototype.play = () => Promise.reject(new DOMException("", "NotAllowedError"));
+      window.errorNames = [];
+      window.requestPlay = () => void player.play().catch(({ name }) => errorNames.push(name));
+      customElements.whenDefined("tollbridge-player").then(requestPlay)`;
+    const page = await openPlayer(context, "", script);
+    await waitForState(page, "paused");
+    await page.evaluate("requestPlay()");
+    await assertPeer(page, "errorNames", ["NotAllowedError", "NotAllowedError"]);
+    await page.evaluate(`HTMLMediaElement.prototype.play = originalPlay; ${PLAYER}.play()`);
+    assert.equal(await page.evaluate(`${PLAYER}.paused`), false);
+  });
+
   test("a site replaces texts, which stay text", async (context) => {
     const texts = {
       badge_live: "<b>Direct</b>",
