@@ -6,6 +6,7 @@ A developer (a model) found it in the [full-size run](../full-size-run.md). The 
 - **Cause:** A newcomer bid as soon as its origin answered, one round trip before it reached the offered relays. It kept that parent for 2 s.
   In a traced run, 23 of 30 newcomers held origin slots and had displaced every enhancement seed.
 - **Fix:** For at most 800 ms, a newcomer with offers pays less than a seed is worth. Requests deliver its backlog meanwhile.
+- **Superseded:** by [the origins' seeds in a rush](../origin-seeds.md).
 - **Test:** `viewers_lose_at_most_one_layer_when_the_audience_doubles`.
 
 | Variant | Runs in which viewers lose over one layer on average |
