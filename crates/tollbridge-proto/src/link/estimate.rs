@@ -46,4 +46,6 @@ pub(crate) struct LinkEstimate {
     pub has_standing_uplink_queue: bool,
     /// The time since the last packet that its receiver answers at once.
     pub question_idle_time: Duration,
+    /// The highest rate of blocks for which the transports' acknowledgements fit the uplink.
+    pub max_acknowledged_rate: Option<Bitrate>,
 }

@@ -85,12 +85,15 @@ impl Receiver {
         let (layout, downlink) = (stream.get_layout(), &link.downlink);
         let capped_count = (downlink.subscription_cap)
             .map_or(LAYER_COUNT, |rate| count_fitting_layers(&layout, rate));
+        // The acknowledgements of the lower layers fit the least uplink in the product's range.
+        let acknowledged_count = (link.max_acknowledged_rate)
+            .map_or(LAYER_COUNT, |rate| count_fitting_layers(&layout, rate).max(LAYER_COUNT - 1));
         let mut context = SchedulingContext {
             now,
             deadlines: stream.get_deadlines(now)?,
             layout,
             mechanisms: self.mechanisms,
-            max_layer_count: self.max_layer_count.min(capped_count),
+            max_layer_count: self.max_layer_count.min(capped_count).min(acknowledged_count),
             downlink_capacity: downlink.capacity,
             downlink_limit: downlink.upgrade_limit,
             is_capped: downlink.subscription_cap.is_some(),

@@ -153,6 +153,12 @@ fn promise_3_holds_for_browsers_on_minimum_links() {
     assert_scenario_gates("browsers-on-minimum-links");
 }
 
+/// Known issue: SCTP's acknowledgements and the control traffic fill the uplink.
+#[test]
+fn promise_4_holds_for_data_channels_on_narrow_uplinks() {
+    assert_scenario_gates("data-channels-on-narrow-uplinks");
+}
+
 /// Known issue: SCTP's congestion window limits a lossy connection.
 #[test]
 fn promise_4_holds_for_browsers_on_lossy_links() {

@@ -50,6 +50,9 @@ impl<S: Suite> Endpoint<S> {
         self.connections[id].path.has_hold_flags = carrier.may_stall(source);
         let packet = self.parse_plaintext(now, id, plaintext, packet_bytes);
         self.counters.dropped_datagram_count += u64::from(packet.is_none());
+        if let Some(Packet { first_message: Some(Message::Block(_)), .. }) = packet {
+            self.acknowledgements.record_block(carrier.acknowledgement_bytes);
+        }
         packet
     }
 

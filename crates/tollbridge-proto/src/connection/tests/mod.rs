@@ -1,5 +1,6 @@
 //! Tests of each component, and the builders that the tests of other modules share.
 
+mod acknowledgement_load;
 mod answer_clock;
 mod directory;
 mod endpoint;

@@ -58,6 +58,7 @@ impl Arbitrary for LinkEstimate {
                     uplink_delay: delays[7],
                     has_standing_uplink_queue: flags[4],
                     question_idle_time: delays[2],
+                    max_acknowledged_rate: None,
                 }
             })
             .boxed()
