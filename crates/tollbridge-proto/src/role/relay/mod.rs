@@ -492,7 +492,8 @@ impl Relay {
         let has_free_slot = self.get_spare() >= get_stripe_wire_rate(&stream.get_layout(), 0);
         if !self.is_origin && self.advertiser.poll_announcement(now, has_free_slot) {
             let neighbours = endpoint.get_connections().iter();
-            let responsive = neighbours.filter(|other| other.is_responsive());
+            // The whole audience opens a stripe within seconds, which a throttling origin cannot read.
+            let responsive = neighbours.filter(|other| other.is_responsive() && !other.is_throttled());
             urgent.extend(responsive.map(|other| other.get_id()));
         }
         urgent.sort_unstable();
