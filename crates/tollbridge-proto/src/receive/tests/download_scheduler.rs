@@ -126,6 +126,16 @@ fn sequence_gap_makes_a_push_overdue_only_if_the_plan_detects_it() {
     }
 }
 
+#[test]
+fn overdue_segment_is_requested_from_the_parent_only_if_a_secondary_parent_owed_it() {
+    for (parent_phase, expected) in [(0, HOLDER), (1, PARENT)] {
+        let mut viewer = Viewer::with_parent();
+        viewer.advertisements[PARENT.get_index()].price = 5_000;
+        viewer.plans[0].parent_chunks = ChunkMask::from_chunk(parent_phase);
+        assert_eq!(viewer.poll_request(OVERDUE_AGE.as_millis()), Some((expected, 0)));
+    }
+}
+
 /// Returns the chunk and the stripe of each request.
 fn list_segments(schedule: &Schedule) -> Vec<(u32, u8)> {
     schedule.requests.iter().map(|request| (request.chunk, request.demand.stripe)).collect()

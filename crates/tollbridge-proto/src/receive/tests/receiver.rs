@@ -210,6 +210,30 @@ fn idle_uplink_is_probed_at_the_base_parent() {
     assert!(viewer.run_tick(10).contains(&probe));
 }
 
+#[test]
+fn secondary_parent_gets_a_bid_and_its_chunks_return_to_the_parent_when_it_disconnects() {
+    let mut viewer = create_joined_viewer();
+    let (mut small, secondary) = (Advertisement::for_idle_uplink(0), SessionId::from_index(1));
+    (small.budget_kbps, small.spare_kbps) = (250, 150);
+    viewer.advertisements = vec![Advertisement::for_idle_uplink(5_000), small];
+    viewer.receiver.set_max_layer_count(1);
+    viewer.run_tick(10);
+    viewer.run_tick(1_900);
+    viewer.receive_segment(SUPPLIER, 9, 0).unwrap();
+    let bid = find_bids(&viewer.run_tick(150), secondary).unwrap()[0];
+    assert!(bid.is_secondary());
+
+    let (grant, commands) = ((0, bid.chunks, &TreePath::default()), &mut viewer.commands);
+    viewer.receiver.handle_grant(viewer.now, (secondary, None), grant, Duration::ZERO, commands);
+    let parent_bid = find_bids(&viewer.run_tick(10), SUPPLIER).unwrap()[0];
+    assert_eq!(parent_bid.chunks, ChunkMask::ALL - bid.chunks);
+    viewer.receiver.remove_neighbour(viewer.now, secondary, PublicKey([2; 32]));
+    viewer.removed_ids.push(secondary);
+    let commands = viewer.run_tick(10);
+    assert_eq!(find_bids(&commands, SUPPLIER).unwrap()[0].chunks, ChunkMask::ALL);
+    assert!(commands.iter().all(|command| get_session(command) != Some(secondary)));
+}
+
 #[derive(Debug, Clone)]
 enum Step {
     RunTick(u64),
