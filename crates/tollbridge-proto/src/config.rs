@@ -109,11 +109,13 @@ pub struct Mechanisms {
     pub pull: bool,
     /// The receive window limits requests and withdraws credit.
     pub window: bool,
+    /// Leaves move chunks of a stripe to secondary parents. Without it, only whole stripes are granted.
+    pub masks: bool,
 }
 
 impl Default for Mechanisms {
     fn default() -> Self {
-        Self { prices: true, push: true, pull: true, window: true }
+        Self { prices: true, push: true, pull: true, window: true, masks: true }
     }
 }
 

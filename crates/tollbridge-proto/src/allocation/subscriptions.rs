@@ -181,9 +181,10 @@ impl Subscriptions {
     }
 
     /// Returns the stripe to ask for offers of: the unmet one, or one with an expensive parent.
-    /// `get_price` returns a neighbour's price.
+    /// `get_price` returns a neighbour's price. With `has_masks`, it may ask for secondary parents.
     pub fn select_query_need(
         &self,
+        has_masks: bool,
         get_price: impl Fn(SessionId) -> u16,
         random: &mut fastrand::Rng,
     ) -> Option<Need> {
@@ -200,7 +201,8 @@ impl Subscriptions {
         self.unmet.filter(is_preferred).or_else(|| {
             // A subtree size of 0 asks for secondary parents.
             let need = expensive?;
-            let is_secondary = !need.is_relay()
+            let is_secondary = has_masks
+                && !need.is_relay()
                 && get_price(&need) >= MIN_PARENT_PRICE
                 && random.f64() < SECONDARY_QUERY_SHARE;
             Some(if is_secondary { Need { subtree_size: 0, ..need } } else { need })

@@ -223,7 +223,7 @@ impl Receiver {
         get_price: impl Fn(SessionId) -> u16,
         random: &mut fastrand::Rng,
     ) -> Option<Need> {
-        self.subscriptions.select_query_need(get_price, random)
+        self.subscriptions.select_query_need(self.mechanisms.masks, get_price, random)
     }
 
     /// Returns the command that tells `id` its share of `capacity`, if bursts overflow the

@@ -4,7 +4,8 @@ use tollbridge_gate::{SEEDS, check_seeds};
 use tollbridge_netem::Fault;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_netem::scenario::{NatShares, Operation};
-use tollbridge_proto::{Phase, SkipReason};
+use tollbridge_proto::{Mechanisms, Phase, SkipReason};
+use tollbridge_sim::Options;
 
 use crate::harness::{BaseLayerRun, PLAYOUT_DELAY_S, build_audience, build_options, check_links};
 
@@ -36,18 +37,39 @@ fn downlink_below_the_base_layer_is_no_lack_of_capacity() {
     });
 }
 
+/// Plays 40 s to 17 viewers whose uplinks are below one stripe, from an origin with fewer slots.
+fn play_on_small_uplinks(seed: u64, mechanisms: Mechanisms) -> BaseLayerRun {
+    let mut scenario = build_audience(seed, 17, 45.0);
+    (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 4_000.0);
+    for class in &mut scenario.classes {
+        (class.uplink_kbps, class.nat) =
+            ([300.0; 2].into(), NatShares { open: 0.0, cone: 1.0, symmetric: 0.0 });
+        (class.change_factor, class.change_interval_s) = (None, None);
+    }
+    let mut run = BaseLayerRun::new(&scenario, Options { mechanisms, ..build_options() });
+    run.play_until(40.0);
+    run
+}
+
+/// With whole stripes, typically 12 or 13 viewers have one.
+#[test]
+fn chunk_masks_give_nearly_all_viewers_a_base_parent_on_uplinks_below_one_stripe() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let run = play_on_small_uplinks(seed, Mechanisms::default());
+        let mut viewers = run.list_links(PeerRole::Viewer);
+        viewers.retain(|&link| {
+            run.find_parent(link, 0).is_some()
+                && run.get_log(link).count_unplayed_chunks(&(37.0..40.1)) == 0
+        });
+        checks.check_value("viewers that play from a base parent", viewers.len(), 15..);
+    });
+}
+
+/// Chunk masks would give these viewers a parent.
 #[test]
 fn viewer_that_plays_the_base_layer_from_requests_is_live() {
     check_seeds(&SEEDS, |seed, checks| {
-        let mut scenario = build_audience(seed, 17, 45.0);
-        (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 4_000.0);
-        for class in &mut scenario.classes {
-            (class.uplink_kbps, class.nat) =
-                ([300.0; 2].into(), NatShares { open: 0.0, cone: 1.0, symmetric: 0.0 });
-            (class.change_factor, class.change_interval_s) = (None, None);
-        }
-        let mut run = BaseLayerRun::new(&scenario, build_options());
-        run.play_until(40.0);
+        let run = play_on_small_uplinks(seed, Mechanisms { masks: false, ..Mechanisms::default() });
         let mut viewers = run.list_links(PeerRole::Viewer);
         viewers.retain(|&link| {
             run.find_parent(link, 0).is_none()

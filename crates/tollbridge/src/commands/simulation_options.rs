@@ -38,6 +38,7 @@ enum Mechanism {
     Push,
     Pull,
     Window,
+    Masks,
 }
 
 impl ProtocolArguments {
@@ -51,6 +52,7 @@ impl ProtocolArguments {
                 push: is_enabled(Mechanism::Push),
                 pull: is_enabled(Mechanism::Pull),
                 window: is_enabled(Mechanism::Window),
+                masks: is_enabled(Mechanism::Masks),
             },
             adapt_layer_rates: self.adapt_layer_rates,
             origin_costs: (!self.unlimited_origin_cpu).then(CpuCosts::default),

@@ -61,7 +61,11 @@ impl Subscriptions {
         requested_chunk: Option<u32>,
     ) -> Option<SessionId> {
         let (now, stripe) = (context.now, need.stripe);
-        if need.is_relay() || !self.is_pushed(stripe) || is_downlink_slow(context) {
+        if !context.mechanisms.masks
+            || need.is_relay()
+            || !self.is_pushed(stripe)
+            || is_downlink_slow(context)
+        {
             return None;
         }
         let parent = context.find_supplier(self.parents.get_parent(stripe)?.id)?;

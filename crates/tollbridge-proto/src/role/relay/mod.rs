@@ -493,7 +493,8 @@ impl Relay {
         if !self.is_origin && self.advertiser.poll_announcement(now, has_free_slot) {
             let neighbours = endpoint.get_connections().iter();
             // The whole audience opens a stripe within seconds, which a throttling origin cannot read.
-            let responsive = neighbours.filter(|other| other.is_responsive() && !other.is_throttled());
+            let responsive =
+                neighbours.filter(|other| other.is_responsive() && !other.is_throttled());
             urgent.extend(responsive.map(|other| other.get_id()));
         }
         urgent.sort_unstable();
