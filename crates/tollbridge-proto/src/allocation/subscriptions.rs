@@ -4,7 +4,6 @@ mod secondary_parents;
 
 use smallvec::SmallVec;
 
-use super::backlog::find_backlog_start;
 use super::backup_parent::BackupParent;
 use super::chunk_evaluator::ChunkEvaluator;
 use super::secondary_selector::{MIN_PARENT_PRICE, SecondarySelector};
@@ -389,18 +388,7 @@ impl Subscriptions {
                 false => self.evaluator.get_min_upgrade_chunk(now, &context.deadlines),
             };
             let missing_count = stripes.filter(lacks_parent).count();
-            let backlog_chunk =
-                (missing_count == 0).then(|| find_backlog_start(context, layer)).flatten();
-            let start_chunk = backlog_chunk.unwrap_or(min_chunk);
-            self.layers.update_upgrade(
-                now,
-                start_chunk,
-                (&needs, missing_count),
-                &context.suppliers,
-            );
-            if backlog_chunk.is_some() && self.layers.get_layer_count() > layer {
-                self.layers.exempt_chunks(min_chunk);
-            }
+            self.layers.update_upgrade(now, min_chunk, (&needs, missing_count), &context.suppliers);
         }
         Some(needs)
     }

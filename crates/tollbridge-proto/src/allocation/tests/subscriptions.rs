@@ -187,26 +187,6 @@ fn last_grant_of_a_layer_adds_it_and_reserves_the_next_without_a_tick() {
     assert_eq!(subscriptions.layers.get_layer_count(), LAYER_COUNT);
 }
 
-#[test]
-fn new_layer_starts_with_a_backlog_only_on_idle_uplink_and_a_downlink_with_room() {
-    type Change = fn(&mut SchedulingContext<'_>);
-    let cases: [(Change, u32); 5] = [
-        (|_| {}, 43),
-        (|context| context.suppliers[0].spare = Bitrate::from_kbps(1_000), 47),
-        (|context| context.suppliers[0].debt = Duration::from_millis(10), 47),
-        (|context| context.downlink_capacity = Bitrate::from_kbps(1_000), 47),
-        (|context| context.is_capped = true, 50),
-    ];
-    let advertisements = [Advertisement::for_idle_uplink(0)];
-    for (index, (apply_change, expected)) in cases.into_iter().enumerate() {
-        let mut context = create_context(LAYER_COUNT, &Subtree(1), &advertisements);
-        (context.deadlines, context.max_layer_count) = (create_deadlines(10_000), 2);
-        apply_change(&mut context);
-        let first_chunk = run_upgrades(&mut context).layers.get_first_chunk(1);
-        assert_eq!(first_chunk, Some(expected), "case {index}");
-    }
-}
-
 proptest! {
     #[test]
     fn viewer_upgrades_to_the_lower_of_its_downlink_and_its_limit(
