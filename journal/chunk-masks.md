@@ -1,7 +1,7 @@
 # Grants by chunk mask
 
-**The core has none of this.** It is commit `40a311c`, which the next one takes out, because it added violators of promise 4. The runs precede the
-[corrected queue readings](false-queue-evidence.md).
+**The core grants by chunk mask since `5bc9950`.** The first version, `40a311c`, was taken out because it added violators of promise 4. The sections up to
+[the second attempt](#the-second-attempt) describe that version, whose runs precede the [corrected queue readings](false-queue-evidence.md).
 
 All figures are from the simulator, one run per seed. P3 and P4 count the violators of those promises. Runs below 1,000 viewers
 use `--no-origin-floor`.
@@ -68,3 +68,43 @@ Each row is from a regression over 50 to 70 runs with random subsets of the chan
 
 The played rate is 0.98 of the optimum in the balanced audience, 0.96 to 0.97 with surplus symmetric uplink, and 0.925 to 0.954 with scarce
 open uplink. There, 2.5 % of all uplink is still idle behind symmetric NATs 40 s after the last join, so the target's test stays ignored.
+
+## The second attempt
+
+The [quality accounting](studies/quality-accounting.md) found remainders to be 12 of the 26 points that are lost near the base rate. `5bc9950` restores
+the design with one change from that study: a secondary parent's late segment counts against it even when the parent sends it instead.
+
+New seeds, whole stripes with pulls → masks without pulls, before the [changes to the join](join-ramp.md). Errors are those of the paired differences.
+
+| Audience; seeds | Viewers | Quality | Steady | P3; P4 | Skips per million | Control; repair share, % |
+|---|---|---|---|---|---|---|
+| `--near-base`; 991001 to 991008 | 200 | 0.805 → **0.910** (±0.016) | 0.840 → 0.943 | 0 → 0; 0 → 0 | 16 → 16 | 3.9 → 4.2; 8.2 → 5.8 |
+| Plain; 991101 to 991108 | 150 | 0.912 → 0.922 (±0.009) | 0.966 → 0.971 | 0 → 0; 0 → 0 | 1 → 1 | 1.2 → 1.4; 6.1 → 4.4 |
+| `--match-faults`; the same | 150 | 0.886 → 0.896 (±0.004) | 0.962 → 0.963 | 0 → 0; 0 → 0 | 12,337 → 12,330 | 1.3 → 1.4; 6.7 → 4.6 |
+| `--real-links`; the same | 150 | 0.812 → 0.808 (±0.007) | **0.960 → 0.934** | 11 → 9; 0 → 0 | 1,216 → 1,248 | 1.3 → 1.4; 7.4 → 6.9 |
+
+The lower steady quality on real links is untraced, and may be noise. Pulls from remainders add nothing beside masks (0.910 with and without), so `PullSelector` is deleted.
+
+At 1,000 viewers near the base rate, masks give 0.888 on seeds 4101 to 4104 and 0.894 on 991301 to 991304, with no violator of either promise.
+The first version's 34 violators were on seeds 4101 to 4107. I did not find which of the later fixes removed them. Whole stripes were not run at this size.
+
+### Two tests
+
+`most_viewers_that_fit_play_steadily_and_the_others_report_no_capacity` failed on one seed with the study's prototype. That is the workload's own spread.
+On its scenario with 24 new seeds, the viewers without a skip per slot are:
+
+| | Mean (±0.017) | Seeds below the limit of 0.8 |
+|---|---|---|
+| Whole stripes | 0.901 | 4 |
+| Masks | 0.938 | 2 |
+| Whole stripes, with the changes to the join | 0.895 | 5 |
+
+`viewer_that_plays_the_base_layer_from_requests_is_live` lost its precondition: with masks, all 17 viewers play from a parent in 31 of 32 runs. It now runs with
+`--disable masks`.
+
+### What remains
+
+- `--near-base` is 0.01 below 0.90 at 1,000 viewers.
+- No secondary subscription starts while a neighbour's price shows a shortage of the base layer, which is where whole slots matter most.
+- A relay takes back returning phases without admission, and sheds children at its next tick.
+- Real processes and browsers have not been measured with masks.
