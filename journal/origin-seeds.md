@@ -61,6 +61,19 @@ What remained were lost seeds. Joins filled every slot but the seeds', and then 
 | **Is refused** | 0.98, 0.87 |
 | Is refused, and a join lasts 1 s | 0.96, 0.80 |
 
+### A burst into an empty overlay
+
+The gate then failed `each_viewer_of_a_join_burst_has_its_first_picture_within_4_s`, where nobody relays yet and no rush is detected. Switching each change off showed
+that the limit on bids was the cause: it also held back viewers that had been offered no relay. The former rule had that condition, and I had dropped it.
+
+| On 16 seeds | Viewers of 640 whose first picture takes 4 s or more | Kept in the rush |
+|---|---|---|
+| 767cf0d | 125 | 0.19 |
+| Every join's bids are limited | 189 | 1.02 |
+| **Only those of a join that has a session to a viewer** | 135 | 1.02 |
+
+These count from the first played chunk's due time, so they differ from the test's counts. The results below precede this change.
+
 ## Symmetric NATs
 
 | Change, on four seeds | Steady efficiency | Viewers that break promise 4 |

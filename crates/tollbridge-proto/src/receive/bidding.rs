@@ -81,7 +81,8 @@ impl Receiver {
     }
 
     fn place_bid<S: Suite>(&mut self, round: &mut Round<'_, S>, need: &Need) {
-        let need = &round.limit_need(need);
+        // Without an offered relay, a joining viewer has no other supplier to wait for.
+        let need = &if round.has_viewer_session { round.limit_need(need) } else { *need };
         let requested_chunk = self.downloads.get_newest_chunk(need.stripe);
         if let Some(id) = self.subscriptions.place_bid(&mut round.context, need, requested_chunk) {
             round.commands.push(Command::RecordBid { id });

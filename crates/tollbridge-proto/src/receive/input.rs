@@ -17,6 +17,8 @@ pub struct RoundInput<'a, S: Suite> {
     /// The uplink that is not granted.
     pub spare: Bitrate,
     pub is_behind_symmetric_nat: bool,
+    /// Whether a session to another viewer is open or in its handshake.
+    pub has_viewer_session: bool,
 }
 
 /// The circumstances in which a block has arrived.

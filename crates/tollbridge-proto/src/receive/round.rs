@@ -24,6 +24,7 @@ pub(super) struct Round<'a, S: Suite> {
     pub base: BaseLayer,
     /// Whether the viewer is new, and still tries the relays that its origin has offered.
     pub is_joining: bool,
+    pub has_viewer_session: bool,
     pub commands: &'a mut Commands,
 }
 
@@ -81,7 +82,7 @@ impl Receiver {
         commands: &'a mut Commands,
     ) -> Option<Round<'a, S>> {
         self.round_at = Instant::NEVER;
-        let RoundInput { now, stream, link, .. } = input;
+        let RoundInput { now, stream, link, has_viewer_session, .. } = input;
         let (layout, downlink) = (stream.get_layout(), &link.downlink);
         let capped_count = (downlink.subscription_cap)
             .map_or(LAYER_COUNT, |rate| count_fitting_layers(&layout, rate));
@@ -119,7 +120,7 @@ impl Receiver {
             self.subscriptions.parents.record_foreign_epoch(now, id);
         }
         let is_joining = now - *self.first_round_at.get_or_insert(now) < JOIN_DURATION;
-        Some(Round { context, stream, link, base, is_joining, commands })
+        Some(Round { context, stream, link, base, is_joining, has_viewer_session, commands })
     }
 
     /// Bids for the stripes without a working parent, requests the overdue segments, and sends the

@@ -26,6 +26,7 @@ struct Viewer {
     link: LinkEstimate,
     advertisements: Vec<Advertisement>,
     removed_ids: Vec<SessionId>,
+    has_viewer_session: bool,
     now: Instant,
     random: fastrand::Rng,
     commands: Commands,
@@ -42,6 +43,7 @@ impl Viewer {
             link: LinkEstimate::for_idle_link(20_000),
             advertisements: vec![Advertisement::for_idle_uplink(0); supplier_count],
             removed_ids: Vec::new(),
+            has_viewer_session: true,
             now: Instant::from_test_millis(0),
             random,
             commands: Commands::new(),
@@ -65,6 +67,7 @@ impl Viewer {
             relay: &Subtree(1),
             spare: Bitrate::ZERO,
             is_behind_symmetric_nat: false,
+            has_viewer_session: self.has_viewer_session,
         };
         receiver.run_periodic_round(input, true, &mut self.random, commands);
         std::mem::take(commands)
@@ -151,6 +154,13 @@ fn base_bids_and_requests_have_the_join_value_only_at_first() {
         assert!(!values.is_empty());
         assert!(values.iter().all(|&value| (value == JOIN_VALUE) == is_joining), "{values:?}");
     }
+}
+
+#[test]
+fn joining_viewer_without_an_offered_relay_bids_its_full_value() {
+    let commands = Viewer { has_viewer_session: false, ..Viewer::new(1) }.run_tick(10);
+    let bid = find_bids(&commands, SUPPLIER).unwrap()[0];
+    assert_eq!(bid.max_price, Some(bid.demand.value));
 }
 
 #[test]
