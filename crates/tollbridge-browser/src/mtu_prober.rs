@@ -1,6 +1,6 @@
 //! Detects a WebRTC path that carries control messages, but drops the datagrams of full blocks.
 
-use tollbridge_proto::session::{MTU_ANSWER, OVERHEAD_BYTES};
+use tollbridge_proto::session::MTU_ANSWER;
 use tollbridge_proto::stream::MAX_BLOCK_BYTES;
 use tollbridge_proto::{Duration, Instant};
 
@@ -27,7 +27,8 @@ impl MtuProber {
 
     /// Records a datagram of any WebRTC connection.
     pub fn record_datagram(&mut self, now: Instant, datagram: &[u8]) {
-        if datagram.len() >= MAX_BLOCK_BYTES + OVERHEAD_BYTES {
+        // A session that is bound to its connection adds no header and no tag to a block.
+        if datagram.len() > MAX_BLOCK_BYTES {
             let delay = if datagram == MTU_ANSWER { ANSWERED_INTERVAL } else { MAX_BLOCK_AGE };
             *self = Self { probe_at: Some(now + delay), probe_count: 0 };
         }

@@ -172,6 +172,7 @@ fn page_uses_the_websocket_only_while_large_datagrams_are_lost() {
     let mut driver = create_driver(&host, create_listener(&[(1, "192.0.2.1:7400")]), true);
     let cases = [
         ("media flows", (1_090, false), 0..=0, Sharing::On),
+        ("media of a bound session flows", (1_069, false), 0..=0, Sharing::On),
         ("the feed is out", (40, true), 1..=2, Sharing::On),
         ("the MTU has dropped", (900, false), 6..=40, Sharing::Unavailable),
         ("the MTU has returned", (40, true), 1..=2, Sharing::On),
