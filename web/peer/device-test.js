@@ -56,18 +56,19 @@ async function startPlayer(path) {
  */
 function findProblem(player, path) {
   const { status, state } = player;
-  const { played } = getElement(
-    /** @type {ShadowRoot} */ (player.shadowRoot),
-    "video",
-    HTMLVideoElement,
-  );
   if (state.name !== "live") return `${state.title || state.badge}. ${state.detail}`;
   if (status?.transport === "websocket" && path !== "websocket") {
     return "The page has fallen back to the WebSocket.";
   }
   if (path === "rtp" && !status?.connections?.receiving_rtp) return "No RTP arrives.";
-  const seconds = played.length && played.end(played.length - 1) - played.start(0);
-  return seconds < MIN_PLAYED_SECONDS ? "The picture does not move." : null;
+  return getPlayedSeconds(player) < MIN_PLAYED_SECONDS ? "The picture does not move." : null;
+}
+
+/** @param {TollbridgePlayer} player */
+function getPlayedSeconds(player) {
+  const root = /** @type {ShadowRoot} */ (player.shadowRoot);
+  const { played } = getElement(root, "video", HTMLVideoElement);
+  return played.length && played.end(played.length - 1) - played.start(0);
 }
 
 /**
@@ -78,7 +79,8 @@ async function measurePath(path) {
   const deadlineMs = performance.now() + TIMEOUT_MS;
   const player = await startPlayer(path);
   for (let problem; (problem = findProblem(player, path));) {
-    if (performance.now() > deadlineMs) throw new Error(problem);
+    const hasPlayedOtherPath = getPlayedSeconds(player) > 2 * MIN_PLAYED_SECONDS;
+    if (hasPlayedOtherPath || performance.now() > deadlineMs) throw new Error(problem);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
   if (path !== "rtp") return "Works";
