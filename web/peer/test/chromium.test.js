@@ -33,11 +33,9 @@ test(
     const { publicUrl } = await startPublicOrigin(broadcast);
     const publisher = await broadcast.startPublisher();
     const { page, errors } = await openBrowserPage(context);
-    let downloadBytes = 0;
-    page.on(
-      "response",
-      (response) => (downloadBytes += Number(response.headers()["content-length"] ?? 0)),
-    );
+    /** @type {string[]} */
+    const responseUrls = [];
+    page.on("response", (response) => responseUrls.push(response.url()));
     const lines = await recordChunks(page);
     await page.goto(`${publicUrl}watch?chunks`);
     await waitForTransport(page, "webrtc");
@@ -56,11 +54,20 @@ test(
       return response.text();
     });
     assert.equal(new Set(await Promise.all(bodies)).size, 1);
-    context.diagnostic(`the page has downloaded ${downloadBytes} bytes`);
-    assert.ok(
-      downloadBytes > 100_000 && downloadBytes < MAX_DOWNLOAD_BYTES,
-      `${downloadBytes} bytes`,
-    );
+    // A browser accepts Brotli only over HTTPS and from loopback.
+    for (const encoding of ["br", "gzip"]) {
+      let downloadBytes = 0;
+      for (const url of responseUrls.filter((own) => own.startsWith("http"))) {
+        const response = await fetch(url, { headers: { "accept-encoding": encoding } });
+        await response.arrayBuffer();
+        downloadBytes += Number(response.headers.get("content-length"));
+      }
+      context.diagnostic(`the download has ${downloadBytes} bytes with ${encoding}`);
+      assert.ok(
+        downloadBytes > 100_000 && downloadBytes < MAX_DOWNLOAD_BYTES,
+        `${downloadBytes} bytes with ${encoding}`,
+      );
+    }
 
     await page.locator("#sharing-switch").dispatchEvent("click");
     await waitForStatus(page, (status) => status.sharing === "off");

@@ -10,8 +10,7 @@ use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use brotli::CompressorReader;
-use flate2::Compression;
-use flate2::read::GzEncoder;
+use libdeflater::{CompressionLvl, Compressor};
 use rust_embed::{Embed, EmbeddedFile};
 
 use super::FilePacer;
@@ -33,15 +32,10 @@ const HEAD_BYTES: usize = 800;
 const BROTLI_QUALITY: u32 = 6;
 const BROTLI_WINDOW_BITS: u32 = 22;
 
-type CreateEncoder = fn(&[u8]) -> Box<dyn Read + '_>;
+type Compress = fn(&[u8]) -> Vec<u8>;
 
 /// The content encodings, the preferred one first. Browsers accept Brotli only in a secure context.
-const ENCODINGS: [(&str, CreateEncoder); 2] = [
-    ("br", |bytes| {
-        Box::new(CompressorReader::new(bytes, 4_096, BROTLI_QUALITY, BROTLI_WINDOW_BITS))
-    }),
-    ("gzip", |bytes| Box::new(GzEncoder::new(bytes, Compression::best()))),
-];
+const ENCODINGS: [(&str, Compress); 2] = [("br", compress_brotli), ("gzip", compress_gzip)];
 
 #[derive(Embed)]
 #[folder = "../../web/peer"]
@@ -102,9 +96,9 @@ fn serve_file(file: EmbeddedFile, tag_suffix: &str) -> MethodRouter<Arc<FilePace
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY.into()),
     ];
     let contents = Bytes::from_owner(file.data);
-    let encodings = Arc::new(ENCODINGS.map(|(name, create_encoder)| {
+    let encodings = Arc::new(ENCODINGS.map(|(name, compress)| {
         let contents = contents.clone();
-        (name, LazyLock::new(move || compress_bytes(create_encoder(&contents))))
+        (name, LazyLock::new(move || Bytes::from(compress(&contents))))
     }));
     get(async move |State(pacer): State<Arc<FilePacer>>, request: HeaderMap| -> Response {
         pacer.wait_for_turn(HEAD_BYTES).await;
@@ -121,10 +115,20 @@ fn serve_file(file: EmbeddedFile, tag_suffix: &str) -> MethodRouter<Arc<FilePace
     })
 }
 
-fn compress_bytes(mut encoder: Box<dyn Read + '_>) -> Bytes {
+fn compress_brotli(contents: &[u8]) -> Vec<u8> {
     let mut compressed = Vec::new();
+    let mut encoder = CompressorReader::new(contents, 4_096, BROTLI_QUALITY, BROTLI_WINDOW_BITS);
     encoder.read_to_end(&mut compressed).expect("reading from memory does not fail");
-    compressed.into()
+    compressed
+}
+
+/// libdeflate's best level makes the module 4 % smaller than zlib's.
+fn compress_gzip(contents: &[u8]) -> Vec<u8> {
+    let mut compressor = Compressor::new(CompressionLvl::best());
+    let mut compressed = vec![0; compressor.gzip_compress_bound(contents.len())];
+    let length = compressor.gzip_compress(contents, &mut compressed).expect("the bound suffices");
+    compressed.truncate(length);
+    compressed
 }
 
 fn has_list_item(headers: &HeaderMap, name: HeaderName, item: &str) -> bool {
