@@ -41,7 +41,7 @@ fn early_probe_is_confirmed_by_the_datagram_that_waits_for_the_channel() {
     assert_eq!(table.handle_payload(1, Carrier::Rtp, &CarrierSelector::PROBE), None);
     assert_eq!(table.handle_payload(1, Carrier::Rtp, b"datagram"), None);
     table.handle_arrival(now, 1);
-    assert_eq!(host.sent.take(), [b"\x3finitiation"]);
+    assert_eq!(host.sent.take(), [b"\x1einitiation"]);
     assert_eq!(host.sent_rtp.take().len(), 0);
 }
 
@@ -53,7 +53,7 @@ fn sender_uses_rtp_only_after_a_confirmation() {
     table.handle_arrival(now, 1);
     assert_eq!(host.sent_rtp.take(), [CarrierSelector::PROBE]);
     table.send_datagram(now, locator, b"first");
-    assert_eq!(table.handle_payload(1, Carrier::Channel, b"\x3fanswer"), Some(1));
+    assert_eq!(table.handle_payload(1, Carrier::Channel, b"\x1eanswer"), Some(1));
     table.send_datagram(now, locator, b"second");
     assert_eq!(host.sent.take(), [b"first"]);
     assert_eq!(host.sent_rtp.take().last().unwrap(), b"second");
@@ -76,7 +76,7 @@ fn open_connection_reports_its_carriers_and_fingerprints() {
         fingerprints: Some(Fingerprints { local: [1; 32], remote: [2; 32] }),
     };
     assert_eq!(connection.get_properties(), Some(expected));
-    connection.handle_payload(Carrier::Rtp, b"\x3fanswer");
+    connection.handle_payload(Carrier::Rtp, b"\x1eanswer");
     [expected.outbound, expected.inbound] = [CarrierProperties::RTP_HMAC; 2];
     assert_eq!(connection.get_properties(), Some(expected));
 }

@@ -22,6 +22,7 @@ mod ice_nat_test;
 mod locator;
 mod properties;
 mod reachability;
+mod rtp_loss;
 mod signal;
 mod table;
 mod ticket;

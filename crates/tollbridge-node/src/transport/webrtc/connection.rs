@@ -31,6 +31,7 @@ pub(super) struct Connection {
     reported_selection: Option<[Carrier; 2]>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would add a cache miss to each datagram")]
 enum Phase {
     Handshake(Handshake),
     Established(Carriers),

@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use crate::transport::{Carrier, CarrierSelector};
 use crate::{Duration, Instant, MAX_DATAGRAM_BYTES};
 
@@ -133,14 +135,62 @@ fn largest_datagram_defers_the_confirmation() {
     let mut pair = Pair::new([true, false], [BOTH; 2]);
     let mut get_prefix = |byte_count| pair.ends[1].plan_datagram(pair.now, byte_count).prefix;
     assert_eq!(get_prefix(MAX_DATAGRAM_BYTES), [0u8; 0]);
-    assert_eq!(get_prefix(MAX_DATAGRAM_BYTES - 1), [63]);
+    assert_eq!(get_prefix(MAX_DATAGRAM_BYTES - 1), [30]);
 }
 
 #[test]
 fn confirmation_does_not_enable_rtp_and_needs_a_datagram() {
     let mut selector = CarrierSelector::default();
-    for payload in [&[][..], &[63], &[62], &[63, 62]] {
+    for payload in [&[][..], &[30], &[62], &[30, 62]] {
         assert_eq!(selector.handle_payload(Carrier::Channel, payload), None, "{payload:?}");
     }
     assert_eq!(selector.get_send_carrier(), Carrier::Channel);
+}
+
+/// Sends for 120 s over a round trip of 200 ms: each 200 ms, a keepalive and then
+/// `get_count(second)` datagrams of 1,000 bytes. The receiver answers each 50 ms. `is_delivered`
+/// takes an RTP payload's index and size. Returns the seconds that the large ones have spent on RTP.
+fn measure_rtp_seconds(get_count: fn(u64) -> u64, is_delivered: fn(u64, usize) -> bool) -> f64 {
+    let mut pair = Pair::new([true, false], [BOTH; 2]);
+    pair.send_datagram(1);
+    let (mut answers, mut payload_index, mut rtp_seconds) = (VecDeque::new(), 0, 0.0);
+    for step in 0..2_400 {
+        pair.now += Duration::from_millis(50);
+        let large_count = if step % 4 == 0 { get_count(step / 20) } else { 0 };
+        for byte_count in [40].into_iter().chain((0..large_count).map(|_| 1_000)) {
+            let plan = pair.ends[0].plan_datagram(pair.now, byte_count);
+            if plan.sends_probe {
+                pair.send_probe(0);
+            }
+            payload_index += 1;
+            if plan.carrier == Carrier::Channel || is_delivered(payload_index, byte_count) {
+                pair.ends[1].handle_payload(plan.carrier, &vec![0xc1; byte_count]);
+            }
+        }
+        rtp_seconds += if pair.ends[0].get_send_carrier() == Carrier::Rtp { 0.05 } else { 0.0 };
+        answers.push_back([pair.ends[1].plan_datagram(pair.now, 40).prefix, &DATAGRAM].concat());
+        if answers.len() > 4 {
+            pair.ends[0].handle_payload(Carrier::Channel, &answers.pop_front().unwrap());
+        }
+    }
+    rtp_seconds
+}
+
+#[test]
+fn throttled_rtp_is_suspended_for_growing_times() {
+    let filters: [fn(u64, usize) -> bool; 2] = [|index, _| index % 10 < 3, |_, bytes| bytes < 400];
+    for is_delivered in filters {
+        for get_count in [|_| 8, |_| 110] {
+            let rtp_seconds = measure_rtp_seconds(get_count, is_delivered);
+            assert!((2.0..7.0).contains(&rtp_seconds), "{rtp_seconds} s");
+        }
+    }
+}
+
+#[test]
+fn ordinary_loss_and_rate_changes_do_not_suspend_rtp() {
+    for get_count in [|_| 8, |_| 400, |second| [0, 110, 110, 8, 400][second as usize % 5]] {
+        let rtp_seconds = measure_rtp_seconds(get_count, |index, _| index % 5 != 0);
+        assert!(rtp_seconds > 119.9, "{rtp_seconds} s");
+    }
 }
