@@ -71,7 +71,10 @@ A relay of 8 Mbit/s, with one new child every 4 s, and the anonymous memory of a
 
 | | Minutes | Connections | First and last sample, MiB | Slope, MiB per hour: all, second half | Skips |
 |---|---|---|---|---|---|
-@ENDURANCE@
+| Chromium | 64 | 961 | 246, 254 | 8, 0 | 0 |
+| Firefox | 50 | 751 | 405, 437 | 43, 30 | 0 |
+
+Firefox's slope matches the 40 kB that it keeps of each closed connection, with or without RTP.
 
 ## CPU time
 
@@ -116,3 +119,7 @@ an open, a cone and a symmetric NAT correctly. Two Chromiums with both address f
 
 Firefox runs it for every audio section: 30 idle ones took 18 % of a core in the prototype. Only 12 connections get one. It also opens the audio output and writes silence.
 Adding a section only once a connection is busy needs no signal, since each end writes its own SDP, but was not built.
+
+## Download
+
+The page had grown to about 520 kB with gzip. libdeflate's best level saves 17 kB, and leaving out the curve's precomputed tables 36 kB. It now has 467 kB, or 443 kB with Brotli.
