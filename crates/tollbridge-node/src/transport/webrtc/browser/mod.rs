@@ -25,7 +25,7 @@ use crate::transport::{DatagramHandler, Transport};
 use crate::workers::Workers;
 use crate::{DatagramSocket, generate_random_bytes, read_clock};
 
-const MAX_CONNECTION_COUNT: usize = 100;
+const MAX_CONNECTION_COUNT: usize = 256;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A Worker reads its clock when a message's task runs, up to this long after the arrival.
 const TIMESTAMP_NOISE: Duration = Duration::from_millis(2);
