@@ -50,6 +50,9 @@ The dial-backs' throttle was removed for that row, and restored for three origin
 - **A greatest factor of 16** left the loop saturated for longer, with 0.63 and 0.80.
 - **An integral controller alone.** A gain of 1.2 doublings a second was too slow for a rush, with `no_picture_ratio` 0.023. At 2.4 that was 0.009,
   but a model with the viewers' delay of 4 s oscillated between loads of 0.17 and 1.2. The proportional term removes that.
+- **A new message that the throttle did not cover.** Relays began to announce each opened stripe to all neighbours, their origin included. The whole audience
+  opens a stripe within seconds, so the loop saturated again for 20 s: `quality_efficiency` 0.30, against 0.57 without them. Any message that every viewer sends
+  to its origin needs the factor.
 - **Refusing joins from a load of 92 %,** before sessions wait, stretched the rush from 25 to 40 s, with 0.19. Newcomers' relays are the supply.
 
 ## The budget's rule

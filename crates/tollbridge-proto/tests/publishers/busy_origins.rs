@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tollbridge_proto::{Duration, Phase, SkipReason};
+use tollbridge_proto::{Duration, LAYER_COUNT, Phase, SkipReason, ViewerLimits};
 
 use crate::network::{Network, ORIGINS, PRIMARY, VIEWERS};
 use crate::{DAY_S, assert_playback, assert_recovery, start_broadcast};
@@ -116,6 +116,28 @@ fn throttled_viewers_play_every_layer_and_survive_the_loss_of_their_origin() {
         let skip_count = network.nodes[&viewer].lines.iter().filter(|l| l.played.is_none()).count();
         assert!(skip_count <= 15, "viewer {viewer} has skipped {skip_count} chunks");
     }
+}
+
+#[test]
+fn throttled_relay_that_opens_its_stripes_sends_its_origins_only_pings() {
+    let mut network = start_broadcast();
+    let set_max_layer_count = |network: &mut Network, max_layer_count| {
+        let (now, limits) =
+            (network.now, ViewerLimits { max_layer_count, ..ViewerLimits::default() });
+        VIEWERS.for_each(|viewer| network.get_node(viewer).peer.set_limits(now, limits));
+    };
+    set_max_layer_count(&mut network, 1);
+    run_with_load(&mut network, ORIGINS, 20, [1.0, 0.1]);
+    network.datagram_counts.clear();
+    set_max_layer_count(&mut network, LAYER_COUNT);
+    run_with_load(&mut network, ORIGINS, 12, [1.0, 0.1]);
+    let count_datagrams = |viewer| -> u64 {
+        ORIGINS.filter_map(|origin| network.datagram_counts.get(&(viewer, origin))).sum()
+    };
+    // The others are children of an origin.
+    let viewer = VIEWERS.min_by_key(|&viewer| count_datagrams(viewer)).unwrap();
+    assert_eq!(network.get_status(viewer).played_layer_count, LAYER_COUNT);
+    assert!(count_datagrams(viewer) <= 3, "{} datagrams in 12 s", count_datagrams(viewer));
 }
 
 #[test]
