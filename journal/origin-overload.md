@@ -141,3 +141,4 @@ estimator, the pacer and the allocator each need the whole uplink. It was not bu
 
 ## Remaining limits
 The feed shares one kernel socket with the viewers. A flood faster than the loop can read and discard still drops its datagrams.
+[A million viewers](overload-retries.md#the-feeds-receive-buffer) later removed that limit.

@@ -95,6 +95,33 @@ reading the feed first would advance the peer's time, and the viewers' packets w
 A session's slot has 19 bits of its index in place of 16, which leaves 11 random ones, and an origin holds 500,000. A ledger holds 2,000,000 tokens.
 Both tables grow on demand.
 
+The first full-size run panicked: the child table's key still had 16 bits for the session. No rescaled run could show that.
+
+## Result
+The first four rows include the origins' reserved seeds, which came later than the table above.
+
+| Workload | Never play | `steady_efficiency` | `no_picture_ratio` | Violators of promise 3 |
+|---|---|---|---|---|
+| One origin, new seeds 31 and 32 | 0, 0 | 0.999, 0.997 | 0.000, 0.001 | 0, 0 |
+| Three origins, new seed 31 | 0 | 1.00 | 0.005 | 51 of 1,500 |
+| One origin, seed 840001, 70 s without a steady period | 0 | `quality_efficiency` 0.76 | 0.000 | 0 |
+| Full size: 100,000 viewers join in 25 s, and the run ends at 40 s | 0 | Not reached; `quality_efficiency` 0.13 | 0.001 | 115 |
+| One origin, seeds 21 to 24, before the reserved seeds | 0 | 0.97 to 1.00 | Up to 0.009 | 0 to 1 |
+
+At full size the origin admitted every viewer as it came, with a first picture after 3.0 s at p95. Its loop was saturated for 4 s and ended at 78 %.
+That run is mostly its rush, in which nearly everyone has only the base layer. The steady quality at full size is not measured.
+
+### Real processes
+One run each unless stated, on four cores of a busy AMD EPYC virtual machine, over loopback.
+
+| Load | Result |
+|---|---|
+| Three senders flood an origin that runs for a quarter of the time, for 15 s; two runs of each version | The kernel drops 9 to 10 million datagrams. Before, the publisher was `live` in 6 of 60 samples. Now it is in all 60, and the feed's socket drops none. |
+| 900 viewers join in 3 s at an origin whose loop has nice 14 beside a busy process | 58 report skips before they have a clock. All then play, under the signed numbers and without a gap. |
+| 12,000 viewers wait for a broadcast, with nice 5 | All have a session after 15 s. The factor overshoots to 64 once, and from 35 s it is 1 to 1.4 at a load of 0.77 to 0.81. |
+
+The viewers of the last two rows are real peers on sockets of their own, in one process. They have no comparison with the earlier version.
+
 ## Remaining limits
 - Pings and ticks still take 3 µs for each viewer and second, so one loop holds about 250,000 viewers.
 - A rush that exceeds the loop delays its newcomers by seconds, which breaks promise 3 for them.
