@@ -118,7 +118,23 @@ Four runs of 1,000 viewers, seeds 390001 to 390004, had two violators of promise
 | Two on the data channel, on 4G with 5 to 5.5 Mbit/s of downlink | Not traced. The top layer barely fits with the channel's headers. |
 | One native, open viewer | Not traced. Its fair rate needs relays behind symmetric NATs. |
 
-ACK
+A viewer now leaves out the top layer if its acknowledgements would take over 65 % of the uplink. On eight new seeds of `data-channels-on-narrow-uplinks.toml`, that takes the violators from 40 to 1, and the
+efficiency from 0.865 to 0.902. A cap on every layer left 9 of 26 in four runs, probably because a dip of the estimate then cost two layers.
+
+**A collapse on the data channel is open, and the rules for a window make it worse.** Of the seven violators of promise 3 on the new seeds, six had a downlink of 400 kbit/s at the time. To make the kind frequent, take that scenario with
+uplinks of 400 to 1,500 kbit/s, downlinks of 5 to 15 Mbit/s and the default layers, and collapse half of the DSL downlinks to 400 kbit/s at 15 s for 15 s. Of 120 such viewers in 20 runs of 42 s:
+
+| Build | Violators of promise 3 | Efficiency |
+|---|---|---|
+| 767cf0d, whose browsers all use the channel | 25 | 0.916 |
+| Without the rules for a window | 8 | 0.917 |
+| With them | 40 | 0.954 |
+| Without discounting held packets | 30 | 0.951 |
+| Without spreading | 32 | 0.935 |
+| Without the longer wait for a block | 49 | 0.949 |
+
+On RTP and on UDP there was none in ten runs. One suspected cause is that a collapse stalls every sender's window, so the receiver discounts the delay that would reveal it. Believing a window only within 250 ms of a punctual packet
+took a later build from 38 violators to 30, which 20 runs do not establish. It is commit c83ae0f, reverted by the next.
 
 ## Wrong guesses
 
