@@ -10,6 +10,15 @@ records one bug: who found it, its cause, the fix and the test.
 |---|---|
 | [Where the time goes](where-time-goes.md) | What do 40,000 real processes wait for, and why are the last ones last? |
 | [The test gate](test-gate.md) | How does a simulated test tell a regression from chance? |
+| [RTP at the native end](native-rtp.md) | What does a browser cost an origin, and which library carries it? |
+| [RTP in the page](page-rtp.md) | How does a page choose its carrier, and what limits its memory and CPU time? |
+| [The web audience](web-audience.md) | What does the core need for an audience of browsers? Revises "The browser model". |
+| [The origins' seeds](origin-seeds.md) | How do viewers keep their layers through a rush of joins? |
+| [Overload and retries](overload-retries.md) | How does an origin's overload end by itself? Revises "Origin overload" and "Origin CPU limit". |
+| [The receive path's interfaces](receive-interfaces.md) | Which values go into and out of the receive path? Revises "The viewer's components". |
+| [The ramp after a join](join-ramp.md) | Which rules bring a joiner to its layers sooner? |
+| [The consent to share](sharing-consent.md) | How does a page play without showing its address to other fans? |
+| [Stalls of the feed](ingest-stalls.md) | A late chunk, or a larger jitter buffer? |
 | [Push and pull](push-pull.md) | How do prices, subscriptions and requests hold on audiences with NATs? Supersedes "Allocation", "Base protection" and "Failover". |
 | [Six prototypes](prototypes.md) | What does each fix for long paths, link collapse, cellular links and scarce uplink gain alone? Revises "Push and pull". |
 | [Cross traffic](cross-traffic.md) | How does a viewer distinguish another flow's queue from its own? |

@@ -38,8 +38,35 @@ A kind of fault that the baseline has never shown is represented by those that i
 ## What the gate gives up
 
 The old tests failed on one violator in a clean workload, and so on most changes, good or bad. The gate needs four failing runs of 16 with a baseline of
-16 replicates, or five of eight with a baseline of three. A fault that appears on one seed of eight thus passes CI. Only more runs can tell it from
-chance, and `compare` makes them.
+16 replicates, and five of eight with a baseline of three. A fault that appears on one seed of eight thus passes CI. Only more runs can tell it from
+chance, and `compare` makes them. With three replicates, Student's bound is 25 standard deviations, so it moves the limit of a mean by several hundredths.
+
+A second reader (a model) found every workload, seed and limit kept, and the gate stricter on known issues and weaker on clean tests. It ran the 35 workloads that take
+under 12 core-seconds, with a baseline of 4 to 16 replicates:
+
+| Change | Workloads that fail the gate | That only the old tests fail | Of those, with new violators |
+|---|---|---|---|
+| One discarded random number | 0 | 3 | 2 |
+| `--disable pull` | 5 | 2 | 1 |
+| `--disable prices` | 4 | 3 | 1 |
+| `--disable window` | 1 | 6 | 6 |
+| `--disable push` | 17 | 5 | 2 |
+
+Without pull, `uplinks-below-one-stripe` has 70 violators against a bound of 51. Two misses look real: `pushes_fit_a_collapsed_downlink_within_300_ms` without the window, and
+`viewer_that_plays_the_base_layer_from_requests_is_live` without push. Twenty neutral changes and ten reverted fixes have not been tried.
+
+Its first use, on five merged changes to the core, failed three workloads, and each had a real cause: 30 % more late first pictures in a burst of joins, a test that chunk masks left
+without a subject, and the masks' control traffic.
+
+## Three tests that passed at `5b53e60`
+
+Failing runs, on replicates from 1 on.
+
+| Test | `5b53e60` | `767cf0d` | Verdict |
+|---|---|---|---|
+| `publisher_outage_is_a_run_of_explicit_skips_that_leaves_the_trees_intact` | 6 of 120 | 3 of 64 | Chance |
+| `base_layer_returns_within_3_s_when_the_parent_crashes_as_the_uplink_collapses` | 0 of 120 | 0 of 48 | Chance, or too rare to tell |
+| `crash_keeps_promise_3_on_400_kbps_downlinks` | 1 of 48 | 5 of 24 | Worse (p = 0.014). It is not traced. |
 
 ## Cost
 
