@@ -22,6 +22,7 @@ The module has 398 kB gzipped with fat LTO, and 455 kB without, which made the p
 ## Chromium's limit of 500 connections
 
 One allocation of 200 MB and an immediate retry failed for 3 of 1,100 connections. Up to ten allocations, 20 ms apart, failed for none.
+On a busy machine they failed for 2, so the delay grows by 20 ms with each retry, to 1.1 s in all.
 
 ## WebSocket viewers at a full origin
 

@@ -5,7 +5,8 @@
 const CHANNEL_OPTIONS = { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 };
 /** An allocation of this size makes V8 run a full garbage collection. Its pages are never touched. */
 const GARBAGE_BYTES = 200 << 20;
-const COLLECTION_DELAY_MS = 20;
+/** Each retry waits this much longer than the last, since a busy machine collects later. */
+const COLLECTION_DELAY_STEP_MS = 20;
 const MAX_COLLECTION_COUNT = 10;
 
 export class PeerConnections {
@@ -118,7 +119,8 @@ async function constructConnection(configuration) {
       const isLimit = error instanceof DOMException && error.name === "UnknownError";
       if (!isLimit || collectionCount === MAX_COLLECTION_COUNT) throw error;
       new ArrayBuffer(GARBAGE_BYTES);
-      await new Promise((resolve) => setTimeout(resolve, COLLECTION_DELAY_MS));
+      const delayMs = COLLECTION_DELAY_STEP_MS * (collectionCount + 1);
+      await new Promise((resolve) => setTimeout(resolve, delayMs));
     }
   }
 }
