@@ -159,13 +159,11 @@ fn promise_4_holds_for_data_channels_on_narrow_uplinks() {
     assert_scenario_gates("data-channels-on-narrow-uplinks");
 }
 
-/// Known issue: SCTP's congestion window limits a lossy connection.
 #[test]
 fn promise_4_holds_for_browsers_on_lossy_links() {
     assert_scenario_gates("browsers-on-lossy-links");
 }
 
-/// Known issue: DTLS and SCTP saturate the origin's event loop.
 #[test]
 fn promise_3_holds_if_most_viewers_are_browsers() {
     assert_gates_and_summary(
