@@ -43,6 +43,7 @@ fn viewers_without_a_base_parent_are_counted_and_partial_sums_say_so() {
             (9..15).contains(&unserved_count)
                 && get_metric(node, r#"audience_viewers{layers="0"}"#) == unserved_count as f64
                 && get_metric(node, "audience_recent_skips") >= 9.0 * 50.0
+                && (9.0..15.0).contains(&get_metric(node, "audience_unserved_viewers"))
                 && get_coverage(node) == [15, 2, 0]
         });
     }

@@ -264,20 +264,16 @@ impl Relay {
         deadline: Instant,
         id: SessionId,
     ) {
-        let mut advertisement = self.build_advertisement(endpoint, stream);
-        if let Some(address) = get_address(endpoint, id) {
-            advertisement.lowest_value = self.allocator.get_lowest_value_for(address);
-        }
-        if self.neighbours.is_behind_symmetric_nat(id) {
-            advertisement.unseeded = StripeSet::EMPTY;
-        }
+        let advertisement = self.build_advertisement(endpoint, stream, id);
         endpoint.send_message(deadline, id, &Message::Advertisement(advertisement));
     }
 
+    /// Returns the advertisement for `id`, which depends on that neighbour's address and NAT.
     pub fn build_advertisement<S: Suite>(
         &self,
         endpoint: &Endpoint<S>,
         stream: &StreamState<S>,
+        id: SessionId,
     ) -> Advertisement {
         let mut advertisement = self.advertiser.describe_stripes();
         // Children would otherwise request each queued push elsewhere, and so sustain the queues.
@@ -292,12 +288,18 @@ impl Relay {
             false => spare.as_kbps(),
         } as u32;
         advertisement.price = self.price.get_value();
-        advertisement.lowest_value = self.allocator.get_lowest_value();
+        advertisement.lowest_value = match get_address(endpoint, id) {
+            Some(address) => self.allocator.get_lowest_value_for(address),
+            None => self.allocator.get_lowest_value(),
+        };
         advertisement.debt_ms = self.uploads.get_debt().as_millis().try_into().unwrap_or(u16::MAX);
         advertisement.unmet = self.advertisement.unmet;
         advertisement.reachability = self.advertisement.reachability;
         advertisement.transports = endpoint.get_viewer_transports();
-        advertisement.unseeded = self.allocator.get_unseeded_stripes();
+        advertisement.unseeded = match self.neighbours.is_behind_symmetric_nat(id) {
+            true => StripeSet::EMPTY,
+            false => self.allocator.get_unseeded_stripes(),
+        };
         advertisement.epoch = stream.get_store().get_epoch_tag().unwrap_or_default();
         advertisement
     }
