@@ -224,11 +224,19 @@ impl Connection {
             }
             _ => {}
         }
-        let carrier = match frame {
-            Frame::Rtp { .. } => self.has_rtp.then_some(Carrier::Rtp),
-            _ => self.association.handle_frame(now, frame).then_some(Carrier::Channel),
+        let offset = match frame {
+            Frame::Rtp { payload_bytes } if self.has_rtp => {
+                // The selector counts the bytes that arrive, which include the elided ones.
+                let mut payload = message.to_vec();
+                payload.resize(payload_bytes, 0);
+                self.selector.handle_payload(Carrier::Rtp, &payload)
+            }
+            Frame::Rtp { .. } => None,
+            _ if self.association.handle_frame(now, frame) => {
+                self.selector.handle_payload(Carrier::Channel, message)
+            }
+            _ => None,
         };
-        let offset = carrier.and_then(|carrier| self.selector.handle_payload(carrier, message));
         if offset.is_some() {
             self.active_at = now;
         }
