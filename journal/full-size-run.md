@@ -78,7 +78,7 @@ Repairs are not the gap either: they are 5.9 % of the bytes in the full-size run
 
 ## The third run
 
-Three approaches went into it, at `d20312e`. [Benchmarks](../docs/benchmarks.md#40000-viewers) has its table.
+Three approaches went into it, at `d20312e`. It scored 0.929, and 0.955 once steady, against 0.962 and 0.984 in the simulator. Eight viewers broke promise 3, and 507 promise 4.
 
 | Approach | Effect in the run, against the second |
 |---|---|
