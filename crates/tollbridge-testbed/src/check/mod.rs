@@ -13,6 +13,7 @@ mod loss;
 mod metrics;
 mod origins;
 mod peer_metrics;
+mod phases;
 mod replay;
 mod roster;
 mod series;
@@ -33,6 +34,7 @@ pub use loss::{LossBreakdown, QualityLoss, UplinkUse};
 pub use metrics::Metrics;
 pub use origins::OriginLoad;
 pub use peer_metrics::{ClassMetrics, PeerMetrics};
+pub use phases::{FaultPhase, JoinPhases, PhaseDurations, Phases};
 pub use series::{QualitySeries, QualitySums};
 pub use verdict::{Offender, Verdict, Violation};
 
@@ -91,6 +93,8 @@ pub struct CheckResult {
     /// The metrics from the peers' own counters.
     #[serde(flatten)]
     pub peer_metrics: PeerMetrics,
+    /// The times to the fair layer.
+    pub phases: Phases,
     /// The health of a swarm's hosts.
     pub hosts: Option<HostHealth>,
     /// The load of the origins' processors.
@@ -141,6 +145,7 @@ fn check_and_inspect_run<T>(
     ]);
     let all_viewers = AllViewerMetrics::compute(&replay);
     let inspection = inspect(&roster, &replay);
+    let phases = Phases::compute(&records.run, &roster, &replay);
     let series = replay.series;
     let is_steady = |second| series.is_steady(second);
     let result = CheckResult {
@@ -152,6 +157,7 @@ fn check_and_inspect_run<T>(
         promises: verdicts.iter().map(|(&number, verdict)| (number, verdict.holds)).collect(),
         verdicts,
         peer_metrics: PeerMetrics::compute(records, &roster, &series),
+        phases,
         hosts: assess_hosts(&records.hosts),
         origins: OriginLoad::compute(&records.origin_loads),
         loss: LossBreakdown::compute(records, &series, |_| true),

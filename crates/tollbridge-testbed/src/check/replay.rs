@@ -6,6 +6,7 @@ use tollbridge_netem::records::{PlaybackRow, RunRecords, convert_to_link_kbps};
 use tollbridge_proto::LAYER_COUNT;
 
 use super::fair_share::{Network, Rates, get_rates};
+use super::phases::LayerCounts;
 use super::roster::Roster;
 use super::series::sum_all;
 use super::stalls::Stalls;
@@ -49,6 +50,8 @@ pub(super) struct Replay {
     pub viewers: Vec<ViewerTotals>,
     /// By step, then by peer.
     pub flags: Vec<Vec<u8>>,
+    /// The number of layers within the fair rate, by step and then by peer.
+    fair_layer_counts: Vec<Vec<u8>>,
     pub series: QualitySeries,
     /// The windows that are long enough to be scored.
     pub steady_windows: Vec<SteadyWindow>,
@@ -96,6 +99,8 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
         network.advance_to(now_s);
         let fair_rates = network.compute_fair_rates(&rates);
         let mut sums = replay.track_eligibility(roster, &network, &fair_rates, chunk_s);
+        let count_layers = |&kbps: &f64| count_fair_layers(&rates, kbps) as u8;
+        replay.fair_layer_counts.push(fair_rates.iter().map(count_layers).collect());
         fair_history.push_back(fair_rates);
         if let Some(chunk) = step.checked_sub(delay_steps)
             && let Some(fair_rates) = fair_history.pop_front()
@@ -139,6 +144,10 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
     Ok(replay)
 }
 
+fn count_fair_layers(rates: &Rates, fair_kbps: f64) -> usize {
+    rates[1..].iter().filter(|&&kbps| kbps <= fair_kbps).count()
+}
+
 /// Returns the number of layers played, by chunk and peer. An unreported chunk counts as 0.
 fn load_playback(records: &RunRecords, roster: &Roster) -> Result<Vec<Vec<u8>>, CheckError> {
     let mut played = vec![vec![0; roster.peers.len()]; records.run.get_chunk_count()];
@@ -160,6 +169,20 @@ impl Replay {
     pub fn get_decodable_count(&self, chunk: usize, index: usize) -> Option<usize> {
         let flags = self.flags.get(chunk + self.delay_steps)?[index];
         (flags & RUNNING != 0).then_some(usize::from(flags >> LAYER_COUNT_SHIFT))
+    }
+
+    /// Returns the layers of the chunk that is due at each step, at the peer `index`.
+    pub fn list_layer_counts(&self, index: usize) -> Vec<LayerCounts> {
+        let get_fair_count = |step: usize| self.fair_layer_counts[step][index];
+        let get_counts = |step: usize| LayerCounts {
+            decodable: self.flags[step][index] >> LAYER_COUNT_SHIFT,
+            fair: match step.checked_sub(self.delay_steps).map(get_fair_count) {
+                None => 0,
+                Some(0) => get_fair_count(step),
+                Some(count) => count.min(get_fair_count(step)),
+            },
+        };
+        (0..self.flags.len()).map(get_counts).collect()
     }
 
     /// Appends the flags of a new step, and returns that step's first sums by class.
@@ -214,8 +237,7 @@ impl Replay {
                 continue;
             }
             let (layer_count, optimum_kbps) = (usize::from(decodable), due.fair_rates[peer_index]);
-            let fair_layer_count =
-                due.rates[1..].iter().filter(|&&kbps| kbps <= optimum_kbps).count();
+            let fair_layer_count = count_fair_layers(&due.rates, optimum_kbps);
             let get_capped_kbps = |count: usize| due.rates[count.min(fair_layer_count)];
             let sums = &mut sums[roster.peers[peer_index].class_index];
             sums.layer_counts[layer_count] += 1;

@@ -6,7 +6,7 @@ use tollbridge_netem::records::{PeerRole, RunRecords, Table, TimelineRow};
 
 use super::CheckError;
 
-/// Two tables of one byte per chunk and peer are held in memory.
+/// Three tables of one byte per chunk and peer are held in memory.
 const MAX_CELL_COUNT: usize = 4_000_000_000;
 
 /// What never changes about a peer.

@@ -10,7 +10,7 @@ use super::{CheckResult, LossBreakdown, Offender, OriginLoad, Verdict};
 
 const MISSING: &str = "-";
 const NAME_WIDTH: usize = 34;
-const COLUMN_WIDTH: usize = 9;
+const COLUMN_WIDTH: usize = 11;
 /// The efficiency over time is printed in at most this many intervals.
 const MAX_INTERVAL_COUNT: usize = 15;
 
@@ -53,11 +53,12 @@ impl Display for CheckResult {
 }
 
 impl CheckResult {
-    pub(crate) fn list_metric_tables(&self) -> [Table; 6] {
+    pub(crate) fn list_metric_tables(&self) -> [Table; 7] {
         let classes = &self.peer_metrics.classes;
         [
             Table::from_record("All viewers, eligible or not", &self.all_viewers),
             Table::from_record("Metrics", &self.metrics),
+            Table::from_rows("Phases", self.phases.iter_durations()),
             Table::from_record("From the peers' counters", &self.peer_metrics),
             Table::from_columns("By link class".into(), classes, |number| number.to_string()),
             Table::from_record("Origins' CPU", &self.origins),
@@ -136,11 +137,20 @@ pub(crate) struct Table {
 impl Table {
     /// Returns one row per field of `record`.
     fn from_record(title: &str, record: &impl Serialize) -> Self {
-        let rows = list_fields(record).into_iter().map(|(name, value)| {
-            let text = if value.is_null() { MISSING.into() } else { value.to_string() };
-            (name, vec![value.as_f64().map_or(text, |number| number.to_string())])
-        });
+        let fields = list_fields(record).into_iter();
+        let rows = fields.map(|(name, value)| (name, vec![format_value(value)]));
         Self { title: title.into(), column_names: Vec::new(), rows: rows.collect() }
+    }
+
+    /// Returns one row per entry of `records`, and one column per field.
+    fn from_rows(title: &str, records: impl Iterator<Item = (String, impl Serialize)>) -> Self {
+        let mut table = Self { title: title.into(), column_names: Vec::new(), rows: Vec::new() };
+        for (name, record) in records {
+            let (names, values): (_, Vec<_>) = list_fields(&record).into_iter().unzip();
+            table.column_names = names;
+            table.rows.push((name, values.into_iter().map(format_value).collect()));
+        }
+        table
     }
 
     /// Returns one column per entry of `columns`, and one row per field that is not always null.
@@ -174,6 +184,11 @@ impl Display for Table {
         }
         writeln!(output, "\n")
     }
+}
+
+fn format_value(value: Value) -> String {
+    let text = if value.is_null() { MISSING.into() } else { value.to_string() };
+    value.as_f64().map_or(text, |number| number.to_string())
 }
 
 fn format_percent(share: f64) -> String {

@@ -21,14 +21,23 @@ const LAST_CHANGE_S: f64 = 45.0;
 
 /// Scores `directory` with both programs, requires equal results, and returns them.
 pub fn assert_agreement(directory: &Path) -> Metrics {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/score_run.py");
-    let output = Command::new("python3").arg(script).arg(directory).output().expect("python3 runs");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let expected = serde_json::from_slice(&output.stdout).expect("the output is JSON");
+    let expected = run_reference("score_run", directory);
     let records = RunRecords::read(directory).expect("the records are valid");
     let metrics = check_run(&records).expect("the records are consistent").metrics;
     assert_eq!(convert_numbers(json!(metrics)), convert_numbers(expected));
     metrics
+}
+
+/// Returns the output of the script `tools/MODULE.py` for the run in `directory`.
+pub fn run_reference(module: &str, directory: &Path) -> Value {
+    let output = Command::new("python3")
+        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+        .args(["-m", &format!("tools.{module}")])
+        .arg(directory)
+        .output()
+        .expect("python3 runs");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).expect("the output is JSON")
 }
 
 /// The reference prints some whole numbers as integers, so every number becomes an `f64`.

@@ -4,6 +4,7 @@ mod agreement;
 mod files;
 mod fixtures;
 mod peer_metrics;
+mod phases;
 mod planning;
 mod promises;
 mod report;

@@ -16,7 +16,7 @@ pub struct Column {
     select_worse: fn(f64, f64) -> f64,
 }
 
-pub const COLUMNS: [Column; 17] = [
+pub const COLUMNS: [Column; 21] = [
     Column::new("quality_efficiency", "quality", 4, f64::min),
     Column::new("steady_efficiency", "steady", 4, f64::min),
     Column::new("mean_fair_kbps", "fair", 0, f64::min),
@@ -26,6 +26,10 @@ pub const COLUMNS: [Column; 17] = [
     Column::new("base_skip_ratio", "skips", 6, f64::max),
     Column::new("base_gap_max_s", "gap", 2, f64::max),
     Column::new("first_picture_p95_s", "start", 2, f64::max),
+    Column::new("phases/join/fair_layer/p50_s", "ramp50", 1, f64::max),
+    Column::new("phases/join/fair_layer/p90_s", "ramp90", 1, f64::max),
+    Column::new("phases/dip/p50_s", "dip50", 1, f64::max),
+    Column::new("phases/dip/p90_s", "dip90", 1, f64::max),
     Column::new("layer_switches_per_minute", "switch", 2, f64::max),
     Column::new("parent_changes_per_minute", "moves", 1, f64::max),
     Column::new("steady_parent_changes_per_minute", "s-moves", 1, f64::max),
