@@ -154,7 +154,7 @@ impl LinkProfile {
 pub struct TraceChoice<'a> {
     /// One of the `traces` of the link's class.
     pub pair: &'a TracePair,
-    /// The time in both traces at the publication of chunk 0.
+    /// The time in both traces at the start of the run.
     pub offset: Duration,
 }
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use tollbridge_proto::Instant;
 
+use crate::Scenario;
 use crate::scenario::EventKind;
-use crate::{Scenario, convert_seconds};
 
 /// Something that a runner does to a publisher. No publisher is in the timeline.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,11 +24,12 @@ impl TakeoverPlan {
     /// Creates the plan of `scenario`. The standby starts halfway to the crash, so that it does not
     /// compete for the first epoch.
     pub fn new(scenario: &Scenario) -> Self {
+        let clock = scenario.get_clock();
         let events = scenario.events.iter().filter(|event| event.kind == EventKind::CrashPublisher);
         let steps = events.flat_map(|event| {
             [
-                (convert_seconds(event.at_s / 2.0), TakeoverStep::StartStandby),
-                (convert_seconds(event.at_s), TakeoverStep::CrashPublisher),
+                (clock.convert_to_instant(event.at_s / 2.0), TakeoverStep::StartStandby),
+                (clock.convert_to_instant(event.at_s), TakeoverStep::CrashPublisher),
             ]
         });
         Self(steps.collect())

@@ -17,6 +17,7 @@ const STANDARD: Variants = Variants {
     has_near_base_scarcity: false,
     has_real_links: false,
     has_match_faults: false,
+    is_derby: false,
     web_audience: None,
 };
 const ALL_VARIANTS: Variants = Variants {
@@ -25,6 +26,7 @@ const ALL_VARIANTS: Variants = Variants {
     has_near_base_scarcity: true,
     has_real_links: false,
     has_match_faults: false,
+    is_derby: false,
     web_audience: None,
 };
 
@@ -251,4 +253,34 @@ fn declining_browsers_do_not_relay_and_get_more_origins() {
     assert_ratio(declining.count(), profiles.len(), 0.09);
     let sctp_count = profiles.iter().filter(|own| own.client == Client::BrowserSctp).count();
     assert_ratio(sctp_count, profiles.len(), 0.63);
+}
+
+#[test]
+fn derby_variant_replaces_the_joins_and_delays_the_faults_by_55_s() {
+    let web_audience = Some(WebAudience::STANDARD);
+    let variants = Variants { has_match_faults: true, web_audience, ..STANDARD };
+    let mut derby = generate_scenario(13, Variants { is_derby: true, ..variants });
+    let other = generate_scenario(13, variants);
+    assert_eq!(Scenario::parse_text(&derby.format_text().unwrap()).unwrap(), derby);
+    assert_eq!((&derby.classes, &derby.origins), (&other.classes, &other.origins));
+    assert_eq!((derby.viewers, derby.duration_s), (200_000, 205.0));
+    let list_faults = |scenario: &Scenario, delay_s: f64| {
+        let is_fault = |event: &&Event| {
+            !matches!(event.kind, EventKind::Join { .. } | EventKind::Churn { .. })
+        };
+        let faults = scenario.events.iter().filter(is_fault);
+        faults.map(|event| (event.at_s + delay_s, event.kind.clone())).collect::<Vec<_>>()
+    };
+    assert_eq!(list_faults(&derby, 0.0), list_faults(&other, 55.0));
+
+    derby.rescale_viewers(2_000).unwrap();
+    assert_eq!(derby.origins.uplink_kbps, 10_000.0);
+    let actions = Driver::new(&derby, Host::SINGLE).advance_to(Instant::NEVER, |_, _| 0).unwrap();
+    let starts_s: Vec<_> = (10..2_010)
+        .map(|peer| actions.iter().find(|action| action.row.peer == peer).unwrap().row.time_s)
+        .collect();
+    let count_starts = |times_s: std::ops::Range<f64>| {
+        starts_s.iter().filter(|time_s| times_s.contains(time_s)).count()
+    };
+    assert_eq!([-50.0..-20.0, 20.0..53.4, 30.01..31.01].map(count_starts), [1_000, 1_000, 30]);
 }

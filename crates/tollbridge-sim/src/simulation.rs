@@ -86,10 +86,11 @@ enum PublisherState {
     Ended,
 }
 
-/// One run of a scenario in virtual time, from the publication of chunk 0.
+/// One run of a scenario in virtual time. [`Scenario::get_clock`] converts its instants.
 pub struct Simulation<P = Peer<SimulatedSuite>> {
     scenario: Scenario,
     now: Instant,
+    first_chunk_at: Instant,
     driver: Driver,
     engine: Engine<P>,
     broadcast: Broadcast,
@@ -134,6 +135,7 @@ impl<P: SimulatedPeer> Simulation<P> {
         let mut simulation = Self {
             scenario: scenario.clone(),
             now: Instant::ZERO,
+            first_chunk_at: scenario.get_clock().get_first_chunk_instant(),
             driver,
             engine: Engine::new(scenario, &run, options.thread_count)?,
             broadcast: Broadcast::new(scenario, &options)?,
@@ -158,7 +160,7 @@ impl<P: SimulatedPeer> Simulation<P> {
         let time = time.min(self.scenario.get_end_time());
         while self.now < time {
             self.take_sent_bytes_snapshot();
-            if self.now == Instant::ZERO + get_chunk_time(self.next_chunk) {
+            if self.now == self.first_chunk_at + get_chunk_time(self.next_chunk) {
                 self.run_takeover_steps()?;
                 self.publish_next_chunk()?;
             }
@@ -226,13 +228,13 @@ impl<P: SimulatedPeer> Simulation<P> {
 
     /// Starts a new publisher process, with empty memory, on the same stream clock.
     pub fn start_publisher(&mut self) {
-        self.start_publisher_with_clock(self.now - Instant::ZERO);
+        self.start_publisher_with_clock(self.now - self.first_chunk_at);
     }
 
     /// The same with a clock that reads `stream_time`. An origin must hold the true one.
     pub fn start_publisher_with_clock(&mut self, stream_time: Duration) {
         self.first_unsigned_chunk = self.next_chunk;
-        self.publisher_started_at = self.now;
+        self.publisher_started_at = self.now.max(self.first_chunk_at);
         self.publisher_state = PublisherState::Publishing;
         self.start_publisher_process(self.publisher_link, stream_time);
     }
@@ -253,13 +255,15 @@ impl<P: SimulatedPeer> Simulation<P> {
         let ranking_times = self.driver.list_rankings().map(|(time, _)| time);
         (ranking_times.chain(self.sent_bytes_snapshots.keys().copied()))
             .filter(|&time| time > self.now)
-            .fold(Instant::ZERO + get_chunk_time(self.next_chunk), Instant::min)
+            .fold(self.first_chunk_at + get_chunk_time(self.next_chunk), Instant::min)
     }
 
     fn start_publisher_process(&mut self, link: LinkId, stream_time: Duration) {
         let setup = self.broadcast.build_publisher_setup(stream_time, self.publisher_start_count);
         self.publisher_start_count += 1;
-        self.push_command(link, Command::Start(Box::new(setup), None));
+        let (time, command) =
+            (self.now.max(self.first_chunk_at), Command::Start(Box::new(setup), None));
+        self.engine.push_command(&self.scenario, time, link, command);
     }
 
     fn run_takeover_steps(&mut self) -> Result<(), SimulationError> {
@@ -267,7 +271,7 @@ impl<P: SimulatedPeer> Simulation<P> {
             match step {
                 TakeoverStep::StartStandby => {
                     self.has_standby = true;
-                    self.start_publisher_process(LinkId::STANDBY, self.now - Instant::ZERO);
+                    self.start_publisher_process(LinkId::STANDBY, self.now - self.first_chunk_at);
                 }
                 TakeoverStep::CrashPublisher => {
                     self.push_command(LinkId::PUBLISHER, Command::Kill);

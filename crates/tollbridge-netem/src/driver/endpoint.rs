@@ -10,7 +10,7 @@ use crate::plan::convert_kbps;
 use crate::records::{PeerRole, PeerState, TimelineRow};
 use crate::scenario::{Direction, Range};
 use crate::{
-    Fault, LinkId, LinkMode, LinkProfile, Scenario, SeedPurpose, TraceChoice, derive_seed,
+    Fault, LinkId, LinkMode, LinkProfile, RunClock, Scenario, SeedPurpose, TraceChoice, derive_seed,
 };
 
 /// A temporary change. Effects may overlap, and apply in the order of their start.
@@ -135,12 +135,12 @@ impl Endpoint {
         }
     }
 
-    pub fn build_action(&self, time: Instant, kind: ActionKind) -> Action {
+    pub fn build_action(&self, clock: RunClock, time: Instant, kind: ActionKind) -> Action {
         let state = self.get_state();
         // Relaying yields to a bulk upload, and a bulk download is entitled to half the link.
         let [has_upload, has_download] = state.modes.map(LinkMode::has_cross_traffic);
         let row = TimelineRow {
-            time_s: (time - Instant::ZERO).as_secs_f64(),
+            time_s: clock.convert_to_seconds(time),
             peer: state.peer,
             role: state.role,
             class: self.class_name.clone(),

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use tollbridge_proto::{Duration, Instant};
 
-use super::{Driver, EmptySelectionError, Ranking, Task, TrueState, convert_seconds};
+use super::{Driver, EmptySelectionError, Ranking, Task, TrueState};
 use crate::LinkId;
 use crate::scenario::{EventKind, Operation};
 
@@ -25,7 +25,9 @@ impl Driver {
             for index in 0..count {
                 let link = LinkId(self.scenario.origins.count + first_viewer + index);
                 if self.owns_link(link) {
-                    let time = convert_seconds(at_s + over_s * f64::from(index) / f64::from(count));
+                    let time = self
+                        .clock
+                        .convert_to_instant(at_s + over_s * f64::from(index) / f64::from(count));
                     self.schedule_task(time, Task::Join(link));
                     self.audience.push(link);
                 }
@@ -95,8 +97,8 @@ impl Driver {
 
     pub(super) fn is_steady(&self, time: Instant) -> bool {
         self.scenario.events.iter().any(|event| match event.kind {
-            EventKind::Steady { duration_s } => (convert_seconds(event.at_s)
-                ..convert_seconds(event.at_s + duration_s))
+            EventKind::Steady { duration_s } => (self.clock.convert_to_instant(event.at_s)
+                ..self.clock.convert_to_instant(event.at_s + duration_s))
                 .contains(&time),
             _ => false,
         })
@@ -109,7 +111,9 @@ impl Driver {
         let EventKind::Churn { duration_s, fraction_per_minute, .. } = event.kind else { return };
         let exits_per_second = fraction_per_minute / 60.0 * self.audience.len() as f64;
         let next_time = time + Duration::from_secs_f64(-(1.0 - rng.f64()).ln() / exits_per_second);
-        if exits_per_second > 0.0 && next_time < convert_seconds(event.at_s + duration_s) {
+        if exits_per_second > 0.0
+            && next_time < self.clock.convert_to_instant(event.at_s + duration_s)
+        {
             self.schedule_task(next_time, Task::Churn { event_index, rng });
         }
     }

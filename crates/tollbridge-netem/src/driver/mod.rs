@@ -16,7 +16,7 @@ use endpoint::{Effect, Endpoint, list_changes};
 pub use selection::Ranking;
 
 use crate::scenario::{Direction, EventKind, Operation};
-use crate::{LinkId, Placement, Scenario};
+use crate::{LinkId, Placement, RunClock, Scenario};
 
 /// One machine's place in a run. [`Placement`] says which links it runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,13 +44,14 @@ pub struct EmptySelectionError {
 
 /// Owns the true state of one host's peers, and emits every change to it in time order.
 ///
-/// [`Instant::ZERO`] is the publication of chunk 0, when the origins start. The origins are peers
+/// The origins start at [`Instant::ZERO`]; [`RunClock`] converts the scenario's times. They are peers
 /// 0 to `origins.count - 1`, the viewers of the join events follow in join order, and then come
 /// replacements and restarts. The drivers of several hosts need no communication: all of them
 /// track every origin, and each numbers its new peers from its own residue class.
 #[derive(Debug)]
 pub struct Driver {
     scenario: Scenario,
+    clock: RunClock,
     host: Host,
     placement: Placement,
     /// Ordered by time, then by insertion.
@@ -88,6 +89,7 @@ impl Driver {
         let placement = Placement::new(scenario, host.count, origin_host_count);
         let mut driver = Self {
             scenario: scenario.clone(),
+            clock: scenario.get_clock(),
             host,
             placement,
             tasks: BTreeMap::new(),
@@ -104,7 +106,8 @@ impl Driver {
         }
         driver.schedule_joins();
         for (event_index, event) in scenario.events.iter().enumerate() {
-            driver.schedule_task(convert_seconds(event.at_s), Task::StartEvent { event_index });
+            let time = driver.clock.convert_to_instant(event.at_s);
+            driver.schedule_task(time, Task::StartEvent { event_index });
         }
         driver
     }
@@ -113,15 +116,17 @@ impl Driver {
     /// is left before the end of the scenario.
     pub fn get_next_time(&self) -> Instant {
         let next_time = self.tasks.first_key_value().map(|(&(time, _), _)| time);
-        next_time.filter(|&time| time < self.scenario.get_end_time()).unwrap_or(Instant::NEVER)
+        let end_time = self.clock.convert_to_instant(self.scenario.duration_s);
+        next_time.filter(|&time| time < end_time).unwrap_or(Instant::NEVER)
     }
 
     /// Returns each time at which the driver will ask for a measurement, in file order.
     pub fn list_rankings(&self) -> impl Iterator<Item = (Instant, Ranking)> {
         self.scenario.events.iter().filter_map(|event| match &event.kind {
-            EventKind::Apply { selector, .. } => {
-                Some((convert_seconds(event.at_s), Ranking::for_select(selector.select)?))
-            }
+            EventKind::Apply { selector, .. } => Some((
+                self.clock.convert_to_instant(event.at_s),
+                Ranking::for_select(selector.select)?,
+            )),
             _ => None,
         })
     }
@@ -135,7 +140,8 @@ impl Driver {
         now: Instant,
         mut measure_peer: impl FnMut(Ranking, &TrueState) -> u64,
     ) -> Result<Vec<Action>, EmptySelectionError> {
-        while self.get_next_time() <= now.min(self.scenario.get_end_time())
+        let now = now.min(self.scenario.get_end_time());
+        while self.get_next_time() <= now
             && let Some(((time, _), task)) = self.tasks.pop_first()
         {
             match task {
@@ -196,7 +202,8 @@ impl Driver {
 
     fn emit_action(&mut self, time: Instant, link: LinkId, kind: ActionKind) {
         if self.owns_link(link) {
-            self.actions.extend(self.endpoints.get(&link).map(|e| e.build_action(time, kind)));
+            self.actions
+                .extend(self.endpoints.get(&link).map(|e| e.build_action(self.clock, time, kind)));
         }
     }
 
@@ -311,7 +318,7 @@ impl Driver {
     }
 }
 
-/// Returns the instant `seconds` after the publication of chunk 0.
+/// Returns the instant `seconds` after the start of a run.
 pub fn convert_seconds(seconds: f64) -> Instant {
     Instant::ZERO + Duration::from_secs_f64(seconds)
 }

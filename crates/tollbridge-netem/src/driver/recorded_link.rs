@@ -2,7 +2,6 @@
 
 use tollbridge_proto::{Bitrate, Duration, Instant};
 
-use super::convert_seconds;
 use crate::Scenario;
 use crate::scenario::EventKind;
 use crate::trace::TraceCursor;
@@ -41,6 +40,8 @@ pub fn get_interval_end(scenario: &Scenario, start: Instant) -> Instant {
         EventKind::Steady { duration_s } => Some([event.at_s, event.at_s + duration_s]),
         _ => None,
     });
-    (steady_limits.flatten().map(convert_seconds).filter(|&time| time > start))
+    let clock = scenario.get_clock();
+    (steady_limits.flatten().map(|time_s| clock.convert_to_instant(time_s)))
+        .filter(|&time| time > start)
         .fold(Instant::from_micros(next_second), Instant::min)
 }

@@ -4,6 +4,7 @@
 //! of the draws is part of the interface.
 
 mod classes;
+mod derby;
 mod events;
 mod match_faults;
 mod random;

@@ -1,6 +1,7 @@
 //! Optional additions to a generated scenario.
 
 use super::classes::{TECHNOLOGY_COUNT, normalize_shares};
+use super::derby;
 use super::events::{LAST_CHANGE_S, build_selector};
 use super::match_faults::replace_faults;
 use super::random::{Random, round_decimals};
@@ -37,12 +38,17 @@ pub struct Variants {
     pub has_real_links: bool,
     /// Replaces the join and the three faults by a rush and the five faults of a match.
     pub has_match_faults: bool,
+    /// Has 200,000 viewers, half of whom wait for the first chunk.
+    pub is_derby: bool,
     /// Makes most viewers browsers.
     pub web_audience: Option<WebAudience>,
 }
 
 impl Variants {
     pub(super) fn apply_to(self, scenario: &mut Scenario, seed: u32) {
+        if self.is_derby {
+            scenario.viewers = derby::VIEWER_COUNT;
+        }
         if self.has_match_faults {
             replace_faults(scenario);
         }
@@ -63,6 +69,9 @@ impl Variants {
         }
         if self.has_real_links {
             add_real_links(scenario, &mut Random::new(&[seed, 4]));
+        }
+        if self.is_derby {
+            derby::reschedule_events(scenario);
         }
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tollbridge_proto::{CHUNK_DURATION, LAYER_COUNT};
 
 use super::table::{RecordError, read_text};
+use crate::RunClock;
 
 /// The largest number of chunks in a run: 24 hours of 200 ms chunks.
 pub const MAX_CHUNK_COUNT: u32 = 432_000;
@@ -24,6 +25,9 @@ pub struct RunInfo {
     pub keyframe_interval_s: f64,
     /// Cumulative published payload rates, at the start of the run.
     pub layer_kbps: [f64; LAYER_COUNT],
+    /// Time from the start of the run to the publication of chunk 0. Its rows have negative times.
+    #[serde(default)]
+    pub wait_s: u32,
     /// The scenario's name.
     #[serde(default)]
     pub scenario: String,
@@ -42,7 +46,7 @@ pub struct RunInfo {
     /// The scenario's events.
     #[serde(default)]
     pub events: Vec<EventMarker>,
-    /// When a swarm published chunk 0. It distinguishes the runs of one scenario and seed.
+    /// When a swarm started. It distinguishes the runs of one scenario and seed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start_unix_ms: Option<u64>,
     /// In the file, the number of rows of each table on which a verdict depends, by file name.
@@ -83,6 +87,7 @@ impl Default for RunInfo {
             playout_delay_ms: 3_000,
             keyframe_interval_s: 1.0,
             layer_kbps: [300.0, 700.0, 1_400.0, 2_600.0, 4_500.0],
+            wait_s: 0,
             scenario: String::new(),
             seed: 0,
             viewer_count: 0,
@@ -98,6 +103,11 @@ impl Default for RunInfo {
 impl RunInfo {
     /// The name of the file in a run directory.
     pub const FILE_NAME: &str = "run.json";
+
+    /// Returns the conversion between the records' times and a runner's instants.
+    pub fn get_clock(&self) -> RunClock {
+        RunClock::new(self.wait_s)
+    }
 
     /// Returns the media time in one chunk, in seconds.
     pub fn get_chunk_s(&self) -> f64 {

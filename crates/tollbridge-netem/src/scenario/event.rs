@@ -23,7 +23,7 @@ pub const MISBEHAVIOUR_MODES: [(&str, Fault); 6] = [
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(try_from = "toml::Table")]
 pub struct Event {
-    /// The start, from the publication of chunk 0.
+    /// The start, from the publication of chunk 0. A negative one starts the run that much earlier.
     pub at_s: f64,
     /// What happens.
     pub kind: EventKind,
@@ -265,7 +265,8 @@ impl EventKeys {
 
 impl Event {
     pub(super) fn validate_values(&self, scenario: &Scenario) -> Result<(), KeyError> {
-        check_between("at_s", self.at_s, 0.0, scenario.duration_s)?;
+        let min_s = if self.kind == EventKind::CrashPublisher { 0.0 } else { -MAX_SECONDS };
+        check_between("at_s", self.at_s, min_s, scenario.duration_s)?;
         match &self.kind {
             EventKind::Join { fraction, over_s } => {
                 check_between("fraction", *fraction, 0.0, 1.0)?;

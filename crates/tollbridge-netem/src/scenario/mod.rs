@@ -18,6 +18,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tollbridge_proto::session::MAX_WORKER_COUNT;
 use tollbridge_proto::{Instant, LAYER_COUNT};
 
+use crate::RunClock;
 use crate::chunk_sizes::ChunkSizes;
 
 pub use class::{LinkClass, NatShares, Range};
@@ -234,9 +235,19 @@ impl Scenario {
         Ok(())
     }
 
+    /// Returns the whole seconds for which the run precedes the publication of chunk 0.
+    pub fn get_wait_s(&self) -> u32 {
+        self.events.iter().map(|event| (-event.at_s).ceil() as u32).max().unwrap_or(0)
+    }
+
+    /// Returns the conversion between the scenario's times and a runner's instants.
+    pub fn get_clock(&self) -> RunClock {
+        RunClock::new(self.get_wait_s())
+    }
+
     /// Returns the end of the run.
     pub fn get_end_time(&self) -> Instant {
-        crate::convert_seconds(self.duration_s)
+        self.get_clock().convert_to_instant(self.duration_s)
     }
 
     /// Checks every value. Call it after changing a field.

@@ -15,6 +15,7 @@ impl Scenario {
             playout_delay_ms: self.playout_delay_ms as u32,
             keyframe_interval_s: self.keyframe_interval_s,
             layer_kbps: self.compute_published_kbps(self.layer_kbps),
+            wait_s: self.get_wait_s(),
             scenario: self.name.clone(),
             seed: self.seed,
             viewer_count: self.viewers,

@@ -185,7 +185,6 @@ impl EventLoop {
         let (worker_time, handshake_count) = self.workers.take_load(now);
         self.load_start = (now, self.inbox.get_dropped_count());
         Some(OriginLoadRow {
-            time_s: (now - Instant::ZERO).as_secs_f64(),
             peer: peer_number,
             loop_cpu_share: get_share(self.thread.take_busy_time(now)),
             sender_cpu_share: get_share(self.senders.take_busy_time(now)),

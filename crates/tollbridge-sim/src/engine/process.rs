@@ -2,9 +2,10 @@
 
 use smallvec::SmallVec;
 use tollbridge_netem::records::{
-    LayerDigest, PeerRole, PlayerRecorder, RunRecords, StatusSampler, TimelineRow, TrafficRow,
+    LayerDigest, OriginLoadRow, PeerRole, PlayerRecorder, RunRecords, StatusSampler, TimelineRow,
+    TrafficRow,
 };
-use tollbridge_netem::{Fault, PlaintextHook};
+use tollbridge_netem::{Fault, PlaintextHook, RunClock};
 use tollbridge_proto::stream::join_layer;
 use tollbridge_proto::transport::TransportId;
 use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, PacketBuffer, Status, Transmit};
@@ -58,6 +59,7 @@ impl SocketBuffer {
 
 struct Observer {
     peer_number: u32,
+    run_clock: RunClock,
     sampler: StatusSampler,
     /// `None` for an origin.
     player: Option<PlayerRecorder>,
@@ -73,6 +75,7 @@ impl<P: SimulatedPeer> Process<P> {
         let clock = Clock::draw_from_seed(setup.clock_seed, row.is_some());
         let observer = row.map(|row| Observer {
             peer_number: row.peer,
+            run_clock: records.run.get_clock(),
             sampler: StatusSampler::new(row),
             player: (row.role == PeerRole::Viewer)
                 .then(|| PlayerRecorder::new(&records.run, row.peer)),
@@ -246,16 +249,18 @@ impl<P: SimulatedPeer> Process<P> {
 
     pub fn record_status(&mut self, now: Instant, records: &mut RunRecords) {
         self.next_sample = get_next_sample_time(now);
+        let time_s = records.run.get_clock().convert_to_seconds(now);
         if let (Runtime::EventLoop(event_loop), Some(observer)) =
             (&mut self.runtime, &self.observer)
         {
-            records.origin_loads.extend(event_loop.take_load(now, observer.peer_number));
+            let load = event_loop.take_load(now, observer.peer_number);
+            records.origin_loads.extend(load.map(|row| OriginLoadRow { time_s, ..row }));
         }
         if self.socket_buffer.is_none()
             && let Some(observer) = &mut self.observer
         {
             let status = self.peer.get_status(self.clock.convert_to_local(now));
-            observer.sampler.record_status(&mut records.status, get_seconds(now), &status, None);
+            observer.sampler.record_status(&mut records.status, time_s, &status, None);
         }
     }
 
@@ -268,15 +273,16 @@ impl<P: SimulatedPeer> Process<P> {
             .traffic
             .push(TrafficRow { peer: observer.peer_number, sent_bytes: self.sent_bytes });
         if let Some(player) = observer.player {
-            records.add_player(player.finish(get_seconds(now)));
+            records.add_player(player.finish(observer.run_clock.convert_to_seconds(now)));
         }
     }
 
     fn record_event(&mut self, now: Instant, event: Event) {
-        let Some(player) = self.observer.as_mut().and_then(|observer| observer.player.as_mut())
+        let Some(Observer { player: Some(player), run_clock, .. }) = self.observer.as_deref_mut()
         else {
             return;
         };
+        let get_seconds = |time| run_clock.convert_to_seconds(time);
         match event {
             Event::Played(played) => {
                 let digests: SmallVec<[LayerDigest; LAYER_COUNT]> = (0..played.layer_count)
@@ -289,10 +295,6 @@ impl<P: SimulatedPeer> Process<P> {
             Event::Ended => {}
         }
     }
-}
-
-fn get_seconds(time: Instant) -> f64 {
-    (time - Instant::ZERO).as_secs_f64()
 }
 
 fn get_next_sample_time(now: Instant) -> Instant {

@@ -63,7 +63,8 @@ pub(super) fn assess_faults(
     replay: &Replay,
 ) -> Vec<FaultImpact> {
     let is_fault = |event: &EventMarker| {
-        !matches!(event.action.as_str(), "join" | "steady") && event.at_s < records.run.duration_s
+        !matches!(event.action.as_str(), "join" | "steady")
+            && (0.0..records.run.duration_s).contains(&event.at_s)
     };
     let faults = || records.run.events.iter().enumerate().filter(|(_, event)| is_fault(event));
     let impacts = faults().map(|(event_index, event)| {

@@ -7,6 +7,7 @@ mod all_viewers;
 mod fair_share;
 mod faults;
 mod gaps;
+mod groups;
 mod hosts;
 mod integrity;
 mod loss;
@@ -29,6 +30,7 @@ use tollbridge_netem::records::RunRecords;
 
 pub use all_viewers::AllViewerMetrics;
 pub use faults::{FaultImpact, RateDip};
+pub use groups::{SymmetricNatMetrics, WaitingMetrics};
 pub use hosts::{HostHealth, assess_hosts};
 pub use loss::{LossBreakdown, QualityLoss, UplinkUse};
 pub use metrics::Metrics;
@@ -86,6 +88,10 @@ pub struct CheckResult {
     /// The metrics that also cover the viewers that are not eligible.
     #[serde(flatten)]
     pub all_viewers: AllViewerMetrics,
+    /// The viewers that waited for the first chunk, if there are any.
+    pub waiting: Option<WaitingMetrics>,
+    /// The viewers behind symmetric NATs, if there are any.
+    pub symmetric_nats: Option<SymmetricNatMetrics>,
     /// Whether each promise holds, by its number; `None` if the records hold no evidence for it.
     pub promises: BTreeMap<u8, Option<bool>>,
     /// The reason for each entry of `promises`.
@@ -144,6 +150,8 @@ fn check_and_inspect_run<T>(
         (4, verdict::judge_steady_periods(records, &roster, &replay)),
     ]);
     let all_viewers = AllViewerMetrics::compute(&replay);
+    let waiting = WaitingMetrics::compute(&records.run, &roster, &replay);
+    let symmetric_nats = SymmetricNatMetrics::compute(&roster, &replay);
     let inspection = inspect(&roster, &replay);
     let phases = Phases::compute(&records.run, &roster, &replay);
     let series = replay.series;
@@ -154,6 +162,8 @@ fn check_and_inspect_run<T>(
             .map(SteadyWindow::count_violators_without_allowance)
             .reduce(|a, b| a + b),
         all_viewers,
+        waiting,
+        symmetric_nats,
         promises: verdicts.iter().map(|(&number, verdict)| (number, verdict.holds)).collect(),
         verdicts,
         peer_metrics: PeerMetrics::compute(records, &roster, &series),

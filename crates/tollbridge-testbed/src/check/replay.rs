@@ -6,6 +6,7 @@ use tollbridge_netem::records::{PlaybackRow, RunRecords, convert_to_link_kbps};
 use tollbridge_proto::LAYER_COUNT;
 
 use super::fair_share::{Network, Rates, get_rates};
+use super::groups::GroupSums;
 use super::phases::LayerCounts;
 use super::roster::Roster;
 use super::series::sum_all;
@@ -13,8 +14,8 @@ use super::stalls::Stalls;
 use super::steady::{self, Exceptions, Miss, StallSummary, SteadyWindow};
 use super::{CheckError, QualitySeries, QualitySums};
 
-const SKIP_GRACE_S: f64 = 5.0;
-const QUALITY_GRACE_S: f64 = 10.0;
+pub(super) const SKIP_GRACE_S: f64 = 5.0;
+pub(super) const QUALITY_GRACE_S: f64 = 10.0;
 const SKIP_WINDOW_S: f64 = 10.0;
 
 /// Bits of [`Replay::flags`].
@@ -38,9 +39,9 @@ pub(super) struct ViewerTotals {
     /// Whether a chunk was due after the viewer had run for 5 s, eligible or not.
     pub has_due_chunk: bool,
     recent_skip_count: u32,
-    running_s: f64,
-    eligible_s: f64,
-    decodable_layer_count: u8,
+    pub running_s: f64,
+    pub eligible_s: f64,
+    pub decodable_layer_count: u8,
 }
 
 /// The result of stepping through a run. Step `n` is the time at which chunk `n` is published.
@@ -53,6 +54,7 @@ pub(super) struct Replay {
     /// The number of layers within the fair rate, by step and then by peer.
     fair_layer_counts: Vec<Vec<u8>>,
     pub series: QualitySeries,
+    pub groups: GroupSums,
     /// The windows that are long enough to be scored.
     pub steady_windows: Vec<SteadyWindow>,
     pub stall_summary: StallSummary,
@@ -66,13 +68,14 @@ pub(super) struct Replay {
 }
 
 /// The chunk that is due at one step. The slices are by peer.
-struct DueChunk<'a> {
+pub(super) struct DueChunk<'a> {
     now_s: f64,
+    pub published_s: f64,
     is_keyframe: bool,
-    rates: Rates,
-    played: &'a [u8],
+    pub rates: Rates,
+    pub played: &'a [u8],
     /// The fair rates at the chunk's publication.
-    fair_rates: &'a [f64],
+    pub fair_rates: &'a [f64],
     /// The step whose skips leave the 10 s window.
     expired_step: Option<usize>,
 }
@@ -107,6 +110,7 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
         {
             let due = DueChunk {
                 now_s,
+                published_s: chunk as f64 * chunk_s,
                 is_keyframe: chunk % keyframe_steps == 0,
                 rates: get_rates(records, chunk),
                 played: &played[chunk],
@@ -122,6 +126,7 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
                 stalled_peers: replay.list_stalled_viewers(&stalls, step),
             };
             replay.count_skips(roster, &due, step, &mut sums);
+            replay.groups.add_chunk(roster, &replay.viewers, &due);
             let windows = &mut replay.steady_windows;
             let last_change_s = (crashes.clone().map(|event| event.at_s))
                 .filter(|&at_s| at_s <= now_s)
@@ -144,7 +149,7 @@ pub(super) fn replay_run(records: &RunRecords, roster: &Roster) -> Result<Replay
     Ok(replay)
 }
 
-fn count_fair_layers(rates: &Rates, fair_kbps: f64) -> usize {
+pub(super) fn count_fair_layers(rates: &Rates, fair_kbps: f64) -> usize {
     rates[1..].iter().filter(|&&kbps| kbps <= fair_kbps).count()
 }
 
@@ -236,20 +241,9 @@ impl Replay {
             if viewer.eligible_s <= QUALITY_GRACE_S {
                 continue;
             }
-            let (layer_count, optimum_kbps) = (usize::from(decodable), due.fair_rates[peer_index]);
-            let fair_layer_count = count_fair_layers(&due.rates, optimum_kbps);
-            let get_capped_kbps = |count: usize| due.rates[count.min(fair_layer_count)];
             let sums = &mut sums[roster.peers[peer_index].class_index];
-            sums.layer_counts[layer_count] += 1;
-            sums.played_kbps += due.rates[layer_count];
-            sums.optimum_kbps += optimum_kbps;
-            sums.fair_kbps += due.rates[fair_layer_count];
-            sums.capped_kbps += get_capped_kbps(layer_count);
-            sums.undecodable_kbps += get_capped_kbps(played.into()) - get_capped_kbps(layer_count);
-            sums.max_fair_layer_count = sums.max_fair_layer_count.max(fair_layer_count);
-            if played == 0 {
-                sums.skipped_kbps += due.rates[fair_layer_count];
-            }
+            let (layer_count, optimum_kbps) = (usize::from(decodable), due.fair_rates[peer_index]);
+            let fair_layer_count = sums.add_quality(&due.rates, (played, decodable), optimum_kbps);
             self.switch_count += u64::from(decodable != previous);
             if layer_count < fair_layer_count.saturating_sub(1).max(1) {
                 misses.push(Miss { peer_index, time_s: due.now_s, layer_count, fair_layer_count });

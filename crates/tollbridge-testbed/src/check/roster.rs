@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollbridge_netem::records::{PeerRole, RunRecords, Table, TimelineRow};
+use tollbridge_netem::records::{NatKind, PeerRole, RunRecords, Table, TimelineRow};
 
 use super::CheckError;
 
@@ -15,7 +15,15 @@ pub(super) struct PeerInfo {
     pub number: u32,
     pub class_index: usize,
     pub is_viewer: bool,
+    pub is_behind_symmetric_nat: bool,
     pub start_s: f64,
+}
+
+impl PeerInfo {
+    /// Returns whether it is a viewer that started before the publication of chunk 0.
+    pub fn is_waiting(&self) -> bool {
+        self.is_viewer && self.start_s < 0.0
+    }
 }
 
 /// The peers in order of their numbers, which may have gaps.
@@ -53,6 +61,7 @@ impl<'a> Roster<'a> {
             number: row.peer,
             class_index: classes.partition_point(|class| class.as_str() < row.class.as_str()),
             is_viewer: row.role == PeerRole::Viewer,
+            is_behind_symmetric_nat: row.nat == NatKind::Symmetric,
             start_s: row.time_s,
         });
         let get_index = |peer| numbers.partition_point(|&number| number < peer);

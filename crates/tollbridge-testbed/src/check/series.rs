@@ -4,6 +4,9 @@ use std::ops::{AddAssign, Range};
 
 use tollbridge_proto::LAYER_COUNT;
 
+use super::fair_share::Rates;
+use super::replay::count_fair_layers;
+
 /// Sums over viewers and chunks. Unless noted, they cover the viewers whose quality counts.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct QualitySums {
@@ -43,6 +46,31 @@ impl QualitySums {
     /// Returns the number of chunks whose quality counts.
     pub fn get_chunk_count(&self) -> u64 {
         self.layer_counts.iter().sum()
+    }
+
+    /// Adds one chunk of a viewer with the fair rate `optimum_kbps`, and returns its fair layer as a
+    /// number of layers.
+    pub(super) fn add_quality(
+        &mut self,
+        rates: &Rates,
+        (played_count, decodable_count): (u8, u8),
+        optimum_kbps: f64,
+    ) -> usize {
+        let layer_count = usize::from(decodable_count);
+        let fair_layer_count = count_fair_layers(rates, optimum_kbps);
+        let get_capped_kbps = |count: usize| rates[count.min(fair_layer_count)];
+        self.layer_counts[layer_count] += 1;
+        self.played_kbps += rates[layer_count];
+        self.optimum_kbps += optimum_kbps;
+        self.fair_kbps += rates[fair_layer_count];
+        self.capped_kbps += get_capped_kbps(layer_count);
+        self.undecodable_kbps +=
+            get_capped_kbps(played_count.into()) - get_capped_kbps(layer_count);
+        self.max_fair_layer_count = self.max_fair_layer_count.max(fair_layer_count);
+        if played_count == 0 {
+            self.skipped_kbps += rates[fair_layer_count];
+        }
+        fair_layer_count
     }
 
     /// Returns the lower of the two efficiency ratios.

@@ -53,12 +53,14 @@ impl Display for CheckResult {
 }
 
 impl CheckResult {
-    pub(crate) fn list_metric_tables(&self) -> [Table; 7] {
+    pub(crate) fn list_metric_tables(&self) -> [Table; 9] {
         let classes = &self.peer_metrics.classes;
         [
             Table::from_record("All viewers, eligible or not", &self.all_viewers),
             Table::from_record("Metrics", &self.metrics),
             Table::from_rows("Phases", self.phases.iter_durations()),
+            Table::from_record("Viewers that waited for the first chunk", &self.waiting),
+            Table::from_record("Viewers behind symmetric NATs", &self.symmetric_nats),
             Table::from_record("From the peers' counters", &self.peer_metrics),
             Table::from_columns("By link class".into(), classes, |number| number.to_string()),
             Table::from_record("Origins' CPU", &self.origins),

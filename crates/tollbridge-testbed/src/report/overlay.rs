@@ -68,7 +68,7 @@ fn choose_traces<'a>(timeline: &Timeline<'a>) -> Vec<(&'a str, Vec<&'a TraceRow>
 fn render_trace(timeline: &Timeline, class: &str, trace: &[&TraceRow]) -> Markup {
     let plot = |get_kbps: fn(&TraceRow) -> u64| -> Points {
         let rows = trace.iter().step_by(trace.len().div_ceil(MAX_TRACE_POINT_COUNT));
-        rows.map(|row| (row.time_s, get_kbps(row) as f64)).collect()
+        rows.filter(|row| row.time_s >= 0.0).map(|row| (row.time_s, get_kbps(row) as f64)).collect()
     };
     let create_chart = |link: &str| {
         timeline.create_chart(format!("{link} of peer {}, {class}", trace[0].peer), "kbit/s")

@@ -21,7 +21,8 @@ pub(super) fn render_origin_bandwidth(timeline: &Timeline) -> Markup {
     let traffic = records.traffic.iter().filter(|row| origins.contains(&row.peer));
     let sent_bytes: f64 = traffic.map(|row| row.sent_bytes as f64).sum();
     let duration_s = records.run.duration_s;
-    let traces = records.status.traces.iter().filter(|row| origins.contains(&row.peer));
+    let traces =
+        records.status.traces.iter().filter(|row| origins.contains(&row.peer) && row.time_s >= 0.0);
     let carried_bytes = sent_bytes * compute_carried_share(traces.clone());
     let mean_kbps = (duration_s > 0.0).then(|| carried_bytes / 125.0 / duration_s);
     let mut traces_by_second = BTreeMap::<usize, Vec<_>>::new();

@@ -89,7 +89,9 @@ impl<'a> Timeline<'a> {
         get_value: fn(&T) -> f32,
     ) -> Points {
         self.plot(|interval| {
-            let is_included = |row: &&T| interval.seconds.contains(&(get_time_s(row) as usize));
+            let is_included = |row: &&T| {
+                get_time_s(row) >= 0.0 && interval.seconds.contains(&(get_time_s(row) as usize))
+            };
             rows.iter().filter(is_included).map(|row| get_value(row).into()).reduce(f64::max)
         })
     }

@@ -19,7 +19,7 @@ use crate::emulator::{HostDirectory, SharedMemory};
 pub const DEFAULT_BASE_PORT: u16 = 10_000;
 /// A real node's read interval.
 pub const DEFAULT_TICK: Duration = tollbridge_node::READ_INTERVAL;
-/// Time from the start of a single host's runner to the publication of chunk 0.
+/// Time from the start of a single host's runner to the start of the run.
 const START_DELAY: Duration = Duration::from_secs(1);
 /// A later start time is taken for a mistake, such as milliseconds in place of seconds.
 const MAX_START_DELAY: Duration = Duration::from_secs(86_400);
@@ -66,7 +66,7 @@ pub struct HostSet {
     pub own_index: u32,
     /// The last hosts, this many, run all origins and no viewer.
     pub origin_host_count: u32,
-    /// The publication of chunk 0, as the time since 1970.
+    /// The start of the run, as the time since 1970.
     pub start_time: Duration,
 }
 

@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 use tollbridge_netem::{CoreNetwork, LinkId, LinkProfile, TraceChoice};
-use tollbridge_proto::Instant;
+use tollbridge_proto::{Duration, Instant};
 
 use super::config::StreamSettings;
 use super::peer::PeerSpecification;
@@ -33,7 +33,7 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    /// Creates a launcher whose processes map `shared_file`, and publish chunk 0 at `start`.
+    /// Creates a launcher whose processes map `shared_file`, for a run that begins at `start`.
     pub fn new(
         config: SwarmConfig,
         directory: HostDirectory,
@@ -64,7 +64,8 @@ impl Launcher {
         let specification = PeerSpecification {
             runner_pid: std::process::id(),
             slot_index,
-            start_micros: self.start.as_micros(),
+            start_micros: (self.start + Duration::from_secs(scenario.get_wait_s().into()))
+                .as_micros(),
             stream: StreamSettings::new(scenario),
             feed: self.config.feed.clone(),
             adapts_layer_rates: self.config.adapts_layer_rates,

@@ -111,11 +111,11 @@ impl Recording {
             }
             // The standby has the layout of chunk 0.
             Observation::PublisherExit { time } if self.layouts.len() > 1 => {
-                self.record_layout(get_chunk_at(time - Instant::ZERO) + 1, self.layouts[&0]);
+                self.record_layout(self.get_chunk_at(time) + 1, self.layouts[&0]);
             }
             Observation::PublisherExit { .. } => {}
             Observation::Output { peer, time, output } => {
-                self.record_output(peer, convert_to_seconds(time), output);
+                self.record_output(peer, self.convert_to_seconds(time), output);
             }
         }
     }
@@ -133,7 +133,7 @@ impl Recording {
         let EmulatorHealth { lateness_ms, dropped_packet_count } = std::mem::take(&mut self.health);
         let get_lateness_ms = |percent| lateness_ms.get_percentile(percent).unwrap_or(0) as f32;
         let host = HostRow {
-            time_s: convert_to_seconds(now),
+            time_s: self.convert_to_seconds(now),
             host: self.host_index,
             cpu_share: compute_busy_share(&previous_cpu_time, &self.cpu_time),
             lateness_p99_ms: get_lateness_ms(99.0),
@@ -156,7 +156,7 @@ impl Recording {
 
     /// Records a freeze of this host for each of its viewers.
     pub fn record_stall(&mut self, stall: Range<Instant>) {
-        let [start_s, end_s] = [stall.start, stall.end].map(convert_to_seconds);
+        let [start_s, end_s] = [stall.start, stall.end].map(|time| self.convert_to_seconds(time));
         let viewers = self.peers.iter().filter(|(_, peer)| peer.player.is_some());
         let rows = viewers.map(|(&peer, _)| HostStallRow { peer, start_s, end_s });
         self.records.host_stalls.extend(rows);
@@ -171,7 +171,9 @@ impl Recording {
     ) {
         suspensions.iter().for_each(|suspension| self.record_stall(suspension.clone()));
         let suspensions_s: Vec<_> = (suspensions.iter())
-            .map(|period| convert_to_seconds(period.start)..convert_to_seconds(period.end))
+            .map(|period| {
+                self.convert_to_seconds(period.start)..self.convert_to_seconds(period.end)
+            })
             .collect();
         let duration_s = self.records.run.duration_s;
         let start_delay = suspensions_s.first().filter(|_| has_suspended_start);
@@ -198,11 +200,12 @@ impl Recording {
         now: Instant,
         traffic: Vec<TrafficRow>,
     ) -> RunRecords {
-        let duration_s = self.records.run.duration_s.min(convert_to_seconds(end_time));
+        let duration_s =
+            self.records.run.duration_s.min(self.convert_to_seconds(end_time).max(0.0));
         self.records.run.duration_s = duration_s;
         self.records.traffic = traffic;
         if self.runs_publisher {
-            let last_chunk = get_chunk_at(now - Instant::ZERO);
+            let last_chunk = self.get_chunk_at(now);
             self.records.published = (0..=last_chunk).map(|n| self.digest_chunk(n)).collect();
         }
         for peer in self.peers.into_values() {
@@ -281,10 +284,14 @@ impl Recording {
         let digests = payloads.map(|bytes| LayerDigest::from_sha256(&Sha256::digest(bytes).into()));
         PublishedRow { chunk, digests: digests.into() }
     }
-}
 
-fn convert_to_seconds(time: Instant) -> f64 {
-    (time - Instant::ZERO).as_secs_f64()
+    fn convert_to_seconds(&self, time: Instant) -> f64 {
+        self.records.run.get_clock().convert_to_seconds(time)
+    }
+
+    fn get_chunk_at(&self, time: Instant) -> u32 {
+        get_chunk_at(time - self.records.run.get_clock().get_first_chunk_instant())
+    }
 }
 
 /// Time that a hypervisor withheld counts as busy: the peers could not use it.

@@ -35,7 +35,7 @@ pub enum Observation {
     LayoutChange { first_chunk: u32, layout: Layout },
     /// The first publisher has exited at `time`, after a `crash_publisher` event.
     PublisherExit { time: Instant },
-    /// An origin or viewer has delivered `output`, `time` after the publication of chunk 0.
+    /// An origin or viewer has delivered `output`, `time` after the start of the run.
     Output { peer: u32, time: Instant, output: Output },
 }
 
@@ -61,7 +61,7 @@ pub struct Supervisor {
     reader: Reader,
     shared: SharedMemory,
     host_count: usize,
-    /// The publication of chunk 0 on the host's clock.
+    /// The start of the run on the host's clock.
     start: Instant,
     /// When the first step is due, which applies the actions of time 0.
     first_step: Instant,
@@ -87,6 +87,7 @@ impl Supervisor {
         // A suspension can begin in the wait, so the reader must already record SIGCONT.
         let (reader, now) = (Reader::start()?, read_clock());
         let (host, start) = (config.hosts.get_host(), config.hosts.get_start_instant()?);
+        let first_chunk_at = config.scenario.get_clock().get_first_chunk_instant();
         let first_step = now.max(start - START_LEAD);
         let driver =
             Driver::with_origin_hosts(&config.scenario, host, config.hosts.origin_host_count);
@@ -122,12 +123,12 @@ impl Supervisor {
             failures: Vec::new(),
         };
         if runs_publisher {
-            supervisor.start_member(Instant::ZERO, build_publisher_state(LinkId::PUBLISHER))?;
+            supervisor.start_member(first_chunk_at, build_publisher_state(LinkId::PUBLISHER))?;
         }
         Ok(supervisor)
     }
 
-    /// Returns the time since the publication of chunk 0.
+    /// Returns the time since the start of the run.
     pub fn get_time(&self) -> Instant {
         self.convert_time(read_clock())
     }
@@ -202,7 +203,7 @@ impl Supervisor {
         std::mem::take(&mut self.failures)
     }
 
-    /// Converts `time` on the host's clock to the time since the publication of chunk 0.
+    /// Converts `time` on the host's clock to the time since the start of the run.
     pub fn convert_time(&self, time: Instant) -> Instant {
         Instant::ZERO + (time - self.start)
     }

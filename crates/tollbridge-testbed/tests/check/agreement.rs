@@ -199,3 +199,19 @@ fn losses_sum_to_the_lost_share() {
         loss.played_ratio.zip(loss.capped_ratio).map(|(a, b)| a.min(b))
     );
 }
+
+#[test]
+fn metrics_equal_the_reference_with_a_late_feed() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/rushes/kick-off.toml");
+    let mut scenario = Scenario::load_file(path.as_ref()).unwrap();
+    scenario.rescale_viewers(30).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let simulation = Simulation::new(&scenario, Options::default()).unwrap();
+    simulation.run_to_end().unwrap().write(directory.path()).unwrap();
+    assert!(assert_agreement(directory.path()).quality_efficiency > Some(0.5));
+    let records = RunRecords::read(directory.path()).unwrap();
+    assert_eq!((records.timeline[0].time_s, records.published[0].chunk), (-20.0, 0));
+    let result = check_run(&records).unwrap();
+    assert!(!result.has_broken_promise());
+    assert_eq!(result.waiting.unwrap().viewer_count, 30);
+}

@@ -3,6 +3,7 @@
 mod agreement;
 mod files;
 mod fixtures;
+mod groups;
 mod peer_metrics;
 mod phases;
 mod planning;

@@ -44,6 +44,9 @@ pub struct VariantArguments {
     /// hosts, a partition, the loss of an origin and a publisher takeover
     #[arg(long)]
     match_faults: bool,
+    /// Have 200,000 viewers: half wait for the first chunk, and the others join at 3,000 a second
+    #[arg(long)]
+    derby: bool,
     /// Make 90 % of each class browsers, a fifth as often open as native viewers, and let no 4G
     /// viewer relay
     #[arg(long)]
@@ -68,6 +71,7 @@ impl VariantArguments {
             has_near_base_scarcity: self.near_base,
             has_real_links: self.real_links,
             has_match_faults: self.match_faults,
+            is_derby: self.derby,
             web_audience: self.web_audience.then_some(WebAudience {
                 sctp_share: self.sctp_share,
                 declining_share: self.declining_share,

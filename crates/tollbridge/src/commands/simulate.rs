@@ -122,7 +122,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let report_interval = Duration::from_secs(if std::io::stderr().is_terminal() { 2 } else { 20 });
     let start = Instant::now();
     let mut next_report = report_interval;
-    for second in 1..=scenario.duration_s.ceil() as u32 {
+    for second in 1..=scenario.get_wait_s() + scenario.duration_s.ceil() as u32 {
         simulation.run_until(convert_seconds(second.into())).with_context(describe_failure)?;
         if start.elapsed() >= next_report || simulation.get_time() == scenario.get_end_time() {
             next_report = start.elapsed() + report_interval;
@@ -140,7 +140,7 @@ fn print_progress(simulation: &Simulation, scenario: &Scenario, elapsed: Duratio
         "{}: {:.0} of {:.0} s simulated in {:.1} s, {} peers running, {million_packets:.1} million \
          packets ({:.2} million/s)",
         scenario.name,
-        simulation.get_time().as_micros() as f64 / 1e6,
+        scenario.get_clock().convert_to_seconds(simulation.get_time()),
         scenario.duration_s,
         elapsed.as_secs_f64(),
         simulation.list_states().filter(|state| state.is_running()).count(),

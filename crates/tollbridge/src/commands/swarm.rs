@@ -68,7 +68,7 @@ struct HostArguments {
     /// This host's index in --hosts, from 0
     #[arg(long, value_name = "N", requires = "hosts")]
     host_index: Option<u32>,
-    /// When chunk 0 is published, in seconds since 1970; the same on each host
+    /// When the run starts, in seconds since 1970; the same on each host
     #[arg(long, value_name = "SECONDS", requires = "hosts")]
     start_time: Option<u64>,
     /// Reserve the last N hosts for the origins; by default origins share hosts with viewers
@@ -107,7 +107,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let report_interval_s = if std::io::stderr().is_terminal() { 1 } else { 5 };
     let mut outcome = run_swarm(config, |progress| {
-        if (progress.host.time_s as u64).is_multiple_of(report_interval_s) {
+        if (progress.host.time_s.floor().abs() as u64).is_multiple_of(report_interval_s) {
             print_message!("{progress}");
         }
     })?;

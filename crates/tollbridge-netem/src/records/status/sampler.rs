@@ -73,7 +73,12 @@ impl StatusSampler {
         if !is_viewer || hash.is_multiple_of(series.trace_stride) {
             series.traces.push(self.build_trace(now_s, status));
         }
-        let sums = series.samples.entry((now_s as u32, self.state.class.clone())).or_default();
+        // The series starts at the publication of chunk 0.
+        let sums = if now_s < 0.0 {
+            &mut ClassSample::default()
+        } else {
+            series.samples.entry((now_s as u32, self.state.class.clone())).or_default()
+        };
         self.add_increases(sums, now_s, &status.counters);
         if self.state.is_relaying() {
             self.add_uplink(sums, now_s, status);
@@ -168,7 +173,7 @@ impl StatusSampler {
             target: status.target_layer_count,
             played: status.played_layer_count,
         };
-        if now_s - self.start_s > QUALITY_GRACE_S {
+        if now_s - self.start_s.max(0.0) > QUALITY_GRACE_S {
             sums.layer_states.add_sample(state.to_code());
         }
         if state.downlink < LAYER_COUNT && now_s - self.downlink_change_s >= SETTLING_TIME_S {

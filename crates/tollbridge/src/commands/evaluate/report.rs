@@ -16,7 +16,7 @@ pub struct Column {
     select_worse: fn(f64, f64) -> f64,
 }
 
-pub const COLUMNS: [Column; 21] = [
+pub const COLUMNS: [Column; 24] = [
     Column::new("quality_efficiency", "quality", 4, f64::min),
     Column::new("steady_efficiency", "steady", 4, f64::min),
     Column::new("mean_fair_kbps", "fair", 0, f64::min),
@@ -30,6 +30,9 @@ pub const COLUMNS: [Column; 21] = [
     Column::new("phases/join/fair_layer/p90_s", "ramp90", 1, f64::max),
     Column::new("phases/dip/p50_s", "dip50", 1, f64::max),
     Column::new("phases/dip/p90_s", "dip90", 1, f64::max),
+    Column::new("waiting/first_picture_p99_s", "kick-off", 2, f64::max),
+    Column::new("symmetric_nats/quality_efficiency", "nat", 3, f64::min),
+    Column::new("symmetric_nats/supplied_no_picture_ratio", "nat-skips", 6, f64::max),
     Column::new("layer_switches_per_minute", "switch", 2, f64::max),
     Column::new("parent_changes_per_minute", "moves", 1, f64::max),
     Column::new("steady_parent_changes_per_minute", "s-moves", 1, f64::max),
