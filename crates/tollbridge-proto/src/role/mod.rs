@@ -104,7 +104,7 @@ impl<S: Suite> Peer<S> {
             endpoint,
             stream,
             role,
-            tokens: Tokens::new(&config),
+            tokens: Tokens::new::<S>(&config),
             limits: config.limits,
             drain_deadline: None,
             ticked_at: now - Link::UPDATE_INTERVAL,

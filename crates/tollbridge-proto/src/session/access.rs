@@ -1,7 +1,7 @@
 //! Decides which remote keys may have a session, and until when.
 
 use super::token::verify_credential;
-use super::{PublicKey, SessionConfig, TokenId};
+use super::{PublicKey, SessionConfig, TokenId, ViewerToken};
 use crate::stream::{StreamCrypto, VerifyingKey};
 use crate::{Duration, Instant};
 
@@ -69,6 +69,10 @@ impl AccessControl {
             local_credential,
             clock: None,
         }
+    }
+
+    pub fn set_token<S: StreamCrypto>(&mut self, token: &ViewerToken, local_key: &PublicKey) {
+        self.local_credential = token.create_credential::<S>(local_key);
     }
 
     pub fn set_exempt_keys(&mut self, exempt_keys: Vec<PublicKey>) {

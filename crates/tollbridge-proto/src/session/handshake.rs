@@ -29,6 +29,7 @@ impl<S: Suite> Sessions<S> {
         setup_time: Duration,
     ) -> Option<()> {
         self.table[id].state.local_sequence += 1;
+        self.table[id].state.is_token_outdated = false;
         let (sender_index, payload) = self.create_payload(id, self.table[id].locator);
         let remote_key = self.table[id].state.remote_key;
         let seed = generate_seed(&mut self.random);
@@ -240,7 +241,7 @@ impl<S: Suite> Sessions<S> {
         state.authorization = authorization;
         state.installed_at = now;
         state.is_local_epoch = is_local_epoch;
-        state.rekey_at = now + rekey_age + jitter;
+        state.rekey_at = if state.is_token_outdated { now } else { now + rekey_age + jitter };
         self.table.set_reset_token(id, remote.reset_token);
         self.schedule_timer(id);
     }

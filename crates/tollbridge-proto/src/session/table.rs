@@ -94,6 +94,8 @@ pub(super) struct SessionState<S: SessionCrypto> {
     /// The round trip of the last handshake, if the local peer initiated it.
     pub round_trip: Option<Duration>,
     pub rekey_at: Instant,
+    /// Whether a handshake that is under way may have presented the previous local token.
+    pub is_token_outdated: bool,
     /// The deadline under which the session is in the timer queue.
     pub scheduled_at: Instant,
     /// The session's events that the caller has not polled.
@@ -205,6 +207,7 @@ impl<S: SessionCrypto> Session<S> {
             is_local_epoch: false,
             round_trip: None,
             rekey_at: Instant::NEVER,
+            is_token_outdated: false,
             scheduled_at: Instant::NEVER,
             event_count: 0,
             outgoing: None,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::packet::Control;
 use super::table::Phase;
-use super::{CloseReason, SessionEvent, SessionId, Sessions};
+use super::{CloseReason, SessionEvent, SessionId, Sessions, ViewerToken};
 use crate::{Duration, Instant, Suite};
 
 /// Times after the first initiation at which it is sent again.
@@ -80,6 +80,19 @@ impl<S: Suite> Sessions<S> {
     pub fn handle_timeout(&mut self, now: Instant) {
         while let Some(id) = self.timers.find_due_id(now) {
             self.run_timers(now, id);
+        }
+    }
+
+    /// On a stream with tokens, presents `token` in later handshakes, and rekeys every session.
+    pub fn set_token(&mut self, now: Instant, token: &ViewerToken) {
+        self.access.set_token::<S>(token, &self.local_key);
+        for id in self.table.list_ids() {
+            let state = &mut self.table[id].state;
+            state.is_token_outdated = true;
+            if state.phase == Phase::Established {
+                state.rekey_at = now;
+            }
+            self.schedule_timer(id);
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, Claims, LedgerUpdate, MAX_CLAIM_COUNT, Refusal, TokenUse};
+use super::{AccessSecret, Claim, Claims, LedgerUpdate, MAX_CLAIM_COUNT, Refusal, TokenUse};
 use crate::Duration;
 use crate::session::TokenId;
 
@@ -67,9 +67,20 @@ pub struct TokenLedger {
     /// The wrapping sum of the revoked identifiers, which are hashes.
     checksum: u64,
     takeover_count: u64,
+    access_secret: Option<AccessSecret>,
 }
 
 impl TokenLedger {
+    /// Creates an empty ledger. Only a publisher starts with the `access_secret`.
+    pub(crate) fn new(access_secret: Option<AccessSecret>) -> Self {
+        Self { access_secret, ..Self::default() }
+    }
+
+    /// Returns the secret of the keys in HTTP URLs, once another server has sent it.
+    pub fn get_access_secret(&self) -> Option<AccessSecret> {
+        self.access_secret
+    }
+
     /// Returns the decision on a device.
     pub fn get_admission(&self, (token, device): TokenUse) -> Admission {
         let claims = self.list_claims(token);
@@ -163,6 +174,7 @@ impl TokenLedger {
         update: &LedgerUpdate,
         is_publisher: bool,
     ) {
+        self.access_secret = self.access_secret.or(update.access_secret);
         update.revocations.iter().for_each(|&token| self.revoke_token(token));
         for (token, claims) in &update.records {
             let previous = self.merge_claims(unix_time, *token, claims);

@@ -5,6 +5,7 @@
 //! A relay asks its primary origin about its neighbours, and passes on the claims that it lacks.
 //! Only a known later claim, a revocation or a withheld claim refuses a device, so no outage does.
 
+mod http_access;
 mod ledger;
 mod neighbour_checker;
 mod replicator;
@@ -13,6 +14,7 @@ mod synchronization;
 #[cfg(test)]
 mod tests;
 
+pub use http_access::{AccessGrant, AccessKey, AccessProof, AccessSecret};
 pub use ledger::{Admission, TokenLedger, TokenStatus};
 pub(crate) use neighbour_checker::{NeighbourChecker, UnclaimedAction};
 pub(crate) use replicator::Replicator;
@@ -80,6 +82,8 @@ pub struct LedgerUpdate {
     pub queries: Vec<TokenId>,
     /// Tokens with their claims.
     pub records: Vec<(TokenId, Claims)>,
+    /// Sent once in a session, by a server that has it.
+    pub access_secret: Option<AccessSecret>,
 }
 
 /// A message of a stream with tokens. The order of the variants is their code on the wire.

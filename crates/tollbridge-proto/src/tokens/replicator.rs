@@ -21,6 +21,7 @@ pub struct Replicator {
     sent_versions: std::ops::Range<u64>,
     /// What the receiver was last told. It assumes true.
     has_more_revocations: bool,
+    has_sent_secret: bool,
     /// The tokens to ask the receiver about.
     queries: VecDeque<TokenId>,
     sequence: u32,
@@ -35,6 +36,7 @@ impl Replicator {
             sent_revocations: count..count,
             has_more_revocations: true,
             sent_versions: version..version,
+            has_sent_secret: false,
             queries: VecDeque::new(),
             sequence: 0,
             pending: None,
@@ -95,7 +97,9 @@ impl Replicator {
             records.push((token, claims.clone()));
         }
         let had_more = std::mem::replace(&mut self.has_more_revocations, has_more_revocations);
-        (byte_count > 0 || had_more).then(|| {
+        let access_secret = ledger.get_access_secret().filter(|_| !self.has_sent_secret);
+        self.has_sent_secret |= access_secret.is_some();
+        (byte_count > 0 || had_more || access_secret.is_some()).then(|| {
             self.sequence = self.sequence.wrapping_add(1);
             LedgerUpdate {
                 sequence: self.sequence,
@@ -103,6 +107,7 @@ impl Replicator {
                 has_more_revocations,
                 queries,
                 records,
+                access_secret,
             }
         })
     }

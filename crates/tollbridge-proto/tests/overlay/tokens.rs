@@ -196,3 +196,37 @@ fn device_whose_monotonic_clock_omits_a_sleep_does_not_displace_a_later_one() {
     (0..300).for_each(|_| drop(swarm.run_step()));
     assert_eq!(swarm.nodes[RELAY].peer.get_status(swarm.now).phase, Phase::Displaced);
 }
+
+fn run_seconds(swarm: &mut Swarm, seconds: usize) {
+    (0..100 * seconds).for_each(|_| drop(swarm.run_step()));
+}
+
+#[test]
+fn viewer_with_a_new_token_plays_on_and_depends_only_on_that_token() {
+    let mut swarm = Swarm::with_tokens(true);
+    run_seconds(&mut swarm, 8);
+    let [old_id, new_id] = [RELAY as u8, 99].map(|seed| issue_token(seed).get_id::<TestSuite>());
+    swarm.nodes[RELAY].peer.set_token(swarm.now, issue_token(99));
+    run_seconds(&mut swarm, 1);
+    swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap().revoke_token(old_id);
+    run_seconds(&mut swarm, 10);
+    for viewer in [RELAY, RELAY + 1] {
+        let status = swarm.nodes[viewer].peer.get_status(swarm.now);
+        assert_eq!((status.phase, status.counters.skipped_chunk_count), (Phase::Live, 0));
+    }
+    swarm.nodes[ORIGIN].peer.get_token_ledger_mut().unwrap().revoke_token(new_id);
+    run_seconds(&mut swarm, 3);
+    assert_eq!(swarm.nodes[RELAY].peer.get_status(swarm.now).phase, Phase::Revoked);
+}
+
+#[test]
+fn origin_learns_the_access_secret_from_the_publisher() {
+    let mut swarm = Swarm::with_tokens(true);
+    let get_secret = |swarm: &mut Swarm, index: usize| {
+        swarm.nodes[index].peer.get_token_ledger_mut().unwrap().get_access_secret()
+    };
+    assert_eq!(get_secret(&mut swarm, ORIGIN), None);
+    run_seconds(&mut swarm, 1);
+    let expected = get_secret(&mut swarm, PUBLISHER).unwrap();
+    assert_eq!(get_secret(&mut swarm, ORIGIN), Some(expected));
+}

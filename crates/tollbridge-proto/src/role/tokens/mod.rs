@@ -7,8 +7,10 @@ use self::server::ServerTokens;
 use self::viewer::ViewerTokens;
 use super::{Peer, RoleState};
 use crate::connection::{ConnectionEvent, Endpoint};
-use crate::session::{SessionId, TokenId};
-use crate::tokens::{ClaimVerifier, Refusal, TokenLedger, TokenMessage, TokenUse};
+use crate::session::{SessionId, TokenId, ViewerToken};
+use crate::tokens::{
+    AccessProof, AccessSecret, ClaimVerifier, Refusal, TokenLedger, TokenMessage, TokenUse,
+};
 use crate::wire::Message;
 use crate::{Instant, PeerConfig, Phase, Role, Status, Suite};
 
@@ -21,14 +23,19 @@ pub enum Tokens {
 }
 
 impl Tokens {
-    pub fn new(config: &PeerConfig) -> Self {
+    pub fn new<S: Suite>(config: &PeerConfig) -> Self {
         let Some(token_key) = config.descriptor.token_key else { return Self::Disabled };
         let verifier = ClaimVerifier { token_key, stream_key: config.descriptor.verifying_key };
         match config.role {
             Role::Viewer => {
                 Self::Viewer(Box::new(ViewerTokens::new(config.token.clone(), verifier)))
             }
-            role => Self::Server(Box::new(ServerTokens::new(role != Role::Origin, verifier))),
+            role => {
+                let is_publisher = matches!(role, Role::Publisher { .. });
+                let secret = is_publisher.then(|| AccessSecret::derive::<S>(&config.secret_key));
+                let ledger = TokenLedger::new(secret);
+                Self::Server(Box::new(ServerTokens::new(is_publisher, verifier, ledger)))
+            }
         }
     }
 
@@ -102,6 +109,28 @@ impl<S: Suite> Peer<S> {
     pub fn query_token(&mut self, now: Instant, token: TokenId) -> bool {
         let Tokens::Server(server) = &mut self.tokens else { return false };
         server.query_token(now, token)
+    }
+
+    /// At a viewer that is not displaced or revoked, replaces its token. Every session is rekeyed with
+    /// the new one, so no parent or child is lost.
+    pub fn set_token(&mut self, now: Instant, token: ViewerToken) {
+        if let Tokens::Viewer(tokens) = &mut self.tokens {
+            self.endpoint.get_sessions_mut().set_token(now, &token);
+            tokens.set_token(now, token);
+        }
+    }
+
+    /// At a viewer with a token, returns what it presents to an origin's public listener.
+    pub fn create_access_proof(&self, now: Instant) -> Option<AccessProof> {
+        let Tokens::Viewer(tokens) = &self.tokens else { return None };
+        tokens.create_access_proof::<S>(now, (&self.endpoint.get_local_key()).into())
+    }
+
+    /// At a viewer, handles the `refusal` of its [proof](Self::create_access_proof), which is final.
+    pub fn refuse_token(&mut self, refusal: Refusal) {
+        if let Tokens::Viewer(tokens) = &mut self.tokens {
+            tokens.set_refusal(refusal);
+        }
     }
 
     /// Returns whether this viewer is displaced or revoked, or has no origin that accepts its token.

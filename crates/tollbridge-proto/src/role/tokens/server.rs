@@ -28,9 +28,9 @@ pub struct ServerTokens {
 }
 
 impl ServerTokens {
-    pub fn new(is_publisher: bool, verifier: ClaimVerifier) -> Self {
+    pub fn new(is_publisher: bool, verifier: ClaimVerifier, ledger: TokenLedger) -> Self {
         Self {
-            ledger: TokenLedger::default(),
+            ledger,
             synchronization: Synchronization::default(),
             is_publisher,
             replicators: BTreeMap::new(),

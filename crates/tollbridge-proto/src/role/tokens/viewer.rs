@@ -7,8 +7,8 @@ use crate::session::{SessionId, ViewerToken};
 use crate::throttle::Throttle;
 use crate::token_bucket::TokenBucket;
 use crate::tokens::{
-    Claim, ClaimVerifier, NeighbourChecker, Refusal, SignedClaim, TokenMessage, TokenUse,
-    UnclaimedAction,
+    AccessProof, Claim, ClaimVerifier, DeviceId, NeighbourChecker, Refusal, SignedClaim,
+    TokenMessage, TokenUse, UnclaimedAction,
 };
 use crate::{Duration, Instant, Suite};
 
@@ -57,6 +57,32 @@ impl ViewerTokens {
 
     pub fn get_refusal(&self) -> Option<Refusal> {
         self.refusal
+    }
+
+    pub fn set_refusal(&mut self, refusal: Refusal) {
+        self.refusal = Some(refusal);
+    }
+
+    /// The device claims `token` as if it had started at `now`.
+    pub fn set_token(&mut self, now: Instant, token: ViewerToken) {
+        (self.token, self.started_at) = (Some(token), Some(now));
+        (self.wall_start, self.wall_uptime) = (None, Duration::ZERO);
+        (self.claim_time, self.signed_claim) = (None, None);
+    }
+
+    pub fn create_access_proof<S: Suite>(
+        &self,
+        now: Instant,
+        device: DeviceId,
+    ) -> Option<AccessProof> {
+        Some(AccessProof::new::<S>(self.token.as_ref()?, device, self.get_age_ms(now)))
+    }
+
+    /// A page's monotonic clock omits a system sleep. Too great an age only leaves the order to the
+    /// claim's time.
+    fn get_age_ms(&self, now: Instant) -> u32 {
+        let uptime = now - self.started_at.unwrap_or(now);
+        uptime.max(self.wall_uptime).as_millis().try_into().unwrap_or(u32::MAX)
     }
 
     pub fn record_start(&mut self, now: Instant) {
@@ -132,8 +158,7 @@ impl ViewerTokens {
         let start_time = endpoint.get_sessions().get_unix_time(now).map(|time| time - uptime);
         self.claim_time = self.claim_time.or(start_time);
         if let Some(time) = self.claim_time {
-            // A page's monotonic clock omits a system sleep. Too great an age only leaves the order to `time`.
-            let age_ms = uptime.max(self.wall_uptime).as_millis().try_into().unwrap_or(u32::MAX);
+            let age_ms = self.get_age_ms(now);
             send_message(
                 endpoint,
                 now,

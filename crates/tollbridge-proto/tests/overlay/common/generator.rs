@@ -128,6 +128,7 @@ impl<'a> Generator<'a, '_> {
                 has_more_revocations: time_ms.is_multiple_of(2),
                 queries: vec![token],
                 records: vec![(token, [Claim { time_ms, device }].into())],
+                access_secret: None,
             }),
             6 => TokenMessage::SignedClaim(SignedClaim {
                 token,
