@@ -3,7 +3,7 @@
 BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev \
 	libavcodec-dev libavfilter-dev libavformat-dev libavutil-dev libclang-dev clang llvm
 RUN_PACKAGES := fonts-dejavu-core
-TEST_PACKAGES := chromium curl ffmpeg firefox-esr iproute2 jq nftables procps python3-venv shellcheck strace
+TEST_PACKAGES := chromium curl ffmpeg firefox-esr iproute2 jq nftables nginx procps python3-venv shellcheck strace
 
 VENV := .venv/installed
 PROMTOOL := .venv/bin/promtool

@@ -8,17 +8,21 @@ use std::str::FromStr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use governor::{DefaultKeyedRateLimiter, Quota};
+use governor::{DefaultDirectRateLimiter, DefaultKeyedRateLimiter, Quota};
 use ipnet::IpNet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollbridge_proto::transport::get_client_network;
 
-/// A carrier's NAT puts dozens of fans behind one address, and a browser opens six connections.
-pub(super) const MAX_CLIENT_CONNECTION_COUNT: usize = 256;
-/// The requests per second of one client address.
+pub(super) const MAX_CLIENT_WEBSOCKET_COUNT: usize = 256;
+/// The connections of one browser. An address gets more only while it holds fewer than are free.
+const MIN_CLIENT_CONNECTION_COUNT: usize = 6;
+/// The requests per second that every client address gets.
 pub(super) const CLIENT_REQUEST_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
 /// About 25 page loads at once.
 const CLIENT_REQUEST_BURST: NonZeroU32 = NonZeroU32::new(1_000).unwrap();
+/// The further requests per second for files and media, which all addresses share. A stadium or a
+/// carrier's NAT has thousands of fans behind one address.
+const SHARED_REQUEST_RATE: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The addresses of a reverse proxy or a CDN: one IP address, or a network in CIDR notation.
@@ -40,6 +44,7 @@ pub(super) struct Admission {
     /// Counts them by the forwarded address too, which a connection does not have yet.
     websockets: Arc<SlotPool>,
     requests: DefaultKeyedRateLimiter<IpAddr>,
+    shared_requests: DefaultDirectRateLimiter,
 }
 
 impl Admission {
@@ -48,9 +53,12 @@ impl Admission {
         let quota = Quota::per_second(CLIENT_REQUEST_RATE).allow_burst(CLIENT_REQUEST_BURST);
         let admission = Arc::new(Self {
             proxies,
-            connections: SlotPool::new(max_connection_count, MAX_CLIENT_CONNECTION_COUNT),
-            websockets: SlotPool::new(max_connection_count, MAX_CLIENT_CONNECTION_COUNT),
+            connections: SlotPool::new(max_connection_count, usize::MAX),
+            websockets: SlotPool::new(max_connection_count, MAX_CLIENT_WEBSOCKET_COUNT),
             requests: DefaultKeyedRateLimiter::keyed(quota),
+            shared_requests: DefaultDirectRateLimiter::direct(Quota::per_second(
+                SHARED_REQUEST_RATE,
+            )),
         });
         let shared = admission.clone();
         tokio::spawn(async move {
@@ -79,12 +87,15 @@ impl Admission {
         self.websockets.take_slot(self.get_client_key(ip))
     }
 
-    pub fn admit_request(&self, ip: IpAddr) -> bool {
+    /// Admits a request within the rate of its client, or with `may_share` within the shared rate.
+    pub fn admit_request(&self, ip: IpAddr, may_share: bool) -> bool {
         self.get_client_key(ip).is_none_or(|key| self.requests.check_key(&key).is_ok())
+            || (may_share && self.shared_requests.check().is_ok())
     }
 }
 
-/// A limit in total and per client.
+/// A limit in total, of which a client holds no more than is free. One client can thus take half of
+/// the pool, and `n` clients leave `1 / (n + 1)` of it.
 #[derive(Debug)]
 pub(super) struct SlotPool {
     free_slots: Arc<Semaphore>,
@@ -111,7 +122,8 @@ impl SlotPool {
         if let Some(key) = client_key {
             let mut counts = self.lock_counts();
             let count = counts.entry(key).or_default();
-            if *count >= self.client_limit {
+            let free_count = self.free_slots.available_permits();
+            if *count >= free_count.max(MIN_CLIENT_CONNECTION_COUNT).min(self.client_limit) {
                 return None;
             }
             *count += 1;
@@ -156,14 +168,38 @@ mod tests {
         assert!(pool.take_slot(first).is_some());
     }
 
+    #[test]
+    fn one_address_takes_half_of_the_pool_and_forty_leave_room_for_another() {
+        let pool = SlotPool::new(8_192, usize::MAX);
+        let take_slot = |host: u8| pool.take_slot(Some(IpAddr::from([192, 0, 2, host])));
+        let slots: Vec<_> = std::iter::from_fn(|| take_slot(0)).collect();
+        assert_eq!(slots.len(), 4_096);
+        drop(slots);
+        let _slots: Vec<_> = (0..8_192).flat_map(|_| (0..40).filter_map(take_slot)).collect();
+        let slots: Vec<_> = std::iter::from_fn(|| take_slot(40)).collect();
+        assert!(slots.len() >= 90, "{}", slots.len());
+    }
+
+    #[tokio::test]
+    async fn address_that_exhausts_the_shared_rate_leaves_another_its_own() {
+        let admission = Admission::start(1, Vec::new());
+        let count_admitted = |text| {
+            (0..100_000).take_while(|_| admission.admit_request(parse_ip(text), true)).count()
+        };
+        assert!((11_000..100_000).contains(&count_admitted("192.0.2.1")));
+        assert!(count_admitted("192.0.2.2") >= 1_000);
+    }
+
     #[tokio::test]
     async fn request_rate_is_limited_per_ipv6_network_and_not_for_a_proxy() {
         let admission = Admission::start(1, vec!["192.0.2.0/24".parse().unwrap()]);
         let count_admitted = |format_ip: &dyn Fn(u16) -> String| {
-            (0..5_000).take_while(|&i| admission.admit_request(parse_ip(&format_ip(i)))).count()
+            (0..5_000)
+                .take_while(|&i| admission.admit_request(parse_ip(&format_ip(i)), false))
+                .count()
         };
         assert!((1_000..5_000).contains(&count_admitted(&|i| format!("2001:db8::{i:x}"))));
-        assert!(admission.admit_request(parse_ip("2001:db8:0:1::1")));
+        assert!(admission.admit_request(parse_ip("2001:db8:0:1::1"), false));
         assert_eq!(count_admitted(&|_| "192.0.2.9".into()), 5_000);
     }
 }

@@ -21,6 +21,8 @@ const RESPONSE_HEADERS: [(&str, &str); 4] = [
 ];
 const PREFLIGHT_HEADERS: [(&str, &str); 2] =
     [("access-control-allow-headers", "authorization, *"), ("access-control-max-age", "86400")];
+/// The routes of which a fan needs many requests.
+const SHARED_RATE_PATHS: [&str; 5] = ["/watch", "/player/", "/peer/", "/media/", "/hls/"];
 
 /// The other end of a request to the public listener. Every request has it as an extension.
 #[derive(Debug, Clone)]
@@ -39,7 +41,8 @@ pub(super) async fn guard_request(
     next: Next,
 ) -> Response {
     client.ip = find_client_ip(&admission, client.ip, request.headers());
-    let mut response = if !admission.admit_request(client.ip) {
+    let may_share = SHARED_RATE_PATHS.iter().any(|path| request.uri().path().starts_with(path));
+    let mut response = if !admission.admit_request(client.ip, may_share) {
         let reason = format!("over {CLIENT_REQUEST_RATE} requests per second from one address\n");
         (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")], reason).into_response()
     } else if !request.body().is_end_stream() {

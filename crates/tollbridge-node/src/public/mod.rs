@@ -3,6 +3,7 @@
 mod admission;
 mod file_pacer;
 mod guard;
+mod health;
 mod manifest;
 mod server;
 mod tls;
@@ -133,6 +134,7 @@ fn build_router<S: DatagramSocket>(
     let file_pacer = Arc::<FilePacer>::default();
     Router::new()
         .merge(manifest::build_router(node.get_handle(), &config))
+        .merge(health::build_router(node.get_handle()))
         .merge(websocket::build_router(node, admission.clone()))
         .merge(crate::hls::build_router(node.get_handle(), file_pacer.clone()))
         .merge(config.routes)

@@ -20,7 +20,7 @@ use tollbridge_proto::transport::TransportId;
 use tollbridge_proto::{Locator, MAX_DATAGRAM_BYTES};
 
 use super::PublicClient;
-use super::admission::{Admission, MAX_CLIENT_CONNECTION_COUNT};
+use super::admission::{Admission, MAX_CLIENT_WEBSOCKET_COUNT};
 use crate::transport::{WebSocketEvent, WebSocketQueue, WebSocketTransport};
 use crate::{DatagramSocket, Node, NodeHandle, read_clock};
 
@@ -55,7 +55,7 @@ async fn upgrade_connection(
     upgrade: WebSocketUpgrade,
 ) -> Response {
     let Some(slot) = gateway.admission.admit_websocket(client.ip) else {
-        let reason = format!("over {MAX_CLIENT_CONNECTION_COUNT} WebSockets from one address\n");
+        let reason = format!("over {MAX_CLIENT_WEBSOCKET_COUNT} WebSockets from one address\n");
         return (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "2")], reason)
             .into_response();
     };

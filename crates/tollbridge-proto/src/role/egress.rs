@@ -74,6 +74,18 @@ impl<S: Suite> Peer<S> {
         matches!(&self.role, RoleState::Origin(origin) if origin.has_feed_ended(now))
     }
 
+    /// At an origin, returns whether it lacks the feed while another origin has it.
+    pub fn is_cut_off(&self, now: Instant) -> bool {
+        let RoleState::Origin(origin) = &self.role else { return false };
+        let pong = origin.feed.build_viewer_pong(&self.stream, now, Duration::ZERO);
+        pong.other_feeds.iter().any(|other| other.has_feed)
+    }
+
+    /// Returns whether a drain has started.
+    pub fn is_draining(&self) -> bool {
+        self.drain_deadline.is_some()
+    }
+
     /// At an origin, sets the `playlist` that it reports to the others, and returns their reports.
     pub fn exchange_playlist_report(
         &mut self,

@@ -14,6 +14,8 @@ mod ingest;
 mod layer_rates;
 mod output;
 mod player;
+#[cfg(feature = "public")]
+mod public;
 mod publishers;
 mod records;
 mod swarm;
