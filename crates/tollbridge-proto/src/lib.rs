@@ -12,6 +12,7 @@ mod connection;
 mod delivery;
 mod event;
 mod feed;
+pub mod http;
 pub mod inbox;
 pub mod link;
 mod manifest;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::LAYER_COUNT;
 use crate::audience::AudienceSummary;
+use crate::http::HttpCounters;
 use crate::session::HandshakeCounters;
 use crate::tokens::TokenStatus;
 
@@ -196,4 +197,7 @@ pub struct Counters {
     pub played_chunk_count: u64,
     /// Chunks skipped.
     pub skipped_chunk_count: u64,
+    /// At a viewer, its requests and bytes over HTTP.
+    #[serde(default)]
+    pub http: HttpCounters,
 }

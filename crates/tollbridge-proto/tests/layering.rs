@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 /// Each module may import only those before it. Items at the crate's root are not checked.
-const MODULES: [&str; 21] = [
+const MODULES: [&str; 22] = [
     "round_trip",
     "token_bucket",
     "throttle",
@@ -24,6 +24,7 @@ const MODULES: [&str; 21] = [
     "allocation",
     "delivery",
     "receive",
+    "http",
     "membership",
     "status",
     "role",
@@ -54,7 +55,7 @@ fn module_imports_no_later_one() {
 }
 
 /// The modules whose components take and return values.
-const VALUE_MODULES: [&str; 3] = ["allocation", "delivery", "receive"];
+const VALUE_MODULES: [&str; 4] = ["allocation", "delivery", "receive", "http"];
 /// It writes each block of the upload queue straight into the endpoint's packet.
 const ENDPOINT_ADAPTER: &str = "delivery/transmitter.rs";
 

@@ -20,6 +20,8 @@ pub struct StreamState<S: Suite> {
     store: SegmentStore<S>,
     clock: StreamClock,
     playout_delay: Duration,
+    /// The overdue chunks that the store keeps.
+    history_chunk_count: u32,
     /// When the last base segment was verified or published.
     base_received_at: Option<Instant>,
 }
@@ -30,6 +32,7 @@ impl<S: Suite> StreamState<S> {
             store: SegmentStore::new(verifying_key),
             clock: StreamClock::default(),
             playout_delay,
+            history_chunk_count: WINDOW_MARGIN_CHUNK_COUNT,
             base_received_at: None,
         }
     }
@@ -45,6 +48,11 @@ impl<S: Suite> StreamState<S> {
     /// A new reading takes effect in [`apply_clock`](Self::apply_clock).
     pub fn get_clock_mut(&mut self) -> &mut StreamClock {
         &mut self.clock
+    }
+
+    /// Keeps at least `chunk_count` overdue chunks from now on.
+    pub fn extend_history(&mut self, chunk_count: u32) {
+        self.history_chunk_count = self.history_chunk_count.max(chunk_count);
     }
 
     pub fn get_playout_delay(&self) -> Duration {
@@ -94,7 +102,7 @@ impl<S: Suite> StreamState<S> {
         let first_chunk = deadlines.get_first_useful_chunk();
         uploads.cancel_expired_transfers(first_chunk);
         self.store.set_window(
-            first_chunk.saturating_sub(WINDOW_MARGIN_CHUNK_COUNT),
+            first_chunk.saturating_sub(self.history_chunk_count),
             deadlines.get_live_chunk().saturating_add(WINDOW_MARGIN_CHUNK_COUNT),
         );
     }
@@ -129,24 +137,26 @@ impl<S: Suite> StreamState<S> {
             bytes: block.body,
         };
         let outcome = self.store.insert_block(now, id.get_index() as u32, stored);
-        let deadlines = self.get_deadlines(now);
-
         match &outcome {
             InsertOutcome::Pending => {}
             InsertOutcome::Complete(segment) => {
                 tracing::debug!(session = id.get_index(), block.stripe, block.chunk, "verified");
-                // A block that has waited in a paused process's socket says nothing about the feed.
-                let is_useful =
-                    deadlines.is_some_and(|d| segment.get_chunk() >= d.get_first_useful_chunk());
-                if is_useful && newest_chunk < Some(segment.get_chunk()) {
-                    self.clock.record_chunk(now);
-                }
-                self.record_segment(now, segment);
+                self.record_arrival(now, segment, newest_chunk);
             }
             InsertOutcome::Corrupt { .. } | InsertOutcome::Malformed => {
                 counters.corrupt_segment_count += 1
             }
             _ => counters.unused_block_count += 1,
+        }
+        outcome
+    }
+
+    /// Verifies and stores a segment that has arrived whole.
+    pub fn insert_fetched_segment(&mut self, now: Instant, segment: Segment) -> InsertOutcome {
+        let newest_chunk = self.store.get_newest_header().map(|header| header.chunk);
+        let outcome = self.store.verify_and_insert(now, segment);
+        if let InsertOutcome::Complete(segment) = &outcome {
+            self.record_arrival(now, segment, newest_chunk);
         }
         outcome
     }
@@ -167,6 +177,17 @@ impl<S: Suite> StreamState<S> {
         status.stream_time_ms = self.clock.get_time(now).map(Duration::as_millis);
         status.base_age_ms = self.base_received_at.map(|time| (now - time).as_millis());
         status.layer_kbps = layout.map(|layout| layout.get_cumulative_kbps()).unwrap_or_default();
+    }
+
+    /// Records a verified `segment`, before which `newest_chunk` was the newest.
+    fn record_arrival(&mut self, now: Instant, segment: &Arc<Segment>, newest_chunk: Option<u32>) {
+        // A block that has waited in a paused process's socket says nothing about the feed.
+        let is_useful = (self.get_deadlines(now))
+            .is_some_and(|deadlines| segment.get_chunk() >= deadlines.get_first_useful_chunk());
+        if is_useful && newest_chunk < Some(segment.get_chunk()) {
+            self.clock.record_chunk(now);
+        }
+        self.record_segment(now, segment);
     }
 
     fn record_segment(&mut self, now: Instant, segment: &Arc<Segment>) {

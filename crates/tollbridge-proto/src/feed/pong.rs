@@ -9,7 +9,7 @@ use crate::session::PublicKey;
 use crate::throttle::Throttle;
 
 /// The answer of an origin to a ping.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pong {
     /// The `sent_at` of the ping.
     pub ping_sent_at: Duration,

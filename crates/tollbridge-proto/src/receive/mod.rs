@@ -6,6 +6,7 @@
 mod arrival;
 mod bidding;
 mod command;
+mod fetched;
 mod flow;
 mod input;
 mod requests;

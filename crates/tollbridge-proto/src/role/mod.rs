@@ -1,6 +1,7 @@
 //! The peer state machine: three roles, which own their components and wire them together.
 
 mod egress;
+mod http;
 mod load;
 mod monitoring;
 mod origin;
@@ -97,7 +98,7 @@ impl<S: Suite> Peer<S> {
             Role::Origin => RoleState::Origin(Box::new(Origin::new(&config, random))),
             Role::Viewer => {
                 let tag = PeerTag::from(&endpoint.get_local_key());
-                RoleState::Viewer(Box::new(Viewer::new(&config, tag, now, random)))
+                RoleState::Viewer(Box::new(Viewer::new(&config, tag, now, seed, random)))
             }
         };
         Self {

@@ -1,6 +1,7 @@
 //! The cryptographic operations that sessions need.
 
 use super::{HEADER_BYTES, PublicKey, SecretKey, TAG_BYTES};
+use crate::stream::Signature;
 
 /// Bytes that Noise IK adds to its first payload: two public keys and two tags.
 pub const INITIATION_OVERHEAD_BYTES: usize = 96;
@@ -29,6 +30,12 @@ pub trait SessionCrypto {
 
     /// Returns the secret that the two static keys share, or `None` if `remote_key` is invalid.
     fn derive_shared_secret(secret_key: &SecretKey, remote_key: &PublicKey) -> Option<[u8; 32]>;
+
+    /// Signs `message`, which must start with a label that is unique to its purpose.
+    fn sign_with_session_key(secret_key: &SecretKey, message: &[u8]) -> Signature;
+
+    /// Returns whether the holder of `key` has signed `message`.
+    fn verify_session_signature(key: &PublicKey, message: &[u8], signature: &Signature) -> bool;
 
     /// Prepares handshakes that succeed only with peers that use the same `prologue`.
     fn create_identity(secret_key: &SecretKey, prologue: &[u8]) -> Self::Identity;

@@ -16,6 +16,7 @@ mod guard;
 mod handshake;
 mod handshake_timeout;
 mod key_exchange;
+mod key_signature;
 mod keys;
 mod noise;
 mod packet;

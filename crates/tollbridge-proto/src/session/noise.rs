@@ -11,8 +11,9 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use super::{HEADER_BYTES, Mac, PublicKey, SecretKey, SessionCrypto, TAG_BYTES};
+use super::{HEADER_BYTES, Mac, PublicKey, SecretKey, SessionCrypto, TAG_BYTES, key_signature};
 use crate::StandardSuite;
+use crate::stream::Signature;
 
 const PROTOCOL_NAME: &str = "Noise_IK_25519_AESGCM_SHA256";
 const KEY_BYTES: usize = 32;
@@ -43,6 +44,14 @@ impl SessionCrypto for StandardSuite {
         let mut secret = [0; KEY_BYTES];
         X25519::new(secret_key.clone()).dh(&remote_key.0, &mut secret).ok()?;
         Some(secret)
+    }
+
+    fn sign_with_session_key(secret_key: &SecretKey, message: &[u8]) -> Signature {
+        key_signature::sign_message(secret_key, message)
+    }
+
+    fn verify_session_signature(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        key_signature::verify_signature(key, message, signature)
     }
 
     fn create_identity(secret_key: &SecretKey, prologue: &[u8]) -> NoiseIdentity {

@@ -89,7 +89,7 @@ pub(super) fn get_full_mask(block_count: usize) -> BlockMask {
 
 impl Segment {
     /// Parses a manifest and a payload. The caller must verify the result before it publishes it.
-    pub(super) fn parse<S: StreamCrypto>(
+    pub(crate) fn parse<S: StreamCrypto>(
         chunk: u32,
         stripe: usize,
         bytes: Box<[u8]>,
@@ -120,6 +120,11 @@ impl Segment {
     /// Returns the signed header of the chunk.
     pub fn get_header(&self) -> &ChunkHeader {
         &self.header
+    }
+
+    /// Returns the manifest and the stored payload.
+    pub(crate) fn get_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// Returns the stored payload, without the manifest.

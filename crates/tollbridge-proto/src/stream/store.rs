@@ -142,6 +142,11 @@ impl<S: StreamCrypto> SegmentStore<S> {
         self.assemblies.retain_assemblies(|assembly| window.contains(&assembly.chunk));
     }
 
+    /// Returns the key that identifies the stream.
+    pub fn get_verifying_key(&self) -> &VerifyingKey {
+        &self.verifying_key
+    }
+
     /// Returns the chunks in the window.
     pub fn get_window(&self) -> Range<u32> {
         self.first_chunk..self.first_chunk + self.slots.len() as u32
@@ -178,11 +183,28 @@ impl<S: StreamCrypto> SegmentStore<S> {
             (None, None)
         };
         let Some(bytes) = bytes else { return InsertOutcome::Pending };
-        let parsed = Segment::parse::<S>(chunk, stripe, bytes);
-        let Some((root, segment)) = parsed.and_then(|s| Some((self.verify_segment(slot, &s)?, s)))
-        else {
+        let outcome = match Segment::parse::<S>(chunk, stripe, bytes) {
+            Some(segment) => self.verify_and_insert(now, segment),
+            None => InsertOutcome::Corrupt { sole_source },
+        };
+        if let InsertOutcome::Corrupt { .. } = outcome {
             self.slots[slot_index].isolated_mask |= u32::from(sole_source.is_none()) << stripe;
             return InsertOutcome::Corrupt { sole_source };
+        }
+        outcome
+    }
+
+    /// Stores a whole segment if it is authentic. A corrupt one has no `sole_source`.
+    pub(crate) fn verify_and_insert(&mut self, now: Instant, segment: Segment) -> InsertOutcome {
+        let (chunk, stripe) = (segment.get_chunk(), segment.get_stripe());
+        let Some(slot_index) = self.get_slot_index(chunk) else {
+            return InsertOutcome::OutOfWindow;
+        };
+        if self.has_segment(chunk, stripe) {
+            return InsertOutcome::Duplicate;
+        }
+        let Some(root) = self.verify_segment(&self.slots[slot_index], &segment) else {
+            return InsertOutcome::Corrupt { sole_source: None };
         };
         let segment = S::share_segment(segment);
         if !self.insert_segment(now, Arc::clone(&segment)) {

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use tollbridge_proto::session::{
     HEADER_BYTES, Mac, PublicKey, SecretKey, SessionCrypto, TAG_BYTES,
 };
+use tollbridge_proto::stream::Signature;
 
 use super::SimulatedSuite;
 use super::stream::compute_checksum;
@@ -51,6 +52,14 @@ impl SessionCrypto for SimulatedSuite {
 
     fn derive_shared_secret(secret_key: &SecretKey, remote_key: &PublicKey) -> Option<[u8; 32]> {
         Some(std::array::from_fn(|index| secret_key.0[index] ^ remote_key.0[index]))
+    }
+
+    fn sign_with_session_key(secret_key: &SecretKey, message: &[u8]) -> Signature {
+        compute_checksum(0, &[&secret_key.0, message])
+    }
+
+    fn verify_session_signature(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        *signature == compute_checksum(0, &[&key.0, message])
     }
 
     fn create_identity(secret_key: &SecretKey, prologue: &[u8]) -> Identity {
