@@ -251,6 +251,8 @@ impl<H: Host> Driver<H> {
             if !matches!(route, Route::Viewer) {
                 self.directory.record_dial(now);
             }
+            let is_relay = self.peer.iter_relay_locators().any(|relay| relay == locator);
+            let route = if is_relay { self.directory.get_relay_route() } else { route };
             self.connections.dial_locator(now, locator, route);
             self.send_signals(now);
         }
@@ -278,7 +280,13 @@ impl<H: Host> Driver<H> {
             self.peer.set_limits(now, limits);
             // An open connection would go on sending ICE checks.
             if limits.is_servers_only {
-                let closed = self.connections.close_connections(|_, own| !own.is_to_origin);
+                let origins = self.peer.get_origins();
+                let closed = self.connections.close_connections(|locator, own| {
+                    !own.is_to_origin
+                        || origins
+                            .iter()
+                            .all(|origin| origin.locator.get_address() != locator.get_address())
+                });
                 self.end_sessions(now, &closed);
             }
         }

@@ -137,6 +137,11 @@ impl OriginDirectory {
         descriptor
     }
 
+    /// Returns the route to a relay server, which has the origins' certificate.
+    pub fn get_relay_route(&self) -> Route {
+        Route::Origin(self.manifest.fingerprint)
+    }
+
     pub fn find_route(&self, locator: Locator) -> Option<Route> {
         let origin = self.find_origin(locator.get_address());
         if locator.get_transport() == TransportId::WEBRTC {

@@ -4,12 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LinkId, Scenario};
 
-/// Assigns links to hosts in turn. The last hosts may be reserved for the origins.
+/// Assigns links to hosts in turn. The last hosts may be reserved for the origins and relay servers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     host_count: u32,
     origin_host_count: u32,
     origin_count: u32,
+    /// The first link of a relay server, and the one after the last.
+    relay_links: (u32, u32),
     first_spare_number: u32,
 }
 
@@ -20,8 +22,15 @@ impl Placement {
     pub fn new(scenario: &Scenario, host_count: u32, origin_host_count: u32) -> Self {
         assert!(origin_host_count < host_count, "no host is left for viewers");
         let origin_count = scenario.origins.count;
-        let first_spare_number = (origin_count + scenario.viewers).next_multiple_of(host_count);
-        Self { host_count, origin_host_count, origin_count, first_spare_number }
+        let std::ops::Range { start, end } = scenario.get_relay_links();
+        let first_spare_number = end.next_multiple_of(host_count);
+        Self {
+            host_count,
+            origin_host_count,
+            origin_count,
+            relay_links: (start, end),
+            first_spare_number,
+        }
     }
 
     /// Returns the number of hosts that run viewers. They have the lowest indices.
@@ -48,11 +57,15 @@ impl Placement {
     fn locate_link(&self, link: LinkId) -> (u32, u32) {
         let (number, viewer_host_count) = (link.0, self.get_viewer_host_count());
         let offset = LinkId::PUBLISHER_COUNT;
+        let server_index = match (self.relay_links.0..self.relay_links.1).contains(&number) {
+            true => Some(self.origin_count + number - self.relay_links.0),
+            false => Some(number).filter(|&number| number < self.origin_count),
+        };
         if let Some(index) = link.get_publisher_index() {
             (self.host_count - 1, index)
-        } else if number < self.origin_count && self.origin_host_count > 0 {
+        } else if let Some(index) = server_index.filter(|_| self.origin_host_count > 0) {
             let count = self.origin_host_count;
-            (viewer_host_count + number % count, offset + number / count)
+            (viewer_host_count + index % count, offset + index / count)
         } else if let Some(spare_index) = number.checked_sub(self.first_spare_number) {
             let used_count = self.first_spare_number.div_ceil(viewer_host_count);
             (number % self.host_count, offset + used_count + spare_index / self.host_count)

@@ -63,6 +63,8 @@ pub struct LinkProfile {
     pub client: Client,
     /// Whether the peer's user declines to share, so that it connects only to origins.
     pub is_declining: bool,
+    /// Whether the peer is a relay server.
+    pub is_relay_server: bool,
     /// The direction from the peer.
     pub uplink: LinkSettings,
     /// The direction to the peer.
@@ -78,6 +80,9 @@ impl LinkProfile {
         }
         if link.0 < scenario.origins.count {
             return Self::build_server(convert_kbps(scenario.origins.uplink_kbps));
+        }
+        if let Some((_, _, kbps)) = scenario.iter_relays().find(|(other, ..)| *other == link) {
+            return Self { is_relay_server: true, ..Self::build_server(convert_kbps(kbps)) };
         }
         let class_index = get_class_index(scenario, link);
         let class = &scenario.classes[class_index];
@@ -116,6 +121,7 @@ impl LinkProfile {
             relay: class.relay && !is_declining,
             client,
             is_declining,
+            is_relay_server: false,
             uplink,
             downlink: LinkSettings { nominal_rate, ..uplink },
         }
@@ -143,6 +149,7 @@ impl LinkProfile {
             relay: true,
             client: Client::Native,
             is_declining: false,
+            is_relay_server: false,
             uplink,
             downlink,
         }
@@ -161,7 +168,10 @@ pub struct TraceChoice<'a> {
 impl<'a> TraceChoice<'a> {
     /// Returns the choice of `link`, if its class has traces.
     pub fn derive_for_link(scenario: &'a Scenario, link: LinkId) -> Option<Self> {
-        if link.is_publisher() || link.0 < scenario.origins.count {
+        if link.is_publisher()
+            || link.0 < scenario.origins.count
+            || scenario.get_relay_links().contains(&link.0)
+        {
             return None;
         }
         let mut rng = Rng::with_seed(derive_seed(scenario.seed, SeedPurpose::Trace, link.0.into()));

@@ -91,11 +91,11 @@ impl<S: DatagramSocket> Node<S> {
         let limits = config.limits;
         let seed = crate::generate_random_bytes()?;
         let now = read_clock();
-        if config.role == Role::Origin {
+        if config.role.is_open_server() {
             socket.retain_reply_addresses();
         }
         let workers =
-            (config.role == Role::Origin).then(|| start_threads(&mut socket)).transpose()?;
+            config.role.is_open_server().then(|| start_threads(&mut socket)).transpose()?;
         let mut peer = Peer::new(config, seed, now);
         peer.set_worker_count(workers.as_ref().map_or(0, Workers::get_thread_count));
         let transports = Transports::new(&handle, &socket, &mut peer);

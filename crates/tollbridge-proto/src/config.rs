@@ -30,8 +30,18 @@ pub enum Role {
     },
     /// Seeds stripes and introduces viewers to each other.
     Origin,
+    /// An operator's server that receives like a viewer and supplies like an origin. Its `token` is a
+    /// [`RelayCredential`](crate::session::RelayCredential).
+    Relay,
     /// Receives, relays and plays.
     Viewer,
+}
+
+impl Role {
+    /// Returns whether the peer is a server that any viewer can dial: an origin or a relay.
+    pub fn is_open_server(self) -> bool {
+        matches!(self, Self::Origin | Self::Relay)
+    }
 }
 
 /// The configuration of one peer.
@@ -43,7 +53,7 @@ pub struct PeerConfig {
     pub descriptor: StreamDescriptor,
     /// The session key. A viewer uses a new random key at each start.
     pub secret_key: SecretKey,
-    /// The viewer's token, for a stream that requires one.
+    /// The viewer's token, for a stream that requires one, or a relay's credential.
     pub token: Option<ViewerToken>,
     /// The user's limits.
     pub limits: ViewerLimits,

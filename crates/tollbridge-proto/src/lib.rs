@@ -44,11 +44,14 @@ pub use feed::{
 pub use manifest::{ManifestOrigin, RtpPlatform, StreamManifest};
 pub use parameters::EPOCH_TIMEOUT;
 pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer};
-pub use status::{Counters, FeedSummary, Load, Phase, Status, StripeStatus, TrafficBytes};
+pub use status::{
+    Counters, FeedSummary, Load, Phase, RelayStatus, Status, StripeStatus, TrafficBytes,
+};
 pub use suite::{StandardSuite, Suite};
 pub use token_bucket::TokenBucket;
 pub use transport::Locator;
 pub use units::{Bitrate, Duration, Instant};
+pub use wire::RelayLoad;
 
 /// Number of cumulative layers in a stream.
 pub const LAYER_COUNT: usize = 5;

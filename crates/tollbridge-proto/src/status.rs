@@ -9,6 +9,7 @@ use crate::audience::AudienceSummary;
 use crate::http::HttpCounters;
 use crate::session::HandshakeCounters;
 use crate::tokens::TokenStatus;
+use crate::wire::RelayLoad;
 
 /// The state of one peer. Rates count whole IP packets unless they are named as payload.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -59,6 +60,9 @@ pub struct Status {
     pub feed: Option<FeedSummary>,
     /// At an origin or a publisher of a stream with tokens, the tokens that it knows.
     pub tokens: Option<TokenStatus>,
+    /// At an origin, the relay servers that report to it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<RelayStatus>,
     /// Totals since the start.
     pub counters: Counters,
     /// The processor's load. The driver fills it in, because the peer reads no clock.
@@ -200,4 +204,19 @@ pub struct Counters {
     /// At a viewer, its requests and bytes over HTTP.
     #[serde(default)]
     pub http: HttpCounters,
+}
+
+/// A relay server, as an origin knows it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// Where the origin sees it.
+    pub address: SocketAddr,
+    /// The identifier of its credential, in 16 hexadecimal digits.
+    pub credential_id: String,
+    /// The Unix time at which that credential expires, in seconds.
+    pub expiry_s: u64,
+    /// Whether this origin adds it to the audience's totals.
+    pub is_primary: bool,
+    /// Its last report.
+    pub load: RelayLoad,
 }

@@ -7,7 +7,7 @@ use tollbridge_netem::chunk_sizes::ChunkSizes;
 use tollbridge_netem::records::{LayerDigest, LayoutRow, PeerRole, PublishedRow, RunRecords};
 use tollbridge_netem::{Action, LinkId, LinkProfile, Scenario, SeedPurpose, derive_seed};
 use tollbridge_proto::audience::{AudienceSummary, LayerRateController};
-use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
+use tollbridge_proto::session::{Contact, RelayCredential, SecretKey, SessionCrypto};
 use tollbridge_proto::stream::{
     ALL_SWITCH_POINTS, Epoch, Layout, Segment, SigningKey, StreamCrypto, SyntheticSource,
     get_chunk_time, sign_chunk,
@@ -56,6 +56,7 @@ enum Secret {
     SessionKey,
     RandomSeed { replicate: u16 },
     SigningKey,
+    RelayCredential,
 }
 
 impl Broadcast {
@@ -109,6 +110,7 @@ impl Broadcast {
     /// Returns the setup of the peer that `action` starts. An origin keeps its key across restarts.
     pub fn build_peer_setup(&self, action: &Action, profile: &LinkProfile) -> PeerSetup {
         let (role, key_number) = match action.state.role {
+            PeerRole::Origin if profile.is_relay_server => (Role::Relay, action.state.peer),
             PeerRole::Origin => (Role::Origin, action.state.link.0),
             PeerRole::Viewer => (Role::Viewer, action.state.peer),
         };
@@ -216,7 +218,11 @@ impl Broadcast {
             role,
             descriptor: self.descriptor.clone(),
             secret_key: SecretKey(derive_secret(self.seed, Secret::SessionKey, key_number)),
-            token: None,
+            token: (role == Role::Relay).then(|| {
+                let seed = derive_secret(self.seed, Secret::RelayCredential, 0);
+                RelayCredential::issue::<SimulatedSuite>(&self.signing_key, Duration::MAX, seed)
+                    .into_token()
+            }),
             limits: ViewerLimits::default(),
             mechanisms: self.mechanisms,
         };
@@ -229,7 +235,7 @@ impl Broadcast {
             ),
             clock_seed: derive_seed(self.seed, SeedPurpose::Clock, peer_number.into()),
             runtime: match (role, self.origin_cpu) {
-                (Role::Origin, Some(cpu)) => RuntimeSetup::EventLoop(cpu),
+                (Role::Origin | Role::Relay, Some(cpu)) => RuntimeSetup::EventLoop(cpu),
                 (Role::Viewer, _) if self.read_timing != ReadTiming::default() => {
                     let seed = derive_seed(self.seed, SeedPurpose::Timestamps, peer_number.into());
                     RuntimeSetup::LateReader { timing: self.read_timing, seed }
@@ -251,6 +257,7 @@ fn derive_secret(seed: u64, secret: Secret, number: u32) -> [u8; 32] {
         Secret::SessionKey => 0,
         Secret::RandomSeed { replicate } => 1 | u64::from(replicate) << 8,
         Secret::SigningKey => 2,
+        Secret::RelayCredential => 3,
     };
     let index = domain << 32 | u64::from(number);
     let mut bytes = [0; 32];

@@ -72,7 +72,7 @@ impl NodeOptions {
             find_local_address(self.listen.as_ref(), default_listen).context("--listen")?;
         let socket = UdpSocket::bind(listen)
             .with_context(|| format!("cannot bind UDP address {listen}; set --listen"))?;
-        if config.role == Role::Origin && !socket.has_large_buffers() {
+        if config.role.is_open_server() && !socket.has_large_buffers() {
             tracing::warn!(
                 "set net.core.rmem_max and wmem_max to 4194304 to avoid loss under load"
             );
@@ -139,5 +139,6 @@ pub fn get_http_port(role: Role) -> u16 {
         Role::Viewer => 7480,
         Role::Origin => 7481,
         Role::Publisher { .. } => 7482,
+        Role::Relay => 7484,
     }
 }

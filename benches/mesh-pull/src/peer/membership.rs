@@ -81,7 +81,7 @@ impl MeshPeer {
                 self.upload
                     .set_consumers(now, &self.tracker.list_strongest(seed_count.max(2) as usize));
             }
-            Role::Viewer => {
+            Role::Viewer | Role::Relay => {
                 self.choke_excess_consumers(now);
                 self.rotate_suppliers(now);
                 self.maintain_trackers(now);

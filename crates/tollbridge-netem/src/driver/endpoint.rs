@@ -47,6 +47,7 @@ impl Endpoint {
         let class = profile.class_index.map(|index| &scenario.classes[index]);
         let changing_class = class.filter(|class| class.traces.is_empty());
         let trace = TraceChoice::derive_for_link(scenario, link);
+        let server_name = if profile.is_relay_server { "relay" } else { "origin" };
         let mut endpoint = Self {
             link,
             peer: link.0,
@@ -54,7 +55,7 @@ impl Endpoint {
             rebind_count: 0,
             profile,
             recorded_link: trace.map(|trace| RecordedLink::new(trace.create_cursors())),
-            class_name: class.map_or("origin", |class| &class.name).into(),
+            class_name: class.map_or(server_name, |class| &class.name).into(),
             change_interval_s: changing_class.and_then(|class| class.change_interval_s),
             change_factor: changing_class.and_then(|class| class.change_factor),
             factors: [1.0; 2],

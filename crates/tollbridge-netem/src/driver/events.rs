@@ -5,7 +5,7 @@ use tollbridge_proto::{Duration, Instant};
 
 use super::{Driver, EmptySelectionError, Ranking, Task, TrueState};
 use crate::LinkId;
-use crate::scenario::{EventKind, Operation};
+use crate::scenario::{EventKind, Operation, Select};
 
 impl Driver {
     pub(super) fn schedule_joins(&mut self) {
@@ -44,7 +44,10 @@ impl Driver {
     ) -> Result<(), EmptySelectionError> {
         let event = self.scenario.events[event_index].clone();
         let (targets, operation, over_s) = match event.kind {
-            EventKind::Join { .. } | EventKind::Steady { .. } | EventKind::CrashPublisher => {
+            EventKind::Join { .. }
+            | EventKind::Steady { .. }
+            | EventKind::CrashPublisher
+            | EventKind::AddRelays { .. } => {
                 return Ok(());
             }
             EventKind::Churn { .. } => {
@@ -67,7 +70,7 @@ impl Driver {
         let side = self.allocate_side(operation);
         self.schedule_targets(time, over_s, &targets, operation, side);
         if let Operation::Partition { origin_count, .. } = operation {
-            let mut origins = self.shuffle_running_origins(event_index);
+            let mut origins = self.shuffle_running_servers(event_index, Select::Origins);
             origins.retain(|origin| !targets.contains(origin));
             origins.truncate(origin_count as usize);
             self.schedule_targets(time, over_s, &origins, operation, side);

@@ -45,9 +45,9 @@ pub struct EmptySelectionError {
 /// Owns the true state of one host's peers, and emits every change to it in time order.
 ///
 /// The origins start at [`Instant::ZERO`]; [`RunClock`] converts the scenario's times. They are peers
-/// 0 to `origins.count - 1`, the viewers of the join events follow in join order, and then come
-/// replacements and restarts. The drivers of several hosts need no communication: all of them
-/// track every origin, and each numbers its new peers from its own residue class.
+/// 0 to `origins.count - 1`, the viewers of the join events follow in join order, then the relay servers,
+/// and then replacements and restarts. The drivers of several hosts need no communication: all of them
+/// track every server, and each numbers its new peers from its own residue class.
 #[derive(Debug)]
 pub struct Driver {
     scenario: Scenario,
@@ -103,6 +103,9 @@ impl Driver {
         };
         for origin in 0..scenario.origins.count {
             driver.schedule_task(Instant::ZERO, Task::Join(LinkId(origin)));
+        }
+        for (link, at_s, _) in scenario.iter_relays() {
+            driver.schedule_task(driver.clock.convert_to_instant(at_s), Task::Join(link));
         }
         driver.schedule_joins();
         for (event_index, event) in scenario.events.iter().enumerate() {

@@ -26,7 +26,7 @@ impl Ranking {
         match select {
             Select::Busiest => Some(Self::RecentSentBytes),
             Select::MostDescendants => Some(Self::BaseSubtreeSize),
-            Select::Random | Select::LargestUplink | Select::Origins => None,
+            Select::Random | Select::LargestUplink | Select::Origins | Select::Relays => None,
         }
     }
 }
@@ -38,17 +38,17 @@ impl Driver {
         Rng::with_seed(derive_seed(self.scenario.seed, SeedPurpose::Event, index))
     }
 
-    /// Returns this host's share of the selected viewers, or all selected origins.
+    /// Returns this host's share of the selected viewers, or all selected servers.
     pub(super) fn select_peers(
         &self,
         event_index: usize,
         selector: &Selector,
         measure_peer: &mut dyn FnMut(Ranking, &TrueState) -> u64,
     ) -> Vec<TrueState> {
-        if selector.select == Select::Origins {
-            let mut origins = self.shuffle_running_origins(event_index);
-            origins.truncate(get_share(selector.amount, origins.len(), 0, 1));
-            return origins;
+        if selector.select.picks_servers() {
+            let mut servers = self.shuffle_running_servers(event_index, selector.select);
+            servers.truncate(get_share(selector.amount, servers.len(), 0, 1));
+            return servers;
         }
         let classes = &self.scenario.classes;
         let mut viewers: Vec<TrueState> = (self.endpoints.values())
@@ -76,15 +76,23 @@ impl Driver {
         viewers
     }
 
-    /// Returns the running origins of all hosts, in an order that is the same on every host.
-    pub(super) fn shuffle_running_origins(&self, event_index: usize) -> Vec<TrueState> {
-        let mut origins: Vec<TrueState> =
-            (self.endpoints.range(..LinkId(self.scenario.origins.count)))
+    /// Returns the running origins or relay servers of all hosts, in the same order on every host.
+    pub(super) fn shuffle_running_servers(
+        &self,
+        event_index: usize,
+        select: Select,
+    ) -> Vec<TrueState> {
+        let links = match select {
+            Select::Relays => self.scenario.get_relay_links(),
+            _ => 0..self.scenario.origins.count,
+        };
+        let mut servers: Vec<TrueState> =
+            (self.endpoints.range(LinkId(links.start)..LinkId(links.end)))
                 .map(|(_, endpoint)| endpoint.get_state())
                 .filter(TrueState::is_running)
                 .collect();
-        self.create_event_rng(event_index, None).shuffle(&mut origins);
-        origins
+        self.create_event_rng(event_index, None).shuffle(&mut servers);
+        servers
     }
 
     /// Picks `count` hosts that have not crashed yet, and returns this host's viewers on them.

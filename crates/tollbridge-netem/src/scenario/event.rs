@@ -4,6 +4,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Scenario;
+use super::relays::MAX_RELAY_COUNT;
 use super::validation::{
     FACTOR_BOUNDS, KeyError, MAX_KBPS, MAX_SECONDS, MIN_SECONDS, check_between, check_condition,
 };
@@ -60,6 +61,13 @@ pub enum EventKind {
     },
     /// Crashes the publisher, so that a standby takes over.
     CrashPublisher,
+    /// Starts relay servers.
+    AddRelays {
+        /// Number of servers.
+        count: u32,
+        /// Uplink capacity of each, if it differs from an origin's.
+        uplink_kbps: Option<f64>,
+    },
     /// Applies an operation to selected peers.
     Apply {
         /// Picks the peers.
@@ -132,6 +140,15 @@ pub enum Select {
     MostDescendants,
     /// Origins, uniformly.
     Origins,
+    /// Relay servers, uniformly.
+    Relays,
+}
+
+impl Select {
+    /// Returns whether the candidates are servers, and not viewers.
+    pub fn picks_servers(self) -> bool {
+        matches!(self, Self::Origins | Self::Relays)
+    }
 }
 
 /// The size of a selection.
@@ -191,6 +208,10 @@ impl EventKeys {
             "steady" => EventKind::Steady { duration_s: self.take_duration()? },
             "crash_host" => EventKind::CrashHost { count: self.take_required("count")? },
             "crash_publisher" => EventKind::CrashPublisher,
+            "add_relays" => EventKind::AddRelays {
+                count: self.take_required("count")?,
+                uplink_kbps: self.take_optional("uplink_kbps")?,
+            },
             _ => EventKind::Apply {
                 operation: self.take_operation(action)?,
                 selector: self.take_selector()?,
@@ -233,7 +254,7 @@ impl EventKeys {
                 return Err(format!(
                     "key `action`: unknown value `{action}`, expected join, churn, leave, crash, \
                      restart, pause, partition, scale_link, set_link, steady, rebind, corrupt, \
-                     misbehave, cross_traffic, crash_host or crash_publisher"
+                     misbehave, cross_traffic, crash_host, crash_publisher or add_relays"
                 ));
             }
         })
@@ -285,14 +306,23 @@ impl Event {
                     format!("`crash_publisher` needs the only standby, but occurs {count} times")
                 })
             }
+            EventKind::AddRelays { count, uplink_kbps } => {
+                check_between("count", (*count).into(), 1.0, MAX_RELAY_COUNT.into())?;
+                let total = scenario.get_relay_links().len();
+                check_condition("count", total <= MAX_RELAY_COUNT as usize, || {
+                    format!(
+                        "of all `add_relays` events is {total}, expected at most {MAX_RELAY_COUNT}"
+                    )
+                })?;
+                check_between("uplink_kbps", uplink_kbps.unwrap_or(1.0), 1.0, MAX_KBPS)
+            }
             EventKind::Apply { selector, operation } => {
                 selector.validate_values(scenario)?;
-                let is_valid =
-                    selector.select != Select::Origins || *operation != Operation::Rebind;
+                let is_valid = !selector.select.picks_servers() || *operation != Operation::Rebind;
                 check_condition("select", is_valid, || {
                     "must pick viewers for `rebind`: an origin's address is fixed".to_owned()
                 })?;
-                let is_valid = selector.select != Select::Origins
+                let is_valid = !selector.select.picks_servers()
                     || !matches!(operation, Operation::CrossTraffic { .. });
                 check_condition("select", is_valid, || {
                     "must pick viewers for `cross_traffic`: an origin has its link to itself"
@@ -306,8 +336,13 @@ impl Event {
 
 impl Selector {
     fn validate_values(&self, scenario: &Scenario) -> Result<(), KeyError> {
-        let picks_origins = self.select == Select::Origins;
-        let max_count = if picks_origins { scenario.origins.count } else { scenario.viewers };
+        let picks_origins = self.select.picks_servers();
+        let max_count = match self.select {
+            Select::Origins => scenario.origins.count,
+            Select::Relays => scenario.get_relay_links().len() as u32,
+            _ => scenario.viewers,
+        };
+        check_condition("select", max_count > 0, || "needs an `add_relays` event".to_owned())?;
         match self.amount {
             Amount::Fraction(fraction) => check_between("fraction", fraction, 1e-9, 1.0)?,
             Amount::Count(count) => check_between("count", count.into(), 1.0, max_count.into())?,

@@ -4,6 +4,7 @@ mod class;
 mod client;
 mod delay_episode;
 mod event;
+mod relays;
 mod run_info;
 mod serialization;
 mod stream;
@@ -225,8 +226,11 @@ impl Scenario {
         let cpu_factor = self.origins.cpu_factor * (self.origins.uplink_kbps / uplink_kbps);
         self.origins.cpu_factor = cpu_factor.max(FACTOR_BOUNDS.0);
         for event in &mut self.events {
+            if let EventKind::AddRelays { uplink_kbps: Some(kbps), .. } = &mut event.kind {
+                *kbps = (*kbps * self.origins.uplink_kbps / uplink_kbps).max(1.0);
+            }
             if let EventKind::Apply { selector, .. } = &mut event.kind
-                && selector.select != Select::Origins
+                && !selector.select.picks_servers()
                 && let Amount::Count(count) = &mut selector.amount
             {
                 *count = ((f64::from(*count) * factor).round() as u32).max(1);

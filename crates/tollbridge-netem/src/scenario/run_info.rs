@@ -33,6 +33,7 @@ pub(super) fn build_marker(event: &Event) -> EventMarker {
         EventKind::Churn { duration_s, .. } => ("churn", *duration_s),
         EventKind::Steady { duration_s } => ("steady", *duration_s),
         EventKind::CrashHost { .. } => ("crash_host", 0.0),
+        EventKind::AddRelays { .. } => ("add_relays", 0.0),
         EventKind::CrashPublisher => ("crash_publisher", 0.0),
         EventKind::Apply { selector, operation } => {
             let (action, duration_s) = describe_operation(*operation);

@@ -23,6 +23,10 @@ impl Serialize for Event {
             EventKind::Steady { duration_s } => table.serialize_entry("duration_s", duration_s)?,
             EventKind::CrashHost { count } => table.serialize_entry("count", count)?,
             EventKind::CrashPublisher => {}
+            EventKind::AddRelays { count, uplink_kbps } => {
+                table.serialize_entry("count", count)?;
+                table.serialize_entry("uplink_kbps", uplink_kbps)?;
+            }
             EventKind::Apply { selector, operation } => {
                 write_selector(&mut table, selector)?;
                 write_operation(&mut table, operation)?;

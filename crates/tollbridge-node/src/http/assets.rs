@@ -30,7 +30,7 @@ pub(super) async fn get_asset(State(node): State<NodeHandle>, uri: Uri) -> Respo
     };
     let file = match node.get_role() {
         Role::Viewer => PlayerPage::get(name),
-        Role::Origin | Role::Publisher { .. } => match name.split_once('/') {
+        Role::Origin | Role::Relay | Role::Publisher { .. } => match name.split_once('/') {
             Some(("dashboard", name)) => DashboardPage::get(name),
             // The dashboard imports the player's helpers.
             Some(("player", name)) if name.ends_with(".js") => PlayerPage::get(name),

@@ -77,6 +77,9 @@ pub(crate) fn check_health(
         (Phase::Draining, _) => Err("draining".into()),
         (Phase::Displaced, _) => Err(Refusal::Displaced.to_string()),
         (Phase::Revoked, _) => Err(Refusal::Revoked.to_string()),
+        (Phase::Unauthorized, _) if role == Role::Relay => {
+            Err("an origin refused the relay's credential".into())
+        }
         (Phase::Unauthorized, _) => Err("an origin refused the viewer token".into()),
         (Phase::NoCapacity, _) => Err("the origins and relays have no uplink to spare".into()),
         (Phase::MtuTooSmall, _) => Err(crate::service::SMALL_MTU_MESSAGE.into()),
@@ -112,6 +115,7 @@ pub(super) fn get_role_name(role: Role) -> &'static str {
     match role {
         Role::Publisher { .. } => "publisher",
         Role::Origin => "origin",
+        Role::Relay => "relay",
         Role::Viewer => "viewer",
     }
 }

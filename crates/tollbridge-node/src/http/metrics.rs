@@ -46,7 +46,7 @@ fn format_metrics(
         metrics.add_sample("throttle_factor", help, &[], factor.into())?;
     }
     ingest.map_or(Ok(()), |ingest| add_ingest_metrics(&metrics, ingest))?;
-    if role != Role::Viewer {
+    if !matches!(role, Role::Viewer | Role::Relay) {
         add_audience_metrics(&metrics, status)?;
         add_overview_metrics(&metrics, overview)?;
     }

@@ -193,12 +193,12 @@ fn build_router(
         Role::Publisher { .. } => router
             .route("/end", post(handover::post_end))
             .route("/takeover", post(handover::post_takeover)),
-        Role::Origin => router,
+        Role::Origin | Role::Relay => router,
     };
     let post_revoke =
         post(tokens::post_revoke).layer(DefaultBodyLimit::max(tokens::MAX_BODY_BYTES));
     let router = match node.get_role() {
-        Role::Viewer => router,
+        Role::Viewer | Role::Relay => router,
         Role::Origin | Role::Publisher { .. } => router
             .route("/overview", get(overview::get_overview))
             .route("/history", get(overview::get_history))

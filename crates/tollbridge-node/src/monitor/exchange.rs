@@ -49,7 +49,7 @@ pub(crate) fn start_monitor(
     http_port: u16,
 ) -> io::Result<MonitorReceiver> {
     let (sender, receiver) = watch::channel(Monitor::default());
-    if node.get_role() != Role::Viewer {
+    if !matches!(node.get_role(), Role::Viewer | Role::Relay) {
         let name = names.publisher.unwrap_or_else(|| {
             format!("{}:{http_port}", rustix::system::uname().nodename().to_string_lossy())
         });

@@ -103,12 +103,12 @@ impl Transports {
         use tollbridge_proto::Role;
 
         let mut transports = Self::default();
-        if let role @ (Role::Origin | Role::Viewer) = node.get_role()
+        if let role @ (Role::Origin | Role::Relay | Role::Viewer) = node.get_role()
             && socket.is_reachable_by_browsers()
         {
             let stream_key = node.get_public_keys().verifying_key;
             transports.add_transport(
-                webrtc::NativeTransport::new(stream_key, role == Role::Origin),
+                webrtc::NativeTransport::new(stream_key, role.is_open_server()),
                 peer,
             );
         }

@@ -45,6 +45,8 @@ pub struct OfferContext<'a> {
     pub connections: &'a ConnectionTable,
     pub layout: Layout,
     pub horizon: Duration,
+    /// The relay servers that every sample includes.
+    pub servers: &'a [SessionId],
     /// Returns the contact at which the asker reaches a neighbour, if they share a transport.
     pub find_contact: &'a dyn Fn(SessionId, &Advertisement) -> Option<Contact>,
 }
@@ -137,6 +139,8 @@ impl Introducer {
         let silence_weight = if query.demand.stripe == 0 { BASE_SILENCE_COST_PER_MS } else { 0.0 };
         let sample = context.connections.sample(&mut self.random, NEIGHBOUR_SAMPLE_COUNT);
         let mut ranked: SmallVec<[_; NEIGHBOUR_SAMPLE_COUNT]> = sample
+            .filter(|other| !context.servers.contains(&other.get_id()))
+            .chain(context.servers.iter().filter_map(|&id| context.connections.get(id)))
             .filter(|other| other.get_kind() == PeerKind::Viewer && other.get_id() != asker)
             .filter_map(|connection| neighbours.get_supplier(context.now, connection))
             .filter(|supplier| supplier.advertisement.reachability.can_reach(query.reachability))

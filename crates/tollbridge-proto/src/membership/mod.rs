@@ -10,6 +10,7 @@ mod introducer;
 mod neighbours;
 mod origin_dialer;
 mod origin_selector;
+mod relay_table;
 mod signalling;
 
 pub use address_monitor::AddressMonitor;
@@ -21,6 +22,7 @@ pub use introducer::{Introducer, Offer, OfferContext};
 pub use neighbours::Neighbours;
 pub use origin_dialer::Attempt;
 pub use origin_selector::OriginSelector;
+pub use relay_table::RelayTable;
 pub use signalling::Signalling;
 
 #[cfg(test)]

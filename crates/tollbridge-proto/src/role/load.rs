@@ -27,8 +27,10 @@ impl<S: Suite> Peer<S> {
     /// Sets whether the driver is behind with its sessions' datagrams. While it is, the peer refuses
     /// every handshake but a publisher's, and an origin whose load is media lowers its budget.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
-        if let RoleState::Origin(origin) = &mut self.role {
-            origin.set_overloaded(is_overloaded);
+        match &mut self.role {
+            RoleState::Origin(origin) => origin.set_overloaded(is_overloaded),
+            RoleState::Viewer(viewer) => viewer.set_overloaded(is_overloaded),
+            RoleState::Publisher(_) => {}
         }
         self.endpoint.get_sessions_mut().set_overloaded(is_overloaded);
     }

@@ -29,7 +29,7 @@ use crate::feed::EndLedger;
 use crate::link::Link;
 use crate::session::Contact;
 use crate::stream::{HashDomain, Segment};
-use crate::wire::{Message, PeerTag};
+use crate::wire::Message;
 use crate::{
     Bitrate, Duration, Event, Instant, Locator, PacketBuffer, PeerConfig, Phase, RequestError,
     Role, SigningState, SourceState, Status, Suite, Transmit, ViewerLimits,
@@ -96,9 +96,9 @@ impl<S: Suite> Peer<S> {
                 )))
             }
             Role::Origin => RoleState::Origin(Box::new(Origin::new(&config, random))),
-            Role::Viewer => {
-                let tag = PeerTag::from(&endpoint.get_local_key());
-                RoleState::Viewer(Box::new(Viewer::new(&config, tag, now, seed, random)))
+            Role::Viewer | Role::Relay => {
+                let key = endpoint.get_local_key();
+                RoleState::Viewer(Box::new(Viewer::new::<S>(&config, &key, now, seed, random)))
             }
         };
         Self {

@@ -96,6 +96,12 @@ impl<S: Suite> Peer<S> {
         self.endpoint.get_directory().get_origins()
     }
 
+    /// Returns the relay servers that this viewer dials or is connected to. A transport opens such a
+    /// connection as it opens one to an origin, without signals.
+    pub fn iter_relay_locators(&self) -> impl Iterator<Item = Locator> {
+        self.endpoint.iter_relay_locators()
+    }
+
     /// Returns the next signal for a transport. Drain it after each datagram.
     pub fn poll_signal(&mut self) -> Option<Signal> {
         let RoleState::Viewer(viewer) = &mut self.role else { return None };

@@ -1,5 +1,6 @@
 //! Decides which remote keys may have a session, and until when.
 
+use super::relay_credential::verify_relay_proof;
 use super::token::verify_credential;
 use super::{PublicKey, SessionConfig, TokenId, ViewerToken};
 use crate::stream::{StreamCrypto, VerifyingKey};
@@ -15,13 +16,15 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(1);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Authorization {
     pub token: Option<TokenId>,
+    /// A relay's credential, which no device claims.
+    pub relay: Option<TokenId>,
     /// The Unix time at which the session ends.
     pub expiry: Duration,
 }
 
 impl Authorization {
     /// That of a key which needs no token.
-    pub const EXEMPT: Self = Self { token: None, expiry: Duration::MAX };
+    pub const EXEMPT: Self = Self { token: None, relay: None, expiry: Duration::MAX };
 }
 
 /// Checks the signatures of credentials. It is `Copy`, so that a worker thread can do so.
@@ -39,6 +42,11 @@ impl CredentialVerifier {
         credential: &[u8],
     ) -> Option<Authorization> {
         verify_credential::<S>(credential, self.token_key.as_ref()?, &self.stream_key, remote_key)
+            .or_else(|| {
+                let (id, expiry) =
+                    verify_relay_proof::<S>(credential, &self.stream_key, remote_key)?;
+                Some(Authorization { token: None, relay: Some(id), expiry })
+            })
     }
 }
 

@@ -38,7 +38,7 @@ impl From<&PeerConfig> for SessionConfig {
             exempt_keys: origin_keys.chain([descriptor.feed_key]).collect(),
             shared_key: Some(descriptor.feed_key),
             limits: match config.role {
-                Role::Origin => SessionLimits::ORIGIN,
+                Role::Origin | Role::Relay => SessionLimits::ORIGIN,
                 Role::Viewer | Role::Publisher { .. } => SessionLimits::VIEWER,
             },
         }

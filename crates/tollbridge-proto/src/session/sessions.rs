@@ -219,6 +219,11 @@ impl<S: Suite> Sessions<S> {
         self.table.get(id)?.state.authorization.token
     }
 
+    /// Returns the relay's credential that the remote peer of `id` has proved in place of a token.
+    pub fn get_relay_id(&self, id: SessionId) -> Option<TokenId> {
+        self.table.get(id)?.state.authorization.relay
+    }
+
     /// Returns the Unix time against which tokens expire, once it is known.
     pub fn get_unix_time(&self, now: Instant) -> Option<Duration> {
         self.access.get_unix_time(now)

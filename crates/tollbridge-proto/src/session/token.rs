@@ -18,8 +18,9 @@ use crate::Duration;
 use crate::stream::{Signature, SigningKey, StreamCrypto, VerifyingKey};
 
 const TEXT_PREFIX: &str = "tbt1_";
+const CERTIFICATE_LABEL: &[u8] = b"tollbridge token certificate 1";
 /// The holder key, the expiry and the issuer's signature, in base64.
-const ENCODED_CHARACTER_COUNT: usize = ((32 + 8 + 64) * 4_usize).div_ceil(3);
+pub(super) const ENCODED_CHARACTER_COUNT: usize = ((32 + 8 + 64) * 4_usize).div_ceil(3);
 
 /// A signed, expiring permission to watch one stream.
 ///
@@ -34,6 +35,12 @@ pub struct ViewerToken {
 /// The public identifier of a token: the start of its holder's public key, which the issuer draws.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TokenId(pub [u8; 8]);
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
 
 impl From<VerifyingKey> for TokenId {
     fn from(holder_key: VerifyingKey) -> Self {
@@ -66,11 +73,25 @@ impl ViewerToken {
         expiry: Duration,
         holder_seed: [u8; 32],
     ) -> Self {
+        Self::certify::<S>((CERTIFICATE_LABEL, token_signing_key), stream_key, expiry, holder_seed)
+    }
+
+    /// Issues a token whose certificate starts with `label`.
+    pub(super) fn certify<S: StreamCrypto>(
+        (label, issuer_key): (&[u8], &SigningKey),
+        stream_key: &VerifyingKey,
+        expiry: Duration,
+        holder_seed: [u8; 32],
+    ) -> Self {
         let holder_key = SigningKey(holder_seed);
         let expiry_seconds = expiry.as_millis() / 1_000;
-        let certificate =
-            encode_certificate(stream_key, &S::derive_verifying_key(&holder_key), expiry_seconds);
-        let issuer_signature = S::sign_message(token_signing_key, &certificate);
+        let certificate = encode_certificate(
+            label,
+            stream_key,
+            &S::derive_verifying_key(&holder_key),
+            expiry_seconds,
+        );
+        let issuer_signature = S::sign_message(issuer_key, &certificate);
         Self { holder_key, expiry_seconds, issuer_signature }
     }
 
@@ -90,13 +111,41 @@ impl ViewerToken {
         token_key: &VerifyingKey,
         stream_key: &VerifyingKey,
     ) -> bool {
+        self.is_certified::<S>((CERTIFICATE_LABEL, token_key), stream_key)
+    }
+
+    /// Returns whether `issuer_key` has signed the certificate with `label`.
+    pub(super) fn is_certified<S: StreamCrypto>(
+        &self,
+        (label, issuer_key): (&[u8], &VerifyingKey),
+        stream_key: &VerifyingKey,
+    ) -> bool {
         let holder_key = S::derive_verifying_key(&self.holder_key);
-        let certificate = encode_certificate(stream_key, &holder_key, self.expiry_seconds);
-        S::verify_signature(token_key, &certificate, &self.issuer_signature)
+        let certificate = encode_certificate(label, stream_key, &holder_key, self.expiry_seconds);
+        S::verify_signature(issuer_key, &certificate, &self.issuer_signature)
+    }
+
+    /// Returns the secret text that follows the prefix.
+    pub(super) fn encode_text(&self) -> Zeroizing<String> {
+        let expiry = self.expiry_seconds.to_be_bytes();
+        let bytes =
+            Zeroizing::new([&self.holder_key.0[..], &expiry, &self.issuer_signature].concat());
+        Zeroizing::new(URL_SAFE_NO_PAD.encode(&*bytes))
+    }
+
+    /// Reads `prefix` and the text that follows it.
+    pub(super) fn parse_text(prefix: &str, text: &str) -> Result<Self, ParseTokenError> {
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let encoded = text.strip_prefix(prefix).ok_or(ParseTokenError::MissingPrefix)?;
+        let character_count = encoded.chars().count();
+        if character_count != ENCODED_CHARACTER_COUNT {
+            return Err(ParseTokenError::InvalidLength(character_count));
+        }
+        decode_token(encoded).ok_or(ParseTokenError::InvalidEncoding)
     }
 
     /// Returns the public proof that the owner of `session_key` holds this token.
-    pub(super) fn create_credential<S: StreamCrypto>(&self, session_key: &PublicKey) -> Vec<u8> {
+    pub(crate) fn create_credential<S: StreamCrypto>(&self, session_key: &PublicKey) -> Vec<u8> {
         self.sign_statement::<S>(&encode_binding(session_key))
     }
 
@@ -121,13 +170,23 @@ pub(super) fn verify_credential<S: StreamCrypto>(
 ) -> Option<Authorization> {
     let (token, expiry) =
         verify_statement::<S>(credential, token_key, stream_key, &encode_binding(session_key))?;
-    Some(Authorization { token: Some(token), expiry })
+    Some(Authorization { token: Some(token), relay: None, expiry })
 }
 
 /// Returns the token and its expiry if `credential` is an authentic holder's signature of `statement`.
 pub(crate) fn verify_statement<S: StreamCrypto>(
-    mut credential: &[u8],
+    credential: &[u8],
     token_key: &VerifyingKey,
+    stream_key: &VerifyingKey,
+    statement: &[u8],
+) -> Option<(TokenId, Duration)> {
+    verify_chain::<S>(credential, (CERTIFICATE_LABEL, token_key), stream_key, statement)
+}
+
+/// Like [`verify_statement`], for a certificate with `label` from `issuer_key`.
+pub(super) fn verify_chain<S: StreamCrypto>(
+    mut credential: &[u8],
+    (label, issuer_key): (&[u8], &VerifyingKey),
     stream_key: &VerifyingKey,
     statement: &[u8],
 ) -> Option<(TokenId, Duration)> {
@@ -135,22 +194,22 @@ pub(crate) fn verify_statement<S: StreamCrypto>(
     let expiry_seconds = u64::from_be_bytes(take_array(&mut credential)?);
     let issuer_signature = take_array(&mut credential)?;
     let holder_signature = take_array(&mut credential)?;
-    let certificate = encode_certificate(stream_key, &holder_key, expiry_seconds);
-    let is_authentic = S::verify_signature(token_key, &certificate, &issuer_signature)
+    let certificate = encode_certificate(label, stream_key, &holder_key, expiry_seconds);
+    let is_authentic = S::verify_signature(issuer_key, &certificate, &issuer_signature)
         && S::verify_signature(&holder_key, statement, &holder_signature);
     is_authentic.then_some((holder_key.into(), Duration::from_secs(expiry_seconds)))
 }
 
 fn encode_certificate(
+    label: &[u8],
     stream_key: &VerifyingKey,
     holder_key: &VerifyingKey,
     expiry_seconds: u64,
 ) -> Vec<u8> {
-    let label = b"tollbridge token certificate 1";
-    [&label[..], &stream_key.0, &holder_key.0, &expiry_seconds.to_be_bytes()].concat()
+    [label, &stream_key.0, &holder_key.0, &expiry_seconds.to_be_bytes()].concat()
 }
 
-fn encode_binding(session_key: &PublicKey) -> Vec<u8> {
+pub(super) fn encode_binding(session_key: &PublicKey) -> Vec<u8> {
     [&b"tollbridge token binding 1"[..], &session_key.0].concat()
 }
 
@@ -169,10 +228,7 @@ impl fmt::Debug for ViewerToken {
 
 impl fmt::Display for ViewerToken {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let expiry = self.expiry_seconds.to_be_bytes();
-        let bytes =
-            Zeroizing::new([&self.holder_key.0[..], &expiry, &self.issuer_signature].concat());
-        write!(formatter, "{TEXT_PREFIX}{}", *Zeroizing::new(URL_SAFE_NO_PAD.encode(&*bytes)))
+        write!(formatter, "{TEXT_PREFIX}{}", *self.encode_text())
     }
 }
 
@@ -181,13 +237,7 @@ impl FromStr for ViewerToken {
     type Err = ParseTokenError;
 
     fn from_str(text: &str) -> Result<Self, ParseTokenError> {
-        let text = text.trim_start_matches('\u{feff}').trim();
-        let encoded = text.strip_prefix(TEXT_PREFIX).ok_or(ParseTokenError::MissingPrefix)?;
-        let character_count = encoded.chars().count();
-        if character_count != ENCODED_CHARACTER_COUNT {
-            return Err(ParseTokenError::InvalidLength(character_count));
-        }
-        decode_token(encoded).ok_or(ParseTokenError::InvalidEncoding)
+        Self::parse_text(TEXT_PREFIX, text)
     }
 }
 
@@ -220,7 +270,8 @@ mod tests {
         };
 
         assert_eq!(credential.len(), CREDENTIAL_BYTES);
-        let expected = Authorization { token: Some(token.get_id::<StandardSuite>()), expiry };
+        let expected =
+            Authorization { token: Some(token.get_id::<StandardSuite>()), relay: None, expiry };
         assert_eq!(verify_for_key(&credential, session_key), Some(expected));
         assert_eq!(verify_for_key(&credential, PublicKey([5; 32])), None);
         for offset in 0..CREDENTIAL_BYTES {

@@ -64,6 +64,15 @@ impl Locator {
             .find(|route| route.needs_signalling() || dialler.is_same_family(target))
     }
 
+    /// Like [`Self::select_route`] for an open `server`, which has every transport at one address.
+    pub(crate) fn select_server_route(
+        (dialler, dialler_transports): (Self, TransportSet),
+        (server, server_transports): (Self, TransportSet),
+    ) -> Option<Self> {
+        let transport = dialler_transports.iter_shared(server_transports).next()?;
+        dialler.is_same_family(server).then_some(Self { transport, ..server })
+    }
+
     /// Returns the size of the IP and UDP headers of a datagram.
     pub fn get_header_bytes(self) -> usize {
         if self.address.ip().to_canonical().is_ipv4() { 28 } else { 48 }

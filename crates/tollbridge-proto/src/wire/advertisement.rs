@@ -29,6 +29,8 @@ pub struct Advertisement {
     pub unmet: Option<Demand>,
     pub reachability: Reachability,
     pub transports: TransportSet,
+    /// Whether the peer is a relay server, which is dialled like an origin: without a signal.
+    pub is_relay_server: bool,
     /// The stripes for which the peer takes bids.
     pub subscribable: StripeSet,
     /// At an origin, the stripes that no child relays.

@@ -171,6 +171,8 @@ impl<P: SimulatedPeer> Process<P> {
             }
             match self.poll_peer(now, buffer) {
                 Some(transmit) if transmit.destination.get_transport() == TransportId::WEBRTC => {
+                    let peer = downcast_peer(&mut self.peer)?;
+                    self.webrtc.as_mut()?.update_relays(peer, transmit.destination);
                     let carrier =
                         self.webrtc.as_mut()?.send_datagram(now, transmit, buffer.clone());
                     if let (Runtime::EventLoop(event_loop), Some(carrier)) =

@@ -87,6 +87,8 @@ pub struct WebRtcTransport {
     kind: EndpointKind,
     rng: Rng,
     origins: Vec<Locator>,
+    /// The relay servers that the peer had dialled at the last new destination.
+    relays: Vec<Locator>,
     connections: FxHashMap<ConnectionId, Connection>,
     ids: FxHashMap<Locator, ConnectionId>,
     /// A browser's address, as an origin has last reported it.
@@ -117,6 +119,7 @@ impl WebRtcTransport {
             kind,
             rng: Rng::with_seed(seed),
             origins: peer.get_origins().iter().map(|origin| origin.locator).collect(),
+            relays: Vec::new(),
             connections: FxHashMap::default(),
             ids: FxHashMap::default(),
             candidate: None,
@@ -187,6 +190,13 @@ impl WebRtcTransport {
             Some(byte_count) => Arrival::Message { source: locator, byte_count },
             None if is_new => Arrival::NewConnection,
             None => Arrival::Nothing,
+        }
+    }
+
+    /// Learns from `peer` whether a `destination` without a connection is a relay server.
+    pub fn update_relays(&mut self, peer: &Peer<SimulatedSuite>, destination: Locator) {
+        if self.kind.is_browser() && !self.ids.contains_key(&destination) {
+            self.relays = peer.iter_relay_locators().collect();
         }
     }
 
@@ -299,7 +309,7 @@ impl WebRtcTransport {
         if let Some(&id) = self.ids.get(&locator) {
             return Some(id);
         }
-        let is_origin = self.origins.contains(&locator);
+        let is_origin = self.origins.contains(&locator) || self.relays.contains(&locator);
         if matches!(self.kind, EndpointKind::Origin { .. })
             || !is_origin && self.connections.len() >= MAX_VIEWER_CONNECTION_COUNT
         {

@@ -52,6 +52,7 @@ impl Network {
                     relay: true,
                     client: tollbridge_netem::scenario::Client::Native,
                     is_declining: false,
+                    is_relay_server: false,
                     uplink,
                     downlink,
                 };

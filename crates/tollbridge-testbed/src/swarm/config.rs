@@ -139,7 +139,7 @@ impl SwarmConfig {
             placement: Placement::new(&self.scenario, host_count as u32, *origin_host_count),
             base_port: self.base_port,
         };
-        let last_link = LinkId(self.scenario.origins.count + self.scenario.viewers - 1);
+        let last_link = LinkId(self.scenario.get_relay_links().end - 1);
         if directory.get_real_address(last_link).is_none() {
             let (viewer_count, base_port) = (self.scenario.viewers, self.base_port);
             return reject(format!(

@@ -2,9 +2,9 @@
 
 use sha2::{Digest, Sha256};
 use tollbridge_netem::LinkId;
-use tollbridge_proto::session::{Contact, SecretKey, SessionCrypto};
+use tollbridge_proto::session::{Contact, RelayCredential, SecretKey, SessionCrypto};
 use tollbridge_proto::stream::{SigningKey, StreamCrypto};
-use tollbridge_proto::{StandardSuite, StreamDescriptor};
+use tollbridge_proto::{Duration, StandardSuite, StreamDescriptor};
 
 use super::config::StreamSettings;
 
@@ -17,6 +17,12 @@ pub fn derive_secret_key(stream: &StreamSettings, link: LinkId) -> SecretKey {
 /// Returns the publisher's signing key.
 pub fn derive_signing_key(stream: &StreamSettings) -> SigningKey {
     SigningKey(Sha256::digest(format!("swarm signing key {}", stream.seed)).into())
+}
+
+/// Returns the credential of all relay servers, which never expires.
+pub fn derive_relay_credential(stream: &StreamSettings) -> RelayCredential {
+    let seed = Sha256::digest(format!("swarm relay credential {}", stream.seed)).into();
+    RelayCredential::issue::<StandardSuite>(&derive_signing_key(stream), Duration::MAX, seed)
 }
 
 /// Returns the descriptor of the stream, with the origins' virtual addresses.

@@ -101,7 +101,11 @@ pub fn run_peer(specification: &str) -> Result<(), SwarmError> {
 /// Runs an origin or a viewer.
 fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Result<(), SwarmError> {
     let is_origin = specification.emulator.link.0 < specification.stream.origin_count;
-    let role = if is_origin { Role::Origin } else { Role::Viewer };
+    let role = match specification.emulator.profile.is_relay_server {
+        true => Role::Relay,
+        false if is_origin => Role::Origin,
+        false => Role::Viewer,
+    };
     let config = build_peer_config(specification, role)?;
     let mut node = match (&specification.feed, specification.emulator.link) {
         #[cfg(feature = "encoder")]
@@ -118,7 +122,7 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
         rustix::process::nice(VIEWER_NICE_INCREMENT)?;
     }
     let mut next_sample = read_clock() + SAMPLE_INTERVAL;
-    let mut load_sample = is_origin.then(|| LoadSample::take(node.get_status().load));
+    let mut load_sample = role.is_open_server().then(|| LoadSample::take(node.get_status().load));
     let mut fault = None;
     while node.run_once()? {
         if fault != node.get_socket_mut().get_state().fault {
@@ -237,10 +241,10 @@ fn build_peer_config(specification: &PeerSpecification, role: Role) -> io::Resul
         role,
         descriptor: keys::build_descriptor(stream),
         secret_key: match role {
-            Role::Viewer => SecretKey(generate_random_bytes()?),
+            Role::Viewer | Role::Relay => SecretKey(generate_random_bytes()?),
             Role::Origin | Role::Publisher { .. } => keys::derive_secret_key(stream, emulator.link),
         },
-        token: None,
+        token: (role == Role::Relay).then(|| keys::derive_relay_credential(stream).into_token()),
         limits: ViewerLimits {
             relay: emulator.profile.relay,
             is_servers_only: emulator.profile.is_declining,

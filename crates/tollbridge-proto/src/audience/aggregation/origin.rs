@@ -18,6 +18,8 @@ pub struct OriginAggregator {
     history: CounterHistory,
     uplink: UplinkSample,
     viewers: ViewerTable,
+    /// The uplink of the relay servers that this origin counts.
+    pub relay_uplinks: AudienceSummary,
     /// By publisher, because a standby publisher sums the audience too.
     totals: SummaryTable,
     summary: AudienceSummary,
@@ -93,13 +95,15 @@ impl OriginAggregator {
 
     fn sum_share(&self) -> AudienceSummary {
         let increase = self.history.get_increase(RATE_WINDOW);
-        AudienceSummary {
+        let mut share = AudienceSummary {
             origin_budget_kbps: self.uplink.budget.as_kbps(),
             origin_granted_kbps: self.uplink.granted.as_kbps(),
             origin_media_kbps: increase.get_media_rate().as_kbps(),
             origin_sent_kbps: increase.get_send_rate().as_kbps(),
             origin_count: 1,
             ..self.viewers.sum_reports()
-        }
+        };
+        share += &self.relay_uplinks;
+        share
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Endpoint;
 use crate::connection::PeerKind;
-use crate::session::PublicKey;
+use crate::session::{PublicKey, SessionId};
 use crate::{Instant, Locator, Suite};
 
 impl<S: Suite> Endpoint<S> {
@@ -20,9 +20,27 @@ impl<S: Suite> Endpoint<S> {
         }
     }
 
+    /// Records that `id` has been dialled as a relay server. While the peer is confined to servers,
+    /// only an origin's offer may be the reason.
+    pub fn mark_relay_server(&mut self, id: SessionId) {
+        self.connections[id].is_relay_server = true;
+    }
+
+    /// Returns the locators of the relay servers that the peer has dialled.
+    pub fn iter_relay_locators(&self) -> impl Iterator<Item = Locator> {
+        let relays = self.connections.iter().filter(|other| other.is_relay_server);
+        relays
+            .filter(|other| !other.is_closing())
+            .filter_map(|other| self.sessions.get_locator(other.get_id()))
+    }
+
     /// Returns whether the peer may have a session with `key`.
     pub(super) fn is_key_allowed(&self, key: &PublicKey) -> bool {
-        !self.is_servers_only || self.directory.classify_key(key) != PeerKind::Viewer
+        !self.is_servers_only
+            || self.directory.classify_key(key) != PeerKind::Viewer
+            || self.find_connection(key).is_some_and(|id| {
+                self.connections[id].is_relay_server && !self.connections[id].is_closing()
+            })
     }
 
     /// Appends the next datagram of the session layer to `buffer`, and returns its destination. It
@@ -45,6 +63,7 @@ impl<S: Suite> Endpoint<S> {
     /// A server's session outlasts the removal of its address from the directory.
     fn is_server_locator(&self, locator: Locator) -> bool {
         self.directory.get_origins().iter().any(|origin| origin.locator == locator)
+            || self.iter_relay_locators().any(|relay| relay == locator)
             || self.connections.iter().any(|other| {
                 other.get_kind() != PeerKind::Viewer
                     && self.sessions.get_locator(other.get_id()) == Some(locator)

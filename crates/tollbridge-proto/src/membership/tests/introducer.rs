@@ -51,6 +51,7 @@ impl Fixture {
             connections: &self.connections,
             layout: Layout::default(),
             horizon: HORIZON,
+            servers: &[],
             find_contact: &|id, _| {
                 (Some(id.get_index()) != self.ineligible_index).then_some(contact)
             },

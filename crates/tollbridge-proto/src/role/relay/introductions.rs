@@ -21,12 +21,29 @@ impl Relay {
         id: SessionId,
         query: &Query,
     ) {
-        let transports = self.neighbours.get_advertisement(id).map(|own| own.transports);
+        let own = self.neighbours.get_advertisement(id);
+        let transports = own.map(|own| own.transports).unwrap_or_default();
+        let is_relay_server = own.is_some_and(|own| own.is_relay_server);
+        let (is_servers_only, servers) =
+            (self.neighbours.is_servers_only(id), self.servers.take_sample());
         let find_contact = |supplier, advertisement: &Advertisement| {
             let (asker, contact) = select_contacts(endpoint, now, id, supplier)?;
-            let dialler = (asker.locator, transports.unwrap_or_default());
-            let locator =
-                Locator::select_route(dialler, (contact.locator, advertisement.transports))?;
+            let (dialler, target) =
+                ((asker.locator, transports), (contact.locator, advertisement.transports));
+            let locator = match is_servers_only {
+                // Only a credential shows that a neighbour is the operator's.
+                true if !servers.contains(&supplier) => None,
+                true => {
+                    let transports = [asker.locator.get_transport()].into_iter().collect();
+                    Locator::select_server_route((asker.locator, transports), target)
+                }
+                false if advertisement.is_relay_server => {
+                    Locator::select_server_route(dialler, target)
+                }
+                false => Locator::select_route(dialler, target),
+            };
+            // A server accepts WebRTC connections, and opens none.
+            let locator = locator.filter(|route| !(is_relay_server && route.needs_signalling()))?;
             Some(Contact { locator, ..contact })
         };
         let context = OfferContext {
@@ -34,6 +51,7 @@ impl Relay {
             connections: endpoint.get_connections(),
             layout: stream.get_layout(),
             horizon: stream.get_horizon(),
+            servers: &servers,
             find_contact: &find_contact,
         };
         let offers = self.introducer.select_offers(&context, &mut self.neighbours, id, query);

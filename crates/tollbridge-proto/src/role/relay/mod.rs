@@ -4,6 +4,7 @@
 mod bids;
 mod introductions;
 mod requests;
+mod servers;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use crate::delivery::{
     Transfer, Transmitter, UploadScheduler,
 };
 use crate::link::LinkLoad;
-use crate::membership::{Advertiser, Introducer, Neighbours};
+use crate::membership::{Advertiser, Introducer, Neighbours, RelayTable};
 pub use crate::parameters::HEARTBEAT_INTERVAL;
 use crate::parameters::{Deadlines, NEIGHBOUR_SAMPLE_COUNT, get_stripe_wire_rate};
 use crate::session::SessionId;
@@ -40,6 +41,9 @@ const ORIGIN_ADVERTISEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// A viewer bids for a layer only if most of it fits. One that has not fitted for this long counts
 /// as demand, without which an uplink that carries a still picture is never measured.
 const BLOCKED_LAYER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The lowest price of an origin and of a relay server, which makes viewers prefer each other.
+const MIN_SERVER_PRICE: u16 = 900;
 
 /// What a role lets its relay supply.
 #[derive(Debug, Clone, Copy)]
@@ -66,6 +70,8 @@ pub struct Relay {
     pub availability: Availability,
     pub neighbours: Neighbours,
     pub advertisement: RoleAdvertisement,
+    /// Only an origin has any.
+    pub servers: RelayTable,
     admission: RequestAdmission,
     advertiser: Advertiser,
     budget: BudgetController,
@@ -85,14 +91,19 @@ pub struct Relay {
     transmitter: Transmitter,
     limits: ViewerLimits,
     is_origin: bool,
+    /// Whether the peer is an origin or a relay server.
+    is_server: bool,
     is_draining: bool,
 }
 
 impl Relay {
-    pub fn new(config: &PeerConfig, min_price: u16, random: fastrand::Rng) -> Self {
-        let is_origin = config.role == Role::Origin;
+    pub fn new(config: &PeerConfig, random: fastrand::Rng) -> Self {
+        let (is_origin, is_server) = (config.role == Role::Origin, config.role.is_open_server());
+        let min_price = if is_server { MIN_SERVER_PRICE } else { 0 };
         Self {
             is_origin,
+            is_server,
+            servers: RelayTable::default(),
             limits: config.limits,
             is_draining: false,
             uploads: UploadScheduler::default(),
@@ -206,6 +217,7 @@ impl Relay {
         self.declines.remove_requester(id);
         self.feedback.remove_receiver(id);
         self.neighbours.remove_neighbour(id);
+        self.servers.remove_relay(id);
     }
 
     /// Follows the uplink: updates the budget, the children, the price and the advertisement.
@@ -277,7 +289,7 @@ impl Relay {
     ) -> Advertisement {
         let mut advertisement = self.advertiser.describe_stripes();
         // Children would otherwise request each queued push elsewhere, and so sustain the queues.
-        if let Some(lag) = advertisement.get_lag(0).filter(|_| self.is_origin) {
+        if let Some(lag) = advertisement.get_lag(0).filter(|_| self.is_server) {
             advertisement.set_lag(0, lag + (self.uploads.get_base_delay() - HOP_QUEUE_DELAY));
         }
         advertisement.budget_kbps = self.budget.get_budget().as_kbps() as u32;
@@ -296,6 +308,7 @@ impl Relay {
         advertisement.unmet = self.advertisement.unmet;
         advertisement.reachability = self.advertisement.reachability;
         advertisement.transports = endpoint.get_viewer_transports();
+        advertisement.is_relay_server = self.is_server && !self.is_origin;
         advertisement.unseeded = match self.neighbours.is_behind_symmetric_nat(id) {
             true => StripeSet::EMPTY,
             false => self.allocator.get_unseeded_stripes(),
@@ -346,7 +359,7 @@ impl Relay {
         message: Message<'_>,
         get_path: impl Fn(&Bid) -> Option<TreePath>,
     ) {
-        if self.is_origin {
+        if self.is_server {
             let is_fallback =
                 endpoint.is_fallback_session(id) || self.neighbours.is_servers_only(id);
             self.allocator.set_fallback(id, is_fallback);
@@ -432,8 +445,8 @@ impl Relay {
         let input = BudgetInput {
             measured,
             debt: self.uploads.get_debt(),
-            origin_marginal_value: self.allocator.get_lowest_value().filter(|_| self.is_origin),
-            origin_base_load: self.is_origin.then(|| BaseLoad {
+            origin_marginal_value: self.allocator.get_lowest_value().filter(|_| self.is_server),
+            origin_base_load: self.is_server.then(|| BaseLoad {
                 child_count: self.allocator.count_base_children(),
                 rate: base_rate,
             }),
@@ -458,7 +471,7 @@ impl Relay {
     ) {
         let (layout, subscribable) =
             (stream.get_layout(), self.advertiser.get_subscribable_stripes());
-        let is_uncertain = self.is_origin && endpoint.get_link().is_uplink_uncertain();
+        let is_uncertain = self.is_server && endpoint.get_link().is_uplink_uncertain();
         let (spare, mut has_blocked_layer) = (self.get_spare(), false);
         let unmet = (endpoint.get_connections().sample(random, NEIGHBOUR_SAMPLE_COUNT))
             .filter_map(|connection| self.neighbours.get_unmet_demand(now, connection))

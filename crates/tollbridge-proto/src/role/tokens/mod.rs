@@ -27,7 +27,7 @@ impl Tokens {
         let Some(token_key) = config.descriptor.token_key else { return Self::Disabled };
         let verifier = ClaimVerifier { token_key, stream_key: config.descriptor.verifying_key };
         match config.role {
-            Role::Viewer => {
+            Role::Viewer | Role::Relay => {
                 Self::Viewer(Box::new(ViewerTokens::new(config.token.clone(), verifier)))
             }
             role => {

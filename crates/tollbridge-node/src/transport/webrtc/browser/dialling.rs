@@ -31,7 +31,7 @@ impl BrowserTransport {
         if self.failures.iter().any(|(failed, _)| *failed == locator) {
             return;
         }
-        if !self.origins.contains(&locator) {
+        if !self.origins.contains(&locator) && (link.is_some() || !self.relays.contains(&locator)) {
             return self.dial_viewer(now, locator);
         }
         if !self.links.contains_key(&get_replacement_key(locator)) {

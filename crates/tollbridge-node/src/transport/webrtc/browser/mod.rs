@@ -36,6 +36,8 @@ static CERTIFICATE: OnceLock<Certificate> = OnceLock::new();
 pub(crate) struct BrowserTransport {
     local_end: Arc<LocalEnd>,
     origins: Vec<Locator>,
+    /// The relay servers that the peer has dialled.
+    relays: Vec<Locator>,
     /// Whether the socket takes port aliases, and whether the viewer connects to others.
     has_many_ports: bool,
     connects_viewers: bool,
@@ -109,6 +111,7 @@ impl Transport for BrowserTransport {
         peer: &mut Peer<StandardSuite>,
         workers: Option<&mut Workers>,
     ) {
+        self.relays = peer.iter_relay_locators().collect();
         self.renew_spare_ports(now);
         self.settle_replacements(now, peer);
         let mut ended = self.run_link_timers(now, peer);
@@ -149,6 +152,7 @@ impl BrowserTransport {
         Ok(Self {
             local_end: Arc::new(LocalEnd::new(certificate, Behaviour::Browser, rtp, IDLE_TIMEOUT)),
             origins,
+            relays: Vec::new(),
             has_many_ports: socket.takes_port_aliases(),
             connects_viewers,
             connections: ConnectionSet::new(MAX_CONNECTION_COUNT),

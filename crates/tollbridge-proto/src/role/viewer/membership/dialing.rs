@@ -25,7 +25,11 @@ impl Membership {
             (connection.get_key().0, connection.get_kind() == PeerKind::Origin);
         match message {
             Message::Offer { contact, advertisement }
-                if is_dialable_viewer(endpoint, relay, contact)
+                if (is_dialable_viewer(endpoint, relay, contact)
+                    || (endpoint.is_servers_only()
+                        && is_origin
+                        && advertisement.is_relay_server
+                        && is_dialable_stranger(endpoint, relay, contact)))
                     && self.discovery.accept_offer(id, advertisement.spare_kbps > 600) =>
             {
                 self.follow_offer(endpoint, relay, now, id, (contact, advertisement));
@@ -143,7 +147,9 @@ impl Membership {
         (contact, advertisement): (Contact, Advertisement),
     ) {
         let Some(id) = self.connect(endpoint, now, contact) else { return };
-        if contact.locator.needs_signalling() {
+        if advertisement.is_relay_server {
+            endpoint.mark_relay_server(id);
+        } else if contact.locator.needs_signalling() {
             self.signalling.add_route(contact, introducer);
         } else if advertisement.reachability != Reachability::Open {
             let (key, transport) = (contact.key, contact.locator.get_transport());
@@ -158,12 +164,17 @@ impl Membership {
 }
 
 /// Returns whether a `contact` that a neighbour supplied is a viewer that this one may connect to.
-/// Only the descriptor names origins: a handshake with a false address would block the true one.
 fn is_dialable_viewer<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact: Contact) -> bool {
+    endpoint.get_viewer_transports().contains(contact.locator.get_transport())
+        && is_dialable_stranger(endpoint, relay, contact)
+}
+
+/// Returns whether `contact` has an allowed address and a new key. Only the descriptor and its updates
+/// name origins: a handshake with a false address would block the true one.
+fn is_dialable_stranger<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact: Contact) -> bool {
     let origins = endpoint.get_directory().get_origins();
     AddressPolicy::new(origins.iter().map(|origin| origin.locator)).is_allowed(contact.locator)
         && endpoint.get_directory().classify_key(&contact.key) == PeerKind::Viewer
-        && endpoint.get_viewer_transports().contains(contact.locator.get_transport())
         && endpoint.find_connection(&contact.key).is_none()
         && !relay.neighbours.is_banned(&contact.key)
 }

@@ -313,7 +313,10 @@ impl Membership {
         urgency: Urgency,
         base: BaseLayer,
     ) {
-        if endpoint.is_servers_only() {
+        // Only an origin can vouch for a relay server.
+        if endpoint.is_servers_only()
+            && endpoint.get_connections()[id].get_kind() != PeerKind::Origin
+        {
             return;
         }
         let offer_count = self.discovery.record_query(now, id, urgency);

@@ -1,0 +1,92 @@
+//! The relay servers that have proved their credentials to an origin.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use crate::audience::AudienceSummary;
+use crate::session::{SessionId, TokenId};
+use crate::wire::{RelayLoad, RelayReport};
+use crate::{Duration, Instant};
+
+/// A relay that has not reported for this long is neither offered nor listed.
+const REPORT_LIFETIME: Duration = Duration::from_millis(3_500);
+/// The relays that one origin admits. Each costs it a packet a second in each direction.
+const CAPACITY: usize = 1_024;
+/// The relays that one query considers. Each query takes the next ones.
+const SAMPLE_COUNT: usize = 4;
+
+/// One admitted relay.
+#[derive(Debug, Clone, Copy)]
+pub struct AdmittedRelay {
+    pub credential: TokenId,
+    /// The Unix time at which the credential expires.
+    pub expiry: Duration,
+    pub is_primary: bool,
+    pub load: RelayLoad,
+    reported_at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub struct RelayTable {
+    relays: BTreeMap<SessionId, AdmittedRelay>,
+    last_sampled: Option<SessionId>,
+}
+
+impl RelayTable {
+    pub fn get_relay(&self, id: SessionId) -> Option<&AdmittedRelay> {
+        self.relays.get(&id)
+    }
+
+    pub fn iter_relays(&self) -> impl Iterator<Item = (SessionId, &AdmittedRelay)> {
+        self.relays.iter().map(|(&id, relay)| (id, relay))
+    }
+
+    /// Records the `report` of `id`, whose credential is valid. Returns false if the table is full.
+    pub fn record_report(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        (credential, expiry): (TokenId, Duration),
+        &RelayReport { is_primary, load, .. }: &RelayReport,
+    ) -> bool {
+        let has_room = self.relays.len() < CAPACITY || self.relays.contains_key(&id);
+        if has_room {
+            let relay = AdmittedRelay { credential, expiry, is_primary, load, reported_at: now };
+            self.relays.insert(id, relay);
+        }
+        has_room
+    }
+
+    pub fn remove_relay(&mut self, id: SessionId) {
+        self.relays.remove(&id);
+    }
+
+    pub fn remove_silent_relays(&mut self, now: Instant) {
+        self.relays.retain(|_, relay| now - relay.reported_at < REPORT_LIFETIME);
+    }
+
+    /// Returns the relays that follow those of the previous call.
+    pub fn take_sample(&mut self) -> SmallVec<[SessionId; SAMPLE_COUNT]> {
+        let Some(last) = self.last_sampled.or(self.relays.keys().next_back().copied()) else {
+            return SmallVec::new();
+        };
+        let later = self.relays.range(last..).filter(|(id, _)| **id != last);
+        let sample: SmallVec<_> =
+            later.chain(self.relays.range(..=last)).map(|(&id, _)| id).take(SAMPLE_COUNT).collect();
+        self.last_sampled = sample.last().copied();
+        sample
+    }
+
+    /// Returns the uplink of the relays that this origin counts. It is the operator's, like an origin's.
+    pub fn sum_uplinks(&self) -> AudienceSummary {
+        let mut sum = AudienceSummary::default();
+        for AdmittedRelay { load, .. } in self.relays.values().filter(|relay| relay.is_primary) {
+            sum.origin_budget_kbps += u64::from(load.budget_kbps);
+            sum.origin_granted_kbps += u64::from(load.granted_kbps);
+            sum.origin_media_kbps += u64::from(load.media_kbps);
+            sum.origin_sent_kbps += u64::from(load.sent_kbps);
+        }
+        sum
+    }
+}
