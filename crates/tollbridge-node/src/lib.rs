@@ -26,17 +26,21 @@ mod http;
 pub mod limits;
 mod monitor;
 mod node;
+mod notifier;
+mod packet_queue;
 mod playout;
 #[cfg(feature = "public")]
 mod public;
 pub mod publisher;
 pub mod quantity;
+mod queue_thread;
 mod resolver;
 mod revocations;
 mod service;
 mod socket;
 #[cfg(test)]
 mod test_config;
+mod threads;
 mod token_verifier;
 mod transport;
 mod workers;
@@ -51,7 +55,7 @@ pub use playout::{ChunkReader, ChunkReport};
 pub use public::{ListenerUrl, ProxyNetwork, PublicClient, PublicConfig, PublicListener, TlsFiles};
 pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};
-pub use socket::{DatagramBatch, DatagramSocket, Sealer, SendThreads, UdpSocket};
+pub use socket::{DatagramBatch, DatagramSocket, SendThreads, UdpSocket};
 #[doc(hidden)]
 pub use socket::{create_port_alias, resolve_port_alias};
 pub use tollbridge_proto as proto;

@@ -25,8 +25,9 @@ use crate::handle::{Command, NodeHandle};
 use crate::playout::PlayoutLog;
 use crate::revocations::RevocationStore;
 use crate::socket::{DatagramBatch, DatagramSocket, SocketBuffer, UdpSocket};
+use crate::threads::ServerThreads;
 use crate::transport::Transports;
-use crate::workers::Workers;
+use crate::workers::{WORKER_TICK, Workers};
 
 /// The longest time that a datagram waits in the socket of a busy node, and that a viewer's timers
 /// wait unless they are urgent. Wake-ups dominate a viewer's CPU time, and arrival times come from
@@ -41,10 +42,6 @@ const MAX_WAIT: Duration = Duration::from_millis(250);
 /// is descheduled, which the estimators would otherwise take for a queue in the link. Only an
 /// iteration that has had much input gets several rounds.
 const MAX_ROUND_TIME: Duration = Duration::from_micros(500);
-/// The interval at which the loop collects the results of the workers' pending jobs.
-const WORKER_TICK: Duration = Duration::from_millis(2);
-/// The event loop cannot keep more send threads busy.
-const MAX_SEND_THREAD_COUNT: usize = 2;
 const COMMAND_QUEUE_LENGTH: usize = 64;
 
 /// One peer on one socket.
@@ -56,8 +53,8 @@ pub struct Node<S = UdpSocket> {
     socket: S,
     transports: Transports,
     inbox: Inbox,
-    /// Only an origin has them. Any other node has few handshakes, and runs them itself.
-    workers: Option<Workers>,
+    /// Only an origin has them. Any other node has few connections, and serves them itself.
+    threads: Option<Box<ServerThreads>>,
     batcher: Batcher,
     handle: NodeHandle,
     commands: mpsc::Receiver<Command>,
@@ -94,17 +91,17 @@ impl<S: DatagramSocket> Node<S> {
         if config.role.is_open_server() {
             socket.retain_reply_addresses();
         }
-        let workers =
-            config.role.is_open_server().then(|| start_threads(&mut socket)).transpose()?;
+        let threads =
+            config.role.is_open_server().then(|| ServerThreads::start(&mut socket)).transpose()?;
         let mut peer = Peer::new(config, seed, now);
-        peer.set_worker_count(workers.as_ref().map_or(0, Workers::get_thread_count));
-        let transports = Transports::new(&handle, &socket, &mut peer);
+        peer.set_worker_count(threads.as_ref().map_or(0, |own| own.workers.get_thread_count()));
+        let transports = Transports::new(&handle, &mut socket, &mut peer, threads.as_deref())?;
         Ok(Self {
             peer,
             socket,
             transports,
             inbox: Inbox::new(INBOX_CAPACITY),
-            workers,
+            threads,
             batcher: Batcher::default(),
             handle,
             commands,
@@ -195,15 +192,17 @@ impl<S: DatagramSocket> Node<S> {
             self.handle_command(command);
         }
         self.save_end();
-        let workers = self.workers.as_mut();
-        self.transports.update_connections(&mut self.socket, self.now, &mut self.peer, workers);
+        self.transports.update_connections(&mut self.socket, self.now, &mut self.peer);
         let send_time = self.send_datagrams();
         self.protect_feed();
         let has_ended = self.report_events() && self.handle.get_role() == Role::Viewer;
         let is_drained = self.is_draining && self.peer.is_drained();
         let busy_time = read_clock() - self.woke_at;
         self.busy_time += busy_time;
-        self.peer.record_busy_time(busy_time, send_time);
+        if let Some(threads) = &mut self.threads {
+            let shards = self.transports.get_shard_load();
+            threads.report_load(&mut self.peer, &mut self.socket, [busy_time, send_time], shards);
+        }
         Ok(!has_ended && !is_drained)
     }
 
@@ -241,8 +240,8 @@ impl<S: DatagramSocket> Node<S> {
             None => (self.peer.poll_urgent_timeout().max(timer_deadline))
                 .min(self.woke_at + self.socket.get_read_interval()),
         };
-        peer_deadline = peer_deadline.min(self.transports.poll_timeout().max(timer_deadline));
-        if self.workers.as_ref().is_some_and(Workers::has_pending_jobs) {
+        peer_deadline = peer_deadline.min(self.transports.poll_timeout(timer_deadline));
+        if self.threads.as_ref().is_some_and(|own| own.workers.has_pending_jobs()) {
             peer_deadline = peer_deadline.min(self.woke_at + WORKER_TICK);
         }
         let timeout = (peer_deadline.min(self.socket.poll_timeout()) - read_clock()).min(MAX_WAIT);
@@ -254,6 +253,7 @@ impl<S: DatagramSocket> Node<S> {
         let mut fds: Vec<_> = (has_wake_fd.then(|| self.wake_receiver.as_fd()).into_iter())
             .chain(socket_fd)
             .chain(feed_fds)
+            .chain(self.transports.iter_readiness_fds().filter(|_| is_idle))
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN))
             .collect();
         match rustix::event::poll(&mut fds, Some(&timeout)) {
@@ -270,7 +270,8 @@ impl<S: DatagramSocket> Node<S> {
     /// a backlog, only the feed is handled at once.
     fn receive_datagrams(&mut self) -> io::Result<()> {
         let woke_at = self.woke_at;
-        self.peer.set_overloaded(self.inbox.is_overloaded(woke_at));
+        let is_shard_behind = self.transports.get_shard_load().is_behind;
+        self.peer.set_overloaded(self.inbox.is_overloaded(woke_at) || is_shard_behind);
         let mut is_in_order = self.inbox.is_empty();
         self.is_receiving = false;
         self.transports.receive_datagrams(
@@ -290,7 +291,9 @@ impl<S: DatagramSocket> Node<S> {
                     }
                 }
                 self.now = arrival.max(self.now);
-                self.peer.handle_datagram(self.now, source, datagram);
+                // A datagram that has passed through another thread is older than the last iteration.
+                let arrival = if self.threads.is_some() { arrival } else { self.now };
+                self.peer.handle_late_datagram(self.now, arrival, source, datagram);
                 is_in_order = is_in_order && read_clock() - woke_at < INPUT_SLICE;
             },
         )
@@ -308,7 +311,7 @@ impl<S: DatagramSocket> Node<S> {
     }
 
     fn exchange_jobs(&mut self) {
-        let Some(workers) = &mut self.workers else { return };
+        let Some(ServerThreads { workers, .. }) = self.threads.as_deref_mut() else { return };
         while let Some(result) = workers.poll_result() {
             self.peer.handle_key_exchange(self.now, result);
         }
@@ -421,23 +424,20 @@ impl<S: DatagramSocket> Node<S> {
     }
 }
 
-/// Spreads an origin's send calls and key exchanges over the cores that the process may use.
-fn start_threads(socket: &mut impl DatagramSocket) -> io::Result<Workers> {
-    let core_count = std::thread::available_parallelism()?.get();
-    if core_count > 1 {
-        socket.start_send_threads((core_count / 2).min(MAX_SEND_THREAD_COUNT))?;
-    }
-    Workers::start(core_count as u32)
-}
-
 impl<S> Node<S> {
     fn get_load(&self) -> Load {
-        let workers = self.workers.as_ref();
+        let workers = self.threads.as_ref().map(|threads| &threads.workers);
+        let shards = self.transports.get_shard_load();
+        let dropped_count = self.threads.as_ref().map_or(0, |own| own.socket_dropped_count);
         Load {
             loop_busy_us: self.busy_time.as_micros(),
             worker_count: workers.map_or(0, Workers::get_thread_count),
             worker_busy_us: workers.map_or(0, |workers| workers.get_busy_time().as_micros()),
-            shed_datagram_count: self.inbox.get_dropped_count(),
+            shard_count: shards.shard_count,
+            shard_busy_us: shards.busy_time.as_micros(),
+            shed_datagram_count: self.inbox.get_dropped_count()
+                + shards.dropped_count
+                + dropped_count,
             handshakes: self.peer.get_handshake_counters(),
         }
     }

@@ -2,36 +2,39 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
-use tollbridge_proto::session::{KeyExchange, KeyExchangeResult, MAX_WORKER_COUNT};
+use tollbridge_proto::session::{KeyExchange, KeyExchangeResult};
 use tollbridge_proto::{Duration, Instant, StandardSuite};
 
 use crate::clock::read_clock;
 
+/// The interval at which a thread collects the results of its pending jobs.
+pub(crate) const WORKER_TICK: Duration = Duration::from_millis(2);
 /// Leaves the event loop three quarters of a core that it shares with a worker.
 #[cfg(target_os = "linux")]
 const NICE_INCREMENT: i32 = 5;
 
-/// A job that passes on its own result.
-type Task = Box<dyn FnOnce() + Send>;
 type JobResult = KeyExchangeResult<StandardSuite>;
-type Job = Box<dyn FnOnce(Instant) -> Option<JobResult> + Send>;
+/// It takes its start time, and passes on its own result.
+type Job = Box<dyn FnOnce(Instant) + Send>;
 
 /// A pool whose threads end when it is dropped. The callers bound the number of jobs.
 pub(crate) struct Workers {
-    shared: Arc<Shared>,
-    /// Each result, with the time that its job took.
-    results: mpsc::Receiver<(Option<JobResult>, Duration)>,
+    jobs: Arc<WorkerQueue>,
+    result_sender: mpsc::Sender<JobResult>,
+    results: mpsc::Receiver<JobResult>,
     thread_count: u32,
     pending_count: usize,
-    busy_time: Duration,
 }
 
+/// The jobs of a pool, to which any thread can add.
 #[derive(Default)]
-struct Shared {
+pub(crate) struct WorkerQueue {
     queue: Mutex<Queue>,
     has_changed: Condvar,
+    busy_us: AtomicU64,
 }
 
 #[derive(Default)]
@@ -42,21 +45,13 @@ struct Queue {
 }
 
 impl Workers {
-    /// Starts one thread for every two of `core_count` cores, and at least one.
-    pub(crate) fn start(core_count: u32) -> io::Result<Self> {
-        let (sender, results) = mpsc::channel();
-        let workers = Self {
-            shared: Arc::default(),
-            results,
-            thread_count: (core_count / 2).clamp(1, MAX_WORKER_COUNT),
-            pending_count: 0,
-            busy_time: Duration::ZERO,
-        };
-        for _ in 0..workers.thread_count {
-            let (shared, sender) = (Arc::clone(&workers.shared), sender.clone());
-            std::thread::Builder::new()
-                .name("handshake".into())
-                .spawn(move || shared.run_jobs(&sender))?;
+    pub(crate) fn start(thread_count: u32) -> io::Result<Self> {
+        let (result_sender, results) = mpsc::channel();
+        let workers =
+            Self { jobs: Arc::default(), result_sender, results, thread_count, pending_count: 0 };
+        for _ in 0..thread_count {
+            let jobs = Arc::clone(&workers.jobs);
+            std::thread::Builder::new().name("handshake".into()).spawn(move || jobs.run_jobs())?;
         }
         Ok(workers)
     }
@@ -65,60 +60,60 @@ impl Workers {
         self.thread_count
     }
 
-    /// Returns the time that the jobs of all taken results took.
-    pub(crate) fn get_busy_time(&self) -> Duration {
-        self.busy_time
+    #[cfg_attr(not(feature = "webrtc"), expect(dead_code))]
+    pub(crate) fn get_queue(&self) -> Arc<WorkerQueue> {
+        Arc::clone(&self.jobs)
     }
 
-    /// Returns whether the result of a job has not been taken yet.
+    /// Returns the time that all finished jobs took.
+    pub(crate) fn get_busy_time(&self) -> Duration {
+        Duration::from_micros(self.jobs.busy_us.load(Ordering::Relaxed))
+    }
+
+    /// Returns whether the result of a key exchange has not been taken yet.
     pub(crate) fn has_pending_jobs(&self) -> bool {
         self.pending_count > 0
     }
 
     pub(crate) fn submit_job(&mut self, job: KeyExchange<StandardSuite>) {
-        self.queue_job(job.is_urgent(), Box::new(|now| Some(job.run(now))));
-    }
-
-    #[cfg_attr(not(feature = "webrtc"), expect(dead_code))]
-    pub(crate) fn submit_task(&mut self, task: Task) {
-        let run_task = |_| {
-            task();
-            None
-        };
-        self.queue_job(false, Box::new(run_task));
+        self.pending_count += 1;
+        let sender = self.result_sender.clone();
+        // The node may have stopped.
+        self.jobs.push_job(job.is_urgent(), Box::new(move |now| _ = sender.send(job.run(now))));
     }
 
     /// Returns the next result of a key exchange.
     pub(crate) fn poll_result(&mut self) -> Option<JobResult> {
-        self.results.try_iter().find_map(|(result, duration)| {
-            self.pending_count -= 1;
-            self.busy_time += duration;
-            result
-        })
-    }
-
-    fn queue_job(&mut self, is_urgent: bool, job: Job) {
-        self.pending_count += 1;
-        let mut queue = self.shared.lock_queue();
-        if is_urgent { &mut queue.urgent_jobs } else { &mut queue.other_jobs }.push_back(job);
-        drop(queue);
-        self.shared.has_changed.notify_one();
+        self.results.try_recv().inspect(|_| self.pending_count -= 1).ok()
     }
 }
 
 impl Drop for Workers {
     fn drop(&mut self) {
-        self.shared.lock_queue().is_closed = true;
-        self.shared.has_changed.notify_all();
+        self.jobs.lock_queue().is_closed = true;
+        self.jobs.has_changed.notify_all();
     }
 }
 
-impl Shared {
+impl WorkerQueue {
+    pub(crate) fn push_job(&self, is_urgent: bool, job: Job) {
+        let mut queue = self.lock_queue();
+        if is_urgent { &mut queue.urgent_jobs } else { &mut queue.other_jobs }.push_back(job);
+        drop(queue);
+        self.has_changed.notify_one();
+    }
+
+    /// Returns the number of jobs that wait for a thread.
+    #[cfg_attr(not(feature = "webrtc"), expect(dead_code))]
+    pub(crate) fn get_waiting_count(&self) -> usize {
+        self.lock_queue().other_jobs.len()
+    }
+
     fn lock_queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("no code panics while it holds the lock")
     }
 
-    fn run_jobs(&self, results: &mpsc::Sender<(Option<JobResult>, Duration)>) {
+    fn run_jobs(&self) {
         // Only Linux applies this to the calling thread alone.
         #[cfg(target_os = "linux")]
         if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
@@ -126,9 +121,8 @@ impl Shared {
         }
         while let Some(job) = self.wait_for_job() {
             let started_at = read_clock();
-            let result = job(started_at);
-            // The node may have stopped.
-            let _ = results.send((result, read_clock() - started_at));
+            job(started_at);
+            self.busy_us.fetch_add((read_clock() - started_at).as_micros(), Ordering::Relaxed);
         }
     }
 

@@ -25,14 +25,43 @@ const UNKNOWN_DIVISOR: usize = 8;
 /// A session's datagram that has waited for this long has been repeated or superseded.
 const MAX_SESSION_AGE: Duration = Duration::from_secs(1);
 /// The peer is overloaded while a session waits this long for its turn.
-const MAX_TURN_DELAY: Duration = Duration::from_millis(100);
+pub const MAX_TURN_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the time for which the socket is not read.
 const MAX_SEND_SLICE: Duration = Duration::from_millis(8);
+/// It exceeds the work that a shard reports between two iterations of a busier event loop.
+const MAX_LEAD: Duration = Duration::from_millis(20);
 
 /// Returns for how long an iteration may send after `input_time` of receiving and timers. Sending
 /// thus has two thirds of a saturated thread.
 pub fn get_send_slice(input_time: Duration) -> Duration {
     (input_time * 2).min(MAX_SEND_SLICE)
+}
+
+/// Turns the work of an event loop and of its mean shard into that of the busier one, for
+/// [`Peer::record_busy_time`](crate::Peer::record_busy_time).
+#[derive(Debug, Default)]
+pub struct BusiestThread {
+    shard_totals: [Duration; 2],
+    /// By how much the event loop has recently worked longer.
+    leads: [Duration; 2],
+}
+
+impl BusiestThread {
+    /// Each pair is a busy time, and its part for sending. `loop_times` are those of one iteration,
+    /// and `shard_totals` those since the start.
+    pub fn record_times(
+        &mut self,
+        loop_times: [Duration; 2],
+        shard_totals: [Duration; 2],
+    ) -> [Duration; 2] {
+        let previous_totals = std::mem::replace(&mut self.shard_totals, shard_totals);
+        std::array::from_fn(|index| {
+            let shard_time = shard_totals[index] - previous_totals[index];
+            let lead = self.leads[index] + loop_times[index];
+            self.leads[index] = (lead - shard_time).min(MAX_LEAD);
+            loop_times[index] + (shard_time - lead)
+        })
+    }
 }
 
 /// The priority of a datagram, judged before it is authenticated.
@@ -196,6 +225,19 @@ mod tests {
             .take(count)
             .map(|input| (input.source.get_address().port(), input.datagram[0]))
             .collect()
+    }
+
+    #[test]
+    fn reported_time_is_that_of_the_busier_thread_although_their_work_alternates() {
+        let mut busiest = BusiestThread::default();
+        let mut sums_ms = [0; 2];
+        for step in 1..=100 {
+            let loop_times = [3, 1].map(Duration::from_millis);
+            let shard_totals = [8, 8].map(|millis| Duration::from_millis(step / 4 * millis));
+            let times = busiest.record_times(loop_times, shard_totals);
+            sums_ms = [0, 1].map(|index| sums_ms[index] + times[index].as_millis());
+        }
+        assert_eq!(sums_ms, [300, 200]);
     }
 
     #[test]

@@ -79,7 +79,13 @@ pub struct Load {
     pub worker_count: u32,
     /// The sum of their busy microseconds.
     pub worker_busy_us: u64,
-    /// Datagrams that were dropped because the event loop was behind.
+    /// Threads that serve an origin's WebRTC connections.
+    #[serde(default)]
+    pub shard_count: u32,
+    /// The sum of their busy microseconds.
+    #[serde(default)]
+    pub shard_busy_us: u64,
+    /// Datagrams that were dropped because the event loop or a shard was behind.
     pub shed_datagram_count: u64,
     /// The handshakes that others have initiated.
     pub handshakes: HandshakeCounters,

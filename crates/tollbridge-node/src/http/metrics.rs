@@ -132,6 +132,8 @@ fn add_counters(metrics: &Metrics, counters: &Counters) -> Result<()> {
 fn add_load_metrics(metrics: &Metrics, load: &Load) -> Result<()> {
     [
         ("loop_busy_seconds_total", "Time in which the event loop was not waiting for work.", load.loop_busy_us as f64 / 1e6),
+        ("shards", "Threads that serve WebRTC connections.", load.shard_count.into()),
+        ("shard_busy_seconds_total", "The sum of the shards' busy time.", load.shard_busy_us as f64 / 1e6),
         ("workers", "Threads that run key exchanges.", load.worker_count.into()),
         ("worker_busy_seconds_total", "The sum of the workers' busy time.", load.worker_busy_us as f64 / 1e6),
         ("shed_datagrams_total", "Datagrams dropped because the event loop was behind.", load.shed_datagram_count as f64),

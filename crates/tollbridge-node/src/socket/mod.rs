@@ -1,10 +1,12 @@
 //! The datagram socket beneath the event loop.
+#![cfg_attr(not(feature = "webrtc"), allow(dead_code, reason = "only WebRTC has shards"))]
 
 mod feed_sockets;
 mod port_alias;
 mod reader;
+mod receive_thread;
 mod reply_addresses;
-mod sealer;
+mod reply_sender;
 mod send_threads;
 mod udp;
 mod udp_sender;
@@ -12,15 +14,18 @@ mod udp_sender;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
-use std::sync::Arc;
 
 #[doc(hidden)]
 pub use port_alias::{create_port_alias, resolve_port_alias};
-pub use sealer::Sealer;
-pub(crate) use sealer::seal_batch;
 pub use send_threads::SendThreads;
 use tollbridge_proto::{Duration, Instant, PacketBuffer};
 pub use udp::UdpSocket;
+#[cfg(feature = "webrtc")]
+pub(crate) use {
+    reader::Arrival,
+    receive_thread::{INPUT_CAPACITY_BYTES, PacketRouter},
+    reply_sender::ReplySender,
+};
 
 /// What a [`Node`](crate::Node) sends and receives through: a [`UdpSocket`], or a link emulator.
 ///
@@ -38,15 +43,10 @@ pub trait DatagramSocket {
     /// Sends `batch`. A datagram that cannot be sent is lost, as it would be on the network.
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>);
 
-    /// Queues `_batch` for a send thread that applies `_sealer` first, and returns whether it has.
-    /// Otherwise the caller seals it, and calls [`send`](Self::send).
-    fn queue_unsealed(
-        &mut self,
-        _now: Instant,
-        _batch: DatagramBatch<'_>,
-        _sealer: &Arc<dyn Sealer>,
-    ) -> bool {
-        false
+    /// Returns the [`UdpSocket`], if an origin's other threads may send and receive on it directly.
+    /// Otherwise all their packets pass through the event loop and this trait.
+    fn as_udp_socket(&mut self) -> Option<&mut UdpSocket> {
+        None
     }
 
     /// Runs before `_bytes[_start..]` is encrypted. Only a testbed's socket changes them.

@@ -17,7 +17,7 @@ const SLOT_BYTES: usize = 1 << 16;
 
 /// What the kernel reports about a datagram.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Arrival {
+pub(crate) struct Arrival {
     pub time: Instant,
     pub read_at: Instant,
     pub source: SocketAddr,

@@ -3,9 +3,9 @@
 //! On a socket that is bound to all addresses, the kernel picks a datagram's source by its route.
 //! A firewall or NAT in front of the peer drops a reply from any address but the one it sent to.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
+use foldhash::HashMap;
 use tollbridge_proto::session::SessionLimits;
 use tollbridge_proto::{Duration, Instant};
 
@@ -20,17 +20,25 @@ pub(super) struct ReplyAddresses {
     previous: HashMap<SocketAddr, IpAddr>,
     generation_duration: Duration,
     generation_end: Instant,
+    generation_capacity: usize,
 }
 
 impl ReplyAddresses {
     pub fn new(generation_duration: Duration) -> Self {
         let (current, previous) = Default::default();
-        Self { current, previous, generation_duration, generation_end: Instant::ZERO }
+        let (generation_end, generation_capacity) = (Instant::ZERO, GENERATION_CAPACITY);
+        Self { current, previous, generation_duration, generation_end, generation_capacity }
+    }
+
+    /// Returns an empty cache for one in `part_count` of the peers.
+    pub fn create_part(&self, part_count: usize) -> Self {
+        let generation_capacity = self.generation_capacity / part_count;
+        Self { generation_capacity, ..Self::new(self.generation_duration) }
     }
 
     pub fn record_arrival(&mut self, now: Instant, remote: SocketAddr, local_ip: IpAddr) {
         self.expire_entries(now);
-        if self.current.len() >= GENERATION_CAPACITY {
+        if self.current.len() >= self.generation_capacity {
             self.start_generation(now);
         }
         self.current.insert(remote, local_ip);

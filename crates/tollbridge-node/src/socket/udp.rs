@@ -10,9 +10,11 @@ use tollbridge_proto::{Duration, Instant};
 
 use super::feed_sockets::FeedSockets;
 use super::reader::{Arrival, Reader};
+use super::receive_thread::{PacketRouter, ReceiveThread};
 use super::reply_addresses::ReplyAddresses;
+use super::reply_sender::ReplySender;
 use super::udp_sender::UdpSender;
-use super::{DatagramBatch, DatagramSocket, Sealer, SendThreads};
+use super::{DatagramBatch, DatagramSocket, SendThreads};
 
 /// Requested size of each kernel buffer: 30 ms at 1 Gbit/s. The kernel caps it at
 /// `net.core.rmem_max` or `wmem_max`, and charges only the bytes that are queued.
@@ -28,10 +30,10 @@ const PUBLISHED_REPLY_DURATION: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub struct UdpSocket {
     socket: Arc<std::net::UdpSocket>,
-    sender: UdpSender,
+    replies: ReplySender,
     send_threads: Option<SendThreads>,
+    receive_thread: Option<ReceiveThread>,
     local_address: SocketAddr,
-    reply_addresses: ReplyAddresses,
     reader: Reader,
     feeds: FeedSockets,
     has_unread_datagrams: bool,
@@ -54,11 +56,15 @@ impl UdpSocket {
         socket.bind(&address.into())?;
         let socket = Arc::new(std::net::UdpSocket::from(socket));
         Ok(Self {
-            sender: UdpSender::new(&socket)?,
+            replies: ReplySender {
+                sender: UdpSender::new(&socket)?,
+                reply_addresses: ReplyAddresses::new(REPLY_DURATION),
+                is_wildcard: address.ip().is_unspecified(),
+            },
             send_threads: None,
+            receive_thread: None,
             local_address: socket.local_addr()?,
             socket,
-            reply_addresses: ReplyAddresses::new(REPLY_DURATION),
             reader: Reader::new(),
             feeds: FeedSockets::default(),
             has_unread_datagrams: false,
@@ -82,6 +88,30 @@ impl UdpSocket {
             .into_iter()
             .all(|size| size.is_ok_and(|bytes| bytes >= KERNEL_BUFFER_BYTES))
     }
+
+    /// Returns a sender for a thread that handles the packets of one in `thread_count` of the peers.
+    pub(crate) fn create_reply_sender(&self, thread_count: usize) -> io::Result<ReplySender> {
+        Ok(ReplySender {
+            sender: UdpSender::new(&self.socket)?,
+            reply_addresses: self.replies.reply_addresses.create_part(thread_count),
+            is_wildcard: self.replies.is_wildcard,
+        })
+    }
+
+    /// Moves the receive calls to a thread, which offers each packet to `router` first. The sockets
+    /// of the feed stay with the caller.
+    pub(crate) fn start_receive_thread(
+        &mut self,
+        router: impl PacketRouter + 'static,
+    ) -> io::Result<()> {
+        self.receive_thread = Some(ReceiveThread::start(Arc::clone(&self.socket), router)?);
+        Ok(())
+    }
+
+    /// Returns the datagrams that the receive thread has dropped because the caller was behind.
+    pub(crate) fn get_dropped_count(&self) -> u64 {
+        self.receive_thread.as_ref().map_or(0, ReceiveThread::get_dropped_count)
+    }
 }
 
 impl DatagramSocket for UdpSocket {
@@ -90,26 +120,23 @@ impl DatagramSocket for UdpSocket {
         _now: Instant,
         handle_datagram: &mut dyn FnMut(Instant, SocketAddr, &mut [u8]),
     ) -> io::Result<()> {
-        let is_wildcard = self.local_address.ip().is_unspecified();
+        let state = Arc::clone(self.replies.sender.get_state());
         let mut deliver_datagram = |arrival: Arrival, datagram: &mut [u8]| {
-            if let Some(local_ip) = arrival.local_ip.filter(|_| is_wildcard) {
-                self.reply_addresses.record_arrival(arrival.read_at, arrival.source, local_ip);
-            }
+            self.replies.record_arrival(arrival);
             handle_datagram(arrival.time, arrival.source, datagram);
         };
         // The feed keeps its position in the order of arrival, unless others remain unread.
         self.feeds.read_datagrams(&mut self.reader);
-        let result = self.reader.read_datagrams(
-            &self.socket,
-            self.sender.get_state(),
-            &mut |arrival, datagram| {
-                while let Some((earlier, mut feed_datagram)) = self.feeds.pop_datagram(arrival.time)
-                {
-                    deliver_datagram(earlier, &mut feed_datagram);
-                }
-                deliver_datagram(arrival, datagram);
-            },
-        );
+        let mut merge_datagram = |arrival: Arrival, datagram: &mut [u8]| {
+            while let Some((earlier, mut feed_datagram)) = self.feeds.pop_datagram(arrival.time) {
+                deliver_datagram(earlier, &mut feed_datagram);
+            }
+            deliver_datagram(arrival, datagram);
+        };
+        let result = match &mut self.receive_thread {
+            Some(thread) => thread.read_datagrams(&mut merge_datagram),
+            None => self.reader.read_datagrams(&self.socket, &state, &mut merge_datagram),
+        };
         while let Some((arrival, mut datagram)) = self.feeds.pop_datagram(Instant::NEVER) {
             deliver_datagram(arrival, &mut datagram);
         }
@@ -120,7 +147,9 @@ impl DatagramSocket for UdpSocket {
     fn set_feed_sources(&mut self, now: Instant, sources: &[SocketAddr]) {
         let find_path = |&source: &SocketAddr| {
             let local_ip = match self.local_address.ip() {
-                ip if ip.is_unspecified() => self.reply_addresses.get_local_ip(now, source)?,
+                ip if ip.is_unspecified() => {
+                    self.replies.reply_addresses.get_local_ip(now, source)?
+                }
                 ip => ip,
             };
             Some((source, SocketAddr::new(local_ip.to_canonical(), self.local_address.port())))
@@ -134,24 +163,15 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn send(&mut self, now: Instant, batch: DatagramBatch<'_>) {
-        let source_ip = self.reply_addresses.get_local_ip(now, batch.destination);
-        if let Some(threads) = &mut self.send_threads {
-            threads.queue_batch(batch, source_ip);
-        } else if !self.sender.send_batch(batch, source_ip) {
-            self.reply_addresses.remove_entry(batch.destination);
-        }
+        let Some(threads) = &mut self.send_threads else {
+            return self.replies.send_batch(now, batch);
+        };
+        let source_ip = self.replies.reply_addresses.get_local_ip(now, batch.destination);
+        threads.queue_batch(batch, source_ip);
     }
 
-    fn queue_unsealed(
-        &mut self,
-        now: Instant,
-        batch: DatagramBatch<'_>,
-        sealer: &Arc<dyn Sealer>,
-    ) -> bool {
-        let Some(threads) = &mut self.send_threads else { return false };
-        let source_ip = self.reply_addresses.get_local_ip(now, batch.destination);
-        threads.queue_unsealed(batch, source_ip, Arc::clone(sealer));
-        true
+    fn as_udp_socket(&mut self) -> Option<&mut UdpSocket> {
+        Some(self)
     }
 
     fn flush(&mut self, _now: Instant) {
@@ -161,7 +181,7 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn retain_reply_addresses(&mut self) {
-        self.reply_addresses = ReplyAddresses::new(PUBLISHED_REPLY_DURATION);
+        self.replies.reply_addresses = ReplyAddresses::new(PUBLISHED_REPLY_DURATION);
     }
 
     fn start_send_threads(&mut self, thread_count: usize) -> io::Result<()> {
@@ -176,7 +196,7 @@ impl DatagramSocket for UdpSocket {
     }
 
     fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.socket.as_fd())
+        Some(self.receive_thread.as_ref().map_or(self.socket.as_fd(), |own| own.get_readiness_fd()))
     }
 
     fn poll_timeout(&self) -> Instant {
@@ -263,15 +283,15 @@ mod tests {
             let mut server = UdpSocket::bind_any().unwrap();
             let mut client = UdpSocket::bind(client_address.parse().unwrap()).unwrap();
             let (address, segment_count) =
-                (client.get_local_address(), server.sender.get_state().max_gso_segments());
-            server.reply_addresses.record_arrival(
+                (client.get_local_address(), server.replies.sender.get_state().max_gso_segments());
+            server.replies.reply_addresses.record_arrival(
                 read_clock(),
                 address,
                 absent_ip.parse().unwrap(),
             );
             send_batch(&mut server, address, &[7; 2000], 1000);
             assert_eq!(receive_datagrams(&mut client, 2)[0].1.ip(), address.ip());
-            assert_eq!(server.sender.get_state().max_gso_segments(), segment_count);
+            assert_eq!(server.replies.sender.get_state().max_gso_segments(), segment_count);
         }
     }
 

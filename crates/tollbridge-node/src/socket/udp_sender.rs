@@ -12,20 +12,20 @@ use super::DatagramBatch;
 #[derive(Debug)]
 pub(super) struct UdpSender {
     socket: Arc<UdpSocket>,
-    state: UdpSocketState,
+    state: Arc<UdpSocketState>,
     is_ipv6: bool,
 }
 
 impl UdpSender {
     pub fn new(socket: &Arc<UdpSocket>) -> io::Result<Self> {
         Ok(Self {
-            state: UdpSocketState::new(socket.into())?,
+            state: UdpSocketState::new(socket.into())?.into(),
             is_ipv6: socket.local_addr()?.is_ipv6(),
             socket: Arc::clone(socket),
         })
     }
 
-    pub fn get_state(&self) -> &UdpSocketState {
+    pub fn get_state(&self) -> &Arc<UdpSocketState> {
         &self.state
     }
 
@@ -39,7 +39,7 @@ impl UdpSender {
                 if error.kind() == InvalidInput {
                     // A source that has left the host gives `EINVAL`, on which `quinn_udp` turns
                     // segmentation offload off for good.
-                    self.state = UdpSocketState::new((&self.socket).into())?;
+                    self.state = UdpSocketState::new((&self.socket).into())?.into();
                 }
                 self.try_send(batch, None)
             }

@@ -14,6 +14,7 @@ mod websocket;
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 
 use demultiplexer::is_webrtc;
 use tollbridge_proto::transport::{Signal, TransportProperties};
@@ -25,13 +26,13 @@ pub use webrtc::RtpSupport;
 #[cfg(feature = "public")]
 pub(crate) use websocket::{WebSocketEvent, WebSocketQueue, WebSocketTransport};
 
-use crate::workers::Workers;
+use crate::threads::{ServerThreads, ShardLoad};
 use crate::{DatagramSocket, NodeHandle};
 
 /// Takes a datagram's arrival time, source and contents.
 type DatagramHandler<'a> = &'a mut dyn FnMut(Instant, Locator, &mut [u8]);
 
-/// A transport with connections, which runs on the event loop.
+/// A transport with connections. The event loop calls it.
 pub(crate) trait Transport: Send {
     fn get_properties(&self) -> TransportProperties;
 
@@ -68,17 +69,30 @@ pub(crate) trait Transport: Send {
     /// Ends one round of calls to [`Self::send_datagram`].
     fn flush_datagrams(&mut self, _socket: &mut dyn DatagramSocket, _now: Instant) {}
 
-    /// Runs the timers, opens connections, and reports their state to `peer`. An origin has `workers`.
+    /// Runs the timers, opens connections, and reports their state to `peer`.
     fn update_connections(
         &mut self,
         socket: &mut dyn DatagramSocket,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
-        workers: Option<&mut Workers>,
     );
 
     fn poll_timeout(&self) -> Instant {
         Instant::NEVER
+    }
+
+    /// Returns when the output of its threads must be collected. It is not rounded to the node's tick.
+    fn poll_output_timeout(&self) -> Instant {
+        Instant::NEVER
+    }
+
+    /// Returns a descriptor that is readable while its threads have output.
+    fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
+    fn get_shard_load(&self) -> Option<ShardLoad> {
+        None
     }
 }
 
@@ -93,13 +107,15 @@ pub(crate) struct Transports {
 }
 
 impl Transports {
-    /// Starts with WebRTC at an origin or a viewer, and tells `peer` of it.
+    /// Starts with WebRTC at an origin or a viewer, and tells `peer` of it. Without `threads`, all
+    /// its work is done on the event loop.
     #[cfg(feature = "webrtc")]
     pub fn new(
         node: &NodeHandle,
-        socket: &dyn DatagramSocket,
+        socket: &mut dyn DatagramSocket,
         peer: &mut Peer<StandardSuite>,
-    ) -> Self {
+        threads: Option<&ServerThreads>,
+    ) -> io::Result<Self> {
         use tollbridge_proto::Role;
 
         let mut transports = Self::default();
@@ -107,21 +123,22 @@ impl Transports {
             && socket.is_reachable_by_browsers()
         {
             let stream_key = node.get_public_keys().verifying_key;
-            transports.add_transport(
-                webrtc::NativeTransport::new(stream_key, role.is_open_server()),
-                peer,
-            );
+            let mut transport =
+                webrtc::NativeTransport::new(stream_key, role.is_open_server(), threads);
+            transport.start_shards(socket, threads.map_or(0, |own| own.shard_count))?;
+            transports.add_transport(transport, peer);
         }
-        transports
+        Ok(transports)
     }
 
     #[cfg(not(feature = "webrtc"))]
     pub fn new(
         _node: &NodeHandle,
-        _socket: &dyn DatagramSocket,
+        _socket: &mut dyn DatagramSocket,
         _peer: &mut Peer<StandardSuite>,
-    ) -> Self {
-        Self::default()
+        _threads: Option<&ServerThreads>,
+    ) -> io::Result<Self> {
+        Ok(Self::default())
     }
 
     /// Returns only a page's end of WebRTC, and tells `peer` of it.
@@ -201,7 +218,6 @@ impl Transports {
         socket: &mut impl DatagramSocket,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
-        mut workers: Option<&mut Workers>,
     ) {
         while let Some(signal) = peer.poll_signal() {
             self.is_active = true;
@@ -209,16 +225,32 @@ impl Transports {
         }
         if self.is_active {
             for transport in &mut self.transports {
-                transport.update_connections(socket, now, peer, workers.as_deref_mut());
+                transport.update_connections(socket, now, peer);
             }
             self.is_active = !self.transports.iter().all(|own| own.is_idle());
         }
     }
 
+    /// Returns the next deadline. No timer is due before `earliest_timer`.
     #[inline]
-    pub fn poll_timeout(&self) -> Instant {
-        let transports = if self.is_active { &self.transports[..] } else { &[] };
-        transports.iter().map(|own| own.poll_timeout()).fold(Instant::NEVER, Instant::min)
+    pub fn poll_timeout(&self, earliest_timer: Instant) -> Instant {
+        (self.iter_active())
+            .map(|own| own.poll_timeout().max(earliest_timer).min(own.poll_output_timeout()))
+            .fold(Instant::NEVER, Instant::min)
+    }
+
+    /// See [`Transport::get_readiness_fd`].
+    pub fn iter_readiness_fds(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.iter_active().filter_map(|own| own.get_readiness_fd())
+    }
+
+    pub fn get_shard_load(&self) -> ShardLoad {
+        self.iter_active().find_map(|own| own.get_shard_load()).unwrap_or_default()
+    }
+
+    #[inline]
+    fn iter_active(&self) -> std::slice::Iter<'_, Box<dyn Transport>> {
+        if self.is_active { self.transports.iter() } else { [].iter() }
     }
 
     #[inline]

@@ -10,7 +10,6 @@ use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
 
 use super::{DatagramHandler, Transport};
 use crate::DatagramSocket;
-use crate::workers::Workers;
 
 const EVENT_QUEUE_LENGTH: usize = 4_096;
 
@@ -86,7 +85,6 @@ impl Transport for WebSocketTransport {
         _socket: &mut dyn DatagramSocket,
         _now: Instant,
         peer: &mut Peer<StandardSuite>,
-        _workers: Option<&mut Workers>,
     ) {
         self.buffering.retain(|&locator| {
             let byte_count = self

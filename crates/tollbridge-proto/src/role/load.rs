@@ -24,6 +24,20 @@ impl<S: Suite> Peer<S> {
         if is_supplier { InputClass::Feed } else { InputClass::Session(id) }
     }
 
+    /// Processes a datagram whose `arrival` precedes `now`, because another thread has received it.
+    /// Its sender's path is measured by `arrival`.
+    pub fn handle_late_datagram(
+        &mut self,
+        now: Instant,
+        arrival: Instant,
+        source: Locator,
+        datagram: &mut [u8],
+    ) {
+        self.endpoint.set_input_delay(now - arrival);
+        self.handle_datagram(now, source, datagram);
+        self.endpoint.set_input_delay(Duration::ZERO);
+    }
+
     /// Sets whether the driver is behind with its sessions' datagrams. While it is, the peer refuses
     /// every handshake but a publisher's, and an origin whose load is media lowers its budget.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {

@@ -31,9 +31,11 @@ impl LoadSample {
         // The sample before an exit may follow the previous one at once.
         let interval_s = (self.taken_at - previous.taken_at).as_secs_f64().max(0.5);
         let worker_s = (load.worker_busy_us - previous_load.worker_busy_us) as f64 / 1e6;
+        let shard_s = (load.shard_busy_us - previous_load.shard_busy_us) as f64 / 1e6;
         let compute_share = |busy_s: f64| (busy_s / interval_s * 1e3).round().min(1e3) as f32 / 1e3;
         OriginLoadRow {
             loop_cpu_share: compute_share(self.thread_cpu_s - previous.thread_cpu_s),
+            sender_cpu_share: compute_share(shard_s / f64::from(load.shard_count.max(1))),
             worker_cpu_share: compute_share(worker_s / f64::from(load.worker_count.max(1))),
             datagram_count: health.lateness_ms.get_sample_count() + health.dropped_packet_count,
             socket_drop_count: health.dropped_packet_count,

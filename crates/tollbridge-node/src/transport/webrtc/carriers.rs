@@ -1,7 +1,7 @@
 //! The data channel and the RTP stream of a connection whose DTLS handshake is complete.
 
+use std::borrow::Cow;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
 
 use tollbridge_proto::transport::{
     Carrier, CarrierProperties, CarrierSelector, ConnectionProperties, Fingerprints,
@@ -12,59 +12,37 @@ use tollbridge_webrtc::{
 };
 
 use super::control_limiter::PacketClass;
-use super::outlet::Outlet;
+use super::outlet::{BatchSender, Outlet};
 use super::settings::Settings;
-use crate::DatagramSocket;
-use crate::socket::Sealer;
 use crate::transport::demultiplexer::is_dtls;
 
-/// The event loop opens packets, so that each keeps its arrival time and its order among all others.
-/// A send thread may seal them, and shares only the channel with the loop.
 pub(super) struct Carriers {
     selector: CarrierSelector,
-    channel: Arc<Mutex<Channel>>,
-    /// `None` for a channel with a congestion window, which sends from its own queue.
-    channel_sealer: Option<Arc<dyn Sealer>>,
-    rtp_sealer: Option<Arc<dyn Sealer>>,
+    channel: Box<Channel>,
+    /// Whether the channel has a congestion window, and so sends from its own queue.
+    has_window: bool,
+    rtp_sender: Option<SrtpSender>,
     rtp_receiver: Option<SrtpReceiver>,
-    /// The channel's state as of the loop's last call. Sealing does not change it.
+    /// Copies of the channel's state, so that a datagram over RTP does not touch its memory.
     is_open: bool,
     timeout_at: Instant,
     buffered_bytes: usize,
-    channel_overhead_bytes: usize,
     rtp_overhead_bytes: usize,
     remote_fingerprint: [u8; 32],
 }
 
-impl Sealer for Mutex<Channel> {
-    fn seal_datagram(&self, datagram: &[u8], output: &mut Vec<u8>) {
-        lock_state(self).seal_datagram(datagram, output);
-    }
-}
-
-impl Sealer for Mutex<SrtpSender> {
-    fn seal_datagram(&self, datagram: &[u8], output: &mut Vec<u8>) {
-        lock_state(self).seal_payload(datagram, output);
-    }
-}
-
 impl Carriers {
-    pub fn new(channel: Channel, keys: SessionKeys, settings: &Settings) -> Self {
+    pub fn new(channel: Box<Channel>, keys: SessionKeys, settings: &Settings) -> Self {
         let ((sender, receiver), support) = (keys.srtp.unzip(), settings.local_end.rtp);
-        let (is_open, timeout_at) = (channel.is_open(), channel.poll_timeout());
-        let channel_overhead_bytes = channel.get_overhead_bytes();
-        let channel = Arc::new(Mutex::new(channel));
         Self {
             selector: CarrierSelector::default(),
-            channel_sealer: (settings.local_end.behaviour == Behaviour::Native)
-                .then(|| Arc::clone(&channel) as _),
-            channel,
+            has_window: settings.local_end.behaviour == Behaviour::Browser,
             rtp_overhead_bytes: sender.as_ref().map_or(0, SrtpSender::get_overhead_bytes),
-            rtp_sealer: sender.filter(|_| support.sends).map(|own| Arc::new(Mutex::new(own)) as _),
+            rtp_sender: sender.filter(|_| support.sends),
             rtp_receiver: receiver.filter(|_| support.receives),
-            is_open,
-            timeout_at,
-            channel_overhead_bytes,
+            is_open: channel.is_open(),
+            timeout_at: channel.poll_timeout(),
+            channel,
             buffered_bytes: 0,
             remote_fingerprint: keys.remote_fingerprint,
         }
@@ -94,10 +72,10 @@ impl Carriers {
             let (overhead_bytes, defaults) = match (carrier, sender) {
                 (Carrier::Rtp, _) => (self.rtp_overhead_bytes, CarrierProperties::RTP_HMAC),
                 (_, Behaviour::Native) => {
-                    (self.channel_overhead_bytes, CarrierProperties::NATIVE_CHANNEL)
+                    (self.channel.get_overhead_bytes(), CarrierProperties::NATIVE_CHANNEL)
                 }
                 (_, Behaviour::Browser) => {
-                    (self.channel_overhead_bytes, CarrierProperties::BROWSER_CHANNEL)
+                    (self.channel.get_overhead_bytes(), CarrierProperties::BROWSER_CHANNEL)
                 }
             };
             CarrierProperties { overhead_bytes, ..defaults }
@@ -114,21 +92,21 @@ impl Carriers {
     /// Sends the first probe of RTP, which travels while the channel opens.
     pub fn start_rtp(
         &mut self,
-        socket: &mut dyn DatagramSocket,
+        send: BatchSender<'_>,
         now: Instant,
         remote: SocketAddr,
         outlet: &mut Outlet,
     ) {
-        if self.rtp_sealer.is_some() {
+        if self.rtp_sender.is_some() {
             self.selector.enable_rtp();
-            self.send_probe(socket, now, remote, outlet);
+            self.send_probe(send, now, remote, outlet);
         }
     }
 
     /// The channel must be open.
     pub fn send_datagram(
         &mut self,
-        socket: &mut dyn DatagramSocket,
+        send: BatchSender<'_>,
         now: Instant,
         remote: SocketAddr,
         datagram: &[u8],
@@ -136,17 +114,21 @@ impl Carriers {
     ) {
         let plan = self.selector.plan_datagram(now, datagram.len());
         if plan.sends_probe {
-            self.send_probe(socket, now, remote, outlet);
+            self.send_probe(send, now, remote, outlet);
         }
-        let sealer =
-            if plan.carrier == Carrier::Rtp { &self.rtp_sealer } else { &self.channel_sealer };
-        let parts = [plan.prefix, datagram];
-        match sealer {
-            Some(sealer) => outlet.send_payload(socket, now, (remote, sealer), &parts),
-            None => {
-                self.run_channel(remote, outlet, |own, mut emit| {
-                    own.queue_datagram(now, parts.concat(), &mut emit)
+        let payload = match plan.prefix {
+            [] => Cow::Borrowed(datagram),
+            prefix => Cow::Owned([prefix, datagram].concat()),
+        };
+        match self.rtp_sender.as_mut().filter(|_| plan.carrier == Carrier::Rtp) {
+            Some(rtp) => outlet.send_payload(send, remote, |own| rtp.seal_payload(&payload, own)),
+            None if self.has_window => {
+                self.run_channel(remote, outlet, &mut |_| {}, |own, mut emit| {
+                    own.queue_datagram(now, payload.into_owned(), &mut emit)
                 });
+            }
+            None => {
+                outlet.send_payload(send, remote, |own| self.channel.seal_datagram(&payload, own));
             }
         }
     }
@@ -161,13 +143,9 @@ impl Carriers {
         deliver: &mut dyn FnMut(&mut [u8]),
     ) -> Result<(), ChannelError> {
         if is_dtls(packet) {
-            let (result, payloads) = self.run_channel(remote, outlet, |channel, mut emit| {
+            self.run_channel(remote, outlet, deliver, |channel, mut emit| {
                 channel.handle_packet(now, packet, &mut emit)
-            });
-            result?;
-            for mut payload in payloads {
-                handle_payload(&mut self.selector, Carrier::Channel, &mut payload, deliver);
-            }
+            })?;
         } else if let Some(payload) =
             self.rtp_receiver.as_mut().and_then(|own| own.open_packet(packet))
         {
@@ -183,51 +161,56 @@ impl Carriers {
         outlet: &mut Outlet,
     ) -> Result<(), ChannelError> {
         if now >= self.timeout_at {
-            self.run_channel(remote, outlet, |own, mut emit| own.handle_timeout(now, &mut emit))
-                .0?;
+            self.run_channel(remote, outlet, &mut |_| {}, |own, mut emit| {
+                own.handle_timeout(now, &mut emit)
+            })?;
         }
         Ok(())
     }
 
     /// Tells the remote end, which otherwise times out.
     pub fn close(&mut self, now: Instant, remote: SocketAddr, outlet: &mut Outlet) {
-        let _ = self.run_channel(remote, outlet, |own, mut emit| own.close(now, &mut emit));
+        let _ = self
+            .run_channel(remote, outlet, &mut |_| {}, |own, mut emit| own.close(now, &mut emit));
     }
 
     fn send_probe(
-        &self,
-        socket: &mut dyn DatagramSocket,
+        &mut self,
+        send: BatchSender<'_>,
         now: Instant,
         remote: SocketAddr,
         outlet: &mut Outlet,
     ) {
         let packet_bytes = CarrierSelector::PROBE.len() + self.rtp_overhead_bytes;
-        if let Some(sealer) = &self.rtp_sealer
+        if let Some(rtp) = &mut self.rtp_sender
             && outlet.admit_probe(now, remote, packet_bytes)
         {
-            outlet.send_payload(socket, now, (remote, sealer), &[&CarrierSelector::PROBE]);
+            outlet.send_payload(send, remote, |own| rtp.seal_payload(&CarrierSelector::PROBE, own));
         }
     }
 
-    /// Also returns the payloads that `call` has received. Handling them does not hold up a send thread.
+    /// Passes the datagrams that `call` receives to `deliver`.
     fn run_channel<T>(
         &mut self,
         remote: SocketAddr,
         outlet: &mut Outlet,
+        deliver: &mut dyn FnMut(&mut [u8]),
         call: impl FnOnce(&mut Channel, &mut dyn FnMut(ChannelEvent<'_>)) -> T,
-    ) -> (T, Vec<Vec<u8>>) {
+    ) -> T {
         let class = if self.is_open { PacketClass::Maintenance } else { PacketClass::Setup };
-        let (mut channel, mut payloads) = (lock_state(&self.channel), Vec::new());
-        let result = call(&mut channel, &mut |event| match event {
+        let channel = &mut *self.channel;
+        let result = call(channel, &mut |event| match event {
             ChannelEvent::Packet(packet) => outlet.queue_packet(remote, packet.to_vec(), class),
             ChannelEvent::DataPacket(packet) => {
                 outlet.queue_packet(remote, packet.to_vec(), PacketClass::Datagram)
             }
-            ChannelEvent::Datagram(payload) => payloads.push(payload.to_vec()),
+            ChannelEvent::Datagram(payload) => {
+                handle_payload(&mut self.selector, Carrier::Channel, &mut payload.to_vec(), deliver)
+            }
         });
         (self.is_open, self.timeout_at) = (channel.is_open(), channel.poll_timeout());
         self.buffered_bytes = channel.get_buffered_bytes();
-        (result, payloads)
+        result
     }
 }
 
@@ -242,8 +225,4 @@ fn handle_payload(
     {
         deliver(&mut payload[offset..]);
     }
-}
-
-fn lock_state<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no code panics while it holds the lock")
 }

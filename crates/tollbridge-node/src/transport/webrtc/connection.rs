@@ -5,14 +5,14 @@ use std::net::SocketAddr;
 use tollbridge_proto::transport::{Carrier, ConnectionProperties};
 use tollbridge_proto::{Duration, Instant, Locator};
 use tollbridge_webrtc::stun::Message;
-use tollbridge_webrtc::{ChannelError, IceAgent, IceCredentials};
+use tollbridge_webrtc::{ChannelError, IceAgent};
 
 use super::carriers::Carriers;
 use super::control_limiter::PacketClass;
+use super::directory::ConnectionId;
 use super::handshake::{Completion, Handshake, Job, JobQueue};
-use super::outlet::Outlet;
+use super::outlet::{BatchSender, Outlet};
 use super::settings::Settings;
-use crate::DatagramSocket;
 
 /// A connection closes when its first datagram takes this long.
 pub(super) const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -20,8 +20,7 @@ pub(super) const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELD_COUNT: usize = 4;
 
 pub(super) struct Connection {
-    pub local: IceCredentials,
-    pub remote_ufrag: String,
+    pub id: ConnectionId,
     pub ice: IceAgent,
     settings: Settings,
     phase: Phase,
@@ -38,15 +37,9 @@ enum Phase {
 }
 
 impl Connection {
-    pub fn new(
-        now: Instant,
-        (local, remote_ufrag): (IceCredentials, String),
-        ice: IceAgent,
-        settings: Settings,
-    ) -> Self {
+    pub fn new(now: Instant, id: ConnectionId, ice: IceAgent, settings: Settings) -> Self {
         Self {
-            local,
-            remote_ufrag,
+            id,
             ice,
             phase: Phase::Handshake(Handshake::new(settings.build_profile())),
             settings,
@@ -119,14 +112,14 @@ impl Connection {
     /// Sends, holds or drops `datagram`.
     pub fn send_datagram(
         &mut self,
-        socket: &mut dyn DatagramSocket,
+        send: BatchSender<'_>,
         now: Instant,
         datagram: &[u8],
         outlet: &mut Outlet,
     ) {
         match (&mut self.phase, self.ice.get_remote_address()) {
             (Phase::Established(carriers), Some(remote)) if carriers.is_open() => {
-                carriers.send_datagram(socket, now, remote, datagram, outlet);
+                carriers.send_datagram(send, now, remote, datagram, outlet);
             }
             _ => self.hold_datagram(datagram.to_vec()),
         }
@@ -188,7 +181,7 @@ impl Connection {
         else {
             return false;
         };
-        self.phase = Phase::Established(Carriers::new(*channel, *keys, &self.settings));
+        self.phase = Phase::Established(Carriers::new(channel, *keys, &self.settings));
         // These are SCTP's handshake and a probe. No datagram is sent before that is answered.
         for mut packet in later_packets {
             self.handle_packet(now, remote, &mut packet, outlet, &mut |_| {});
@@ -197,16 +190,11 @@ impl Connection {
     }
 
     /// See [`Carriers::start_rtp`].
-    pub fn start_rtp(
-        &mut self,
-        socket: &mut dyn DatagramSocket,
-        now: Instant,
-        outlet: &mut Outlet,
-    ) {
+    pub fn start_rtp(&mut self, send: BatchSender<'_>, now: Instant, outlet: &mut Outlet) {
         if let (Phase::Established(carriers), Some(remote)) =
             (&mut self.phase, self.ice.get_remote_address())
         {
-            carriers.start_rtp(socket, now, remote, outlet);
+            carriers.start_rtp(send, now, remote, outlet);
         }
     }
 

@@ -1,6 +1,6 @@
 //! A connection's DTLS handshake, whose public-key operations run as jobs.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use tollbridge_proto::{Instant, Locator};
 use tollbridge_webrtc::{
@@ -8,7 +8,7 @@ use tollbridge_webrtc::{
 };
 
 use crate::transport::demultiplexer::is_dtls;
-use crate::workers::Workers;
+use crate::workers::WorkerQueue;
 
 /// The packets that one handshake takes, retransmissions included. It bounds the cost of forged ones.
 const MAX_PACKET_COUNT: usize = 48;
@@ -17,7 +17,7 @@ const MAX_WAITING_COUNT: usize = 8;
 /// RTP and RTCP wait until the end, so they leave room for a repeated flight.
 const MAX_WAITING_RTP_COUNT: usize = 4;
 
-/// The event loop's part of a handshake.
+/// The part of a handshake that stays with its connection.
 pub(super) struct Handshake {
     profile: ChannelProfile,
     /// `None` before the first job, and during each.
@@ -48,8 +48,10 @@ pub(super) struct Completion {
     pub later_packets: Vec<Vec<u8>>,
 }
 
-/// The jobs of all connections.
+/// The jobs of one thread's connections.
 pub(super) struct JobQueue {
+    /// Without them, a job runs at once.
+    workers: Option<Arc<WorkerQueue>>,
     sender: mpsc::Sender<Job>,
     finished_jobs: mpsc::Receiver<Job>,
     running_count: usize,
@@ -149,17 +151,16 @@ impl Job {
 }
 
 impl JobQueue {
-    pub fn new() -> Self {
+    pub fn new(workers: Option<Arc<WorkerQueue>>) -> Self {
         let (sender, finished_jobs) = mpsc::channel();
-        Self { sender, finished_jobs, running_count: 0, next_id: 0 }
+        Self { workers, sender, finished_jobs, running_count: 0, next_id: 0 }
     }
 
     pub fn get_running_count(&self) -> usize {
         self.running_count
     }
 
-    /// Runs `job` on `workers`, or at once without them.
-    pub fn start_job(&mut self, mut job: Job, workers: Option<&mut Workers>) {
+    pub fn start_job(&mut self, mut job: Job) {
         self.running_count += 1;
         let sender = self.sender.clone();
         let run_job = move || {
@@ -167,8 +168,8 @@ impl JobQueue {
             // The node may have stopped.
             let _ = sender.send(job);
         };
-        match workers {
-            Some(workers) => workers.submit_task(Box::new(run_job)),
+        match &self.workers {
+            Some(workers) => workers.push_job(false, Box::new(|_| run_job())),
             None => run_job(),
         }
     }
@@ -180,8 +181,6 @@ impl JobQueue {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tollbridge_webrtc::{Behaviour, Certificate};
 
     use super::*;
@@ -191,11 +190,11 @@ mod tests {
         let certificate = Arc::new(Certificate::from_seed([1; 32]));
         let profile =
             ChannelProfile { role: DtlsRole::Server, certificate, behaviour: Behaviour::Native };
-        let (mut handshake, mut jobs) = (Handshake::new(profile), JobQueue::new());
+        let (mut handshake, mut jobs) = (Handshake::new(profile), JobQueue::new(None));
         let causes_job = |packet: &[u8; 20]| {
             handshake.queue_packet(packet);
             let job = handshake.poll_job(Instant::ZERO, ([192, 0, 2, 1], 9).into(), &mut jobs);
-            job.into_iter().for_each(|job| jobs.start_job(job, None));
+            job.into_iter().for_each(|job| jobs.start_job(job));
             jobs.poll_finished_job().map(|job| handshake.finish_job(job).unwrap()).is_some()
         };
         packets.filter(causes_job).count()

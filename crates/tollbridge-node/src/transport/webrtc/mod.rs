@@ -1,13 +1,14 @@
 //! The WebRTC connections on a node's UDP socket.
 //!
-//! The event loop routes and opens each packet. An origin's workers run the DTLS handshakes, and its
-//! send threads seal the datagrams.
+//! The event loop admits connections, and lists them in the directory, by which packets are routed.
+//! A connection set does all their other work: one on the event loop, or one on each of an origin's shards.
 
 mod browser;
 mod carriers;
 mod connection;
 mod connection_set;
 mod control_limiter;
+mod directory;
 mod handshake;
 mod native;
 mod outlet;

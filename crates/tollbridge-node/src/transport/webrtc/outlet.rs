@@ -1,24 +1,22 @@
 //! Everything that the connections send: the peer's datagrams, and WebRTC's own packets.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
-use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
+use tollbridge_proto::{Instant, Locator};
 
 use super::control_limiter::{ControlLimiter, PacketClass};
+use crate::DatagramBatch;
 use crate::batcher::Batcher;
-use crate::socket::{Sealer, seal_batch};
-use crate::{DatagramBatch, DatagramSocket};
+
+/// Puts packets on the socket.
+pub(super) type BatchSender<'a> = &'a mut dyn FnMut(DatagramBatch<'_>);
 
 #[derive(Default)]
 pub(super) struct Outlet {
+    pub limiter: ControlLimiter,
     packets: Vec<(SocketAddr, Vec<u8>, PacketClass)>,
-    limiter: ControlLimiter,
-    /// The payloads of `sealer` that have not been passed to the socket.
+    /// The sealed payloads that have not been passed to the socket.
     payloads: Batcher,
-    sealer: Option<Arc<dyn Sealer>>,
-    /// For a socket without send threads.
-    sealed_packets: Batcher,
 }
 
 impl Outlet {
@@ -28,19 +26,13 @@ impl Outlet {
     }
 
     /// Sends the queued packets that the upload limit admits.
-    pub fn send_packets(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
+    pub fn send_packets(&mut self, send: BatchSender<'_>, now: Instant) {
         for (destination, packet, class) in self.packets.drain(..) {
             if self.limiter.admit_packet(now, class, count_wire_bytes(destination, packet.len())) {
                 let (contents, datagram_bytes) = (&packet, packet.len());
-                socket.send(now, DatagramBatch { destination, contents, datagram_bytes });
+                send(DatagramBatch { destination, contents, datagram_bytes });
             }
         }
-    }
-
-    /// Takes the upload limit of `peer`, and reports to it the bytes that it has not counted.
-    pub fn update_limit(&mut self, now: Instant, peer: &mut Peer<StandardSuite>) {
-        self.limiter.set_max_upload(peer.get_max_upload());
-        peer.record_transport_bytes(now, self.limiter.take_unreported_bytes());
     }
 
     /// Returns whether the upload limit admits a payload that is no datagram of the peer.
@@ -49,44 +41,22 @@ impl Outlet {
         self.limiter.admit_packet(now, PacketClass::Maintenance, wire_bytes)
     }
 
-    /// Sends the concatenation of `parts` through `sealer`, by [`Self::flush_payloads`] at the latest.
+    /// Sends the packet that `seal` appends, by [`Self::flush_payloads`] at the latest.
     pub fn send_payload(
         &mut self,
-        socket: &mut dyn DatagramSocket,
-        now: Instant,
-        (destination, sealer): (SocketAddr, &Arc<dyn Sealer>),
-        parts: &[&[u8]],
+        send: BatchSender<'_>,
+        destination: SocketAddr,
+        seal: impl FnOnce(&mut Vec<u8>),
     ) {
-        if !self.sealer.as_ref().is_some_and(|own| Arc::ptr_eq(own, sealer)) {
-            self.flush_payloads(socket, now);
-            self.sealer = Some(Arc::clone(sealer));
-        }
-        parts.iter().for_each(|part| self.payloads.get_buffer_mut().extend_from_slice(part));
-        self.payloads.commit_datagram(destination, |batch| {
-            send_batch(socket, now, batch, sealer, &mut self.sealed_packets);
-        });
+        seal(self.payloads.get_buffer_mut());
+        self.payloads.commit_datagram(destination, send);
     }
 
-    pub fn flush_payloads(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
-        if let Some(sealer) = self.sealer.take() {
-            let packets = &mut self.sealed_packets;
-            self.payloads.flush(|batch| send_batch(socket, now, batch, &sealer, packets));
-        }
+    pub fn flush_payloads(&mut self, send: BatchSender<'_>) {
+        self.payloads.flush(send);
     }
 }
 
 fn count_wire_bytes(destination: SocketAddr, packet_bytes: usize) -> usize {
     packet_bytes + Locator::from(destination).get_header_bytes()
-}
-
-fn send_batch(
-    socket: &mut dyn DatagramSocket,
-    now: Instant,
-    batch: DatagramBatch<'_>,
-    sealer: &Arc<dyn Sealer>,
-    packets: &mut Batcher,
-) {
-    if !socket.queue_unsealed(now, batch, sealer) {
-        seal_batch(&**sealer, batch, packets, |sealed| socket.send(now, sealed));
-    }
 }

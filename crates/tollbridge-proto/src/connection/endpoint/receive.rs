@@ -56,6 +56,11 @@ impl<S: Suite> Endpoint<S> {
         packet
     }
 
+    /// See [`Link::set_input_delay`](crate::link::Link::set_input_delay).
+    pub fn set_input_delay(&mut self, delay: Duration) {
+        self.link.set_input_delay(delay);
+    }
+
     /// Returns the connection whose challenge the last datagram was.
     pub fn take_challenger(&mut self) -> Option<SessionId> {
         let id = self.sessions.take_challenger()?;

@@ -95,7 +95,7 @@ impl BrowserTransport {
             } else if self.connections.table.get_connection(key).is_some_and(Connection::is_open) {
                 self.close_link(now, peer, origin);
                 peer.set_connection_properties(key, None);
-                self.connections.table.rename_connection(key, origin);
+                self.connections.rename_connection(key, origin);
                 let link = self.links.remove(&key);
                 self.links.extend(link.map(|link| (origin, link)));
             }
@@ -137,7 +137,8 @@ impl BrowserTransport {
         let remote = IceCredentials { ufrag: remote.ufrag, password: remote.password };
         let mut ice = IceAgent::new(Arc::new(Password::new(&local.password)));
         ice.start_checks(&local.ufrag, &remote, is_client);
-        let mut connection = Connection::new(now, (local, remote.ufrag), ice, settings);
+        let id = self.connections.directory.lock().insert_connection(key, local, remote.ufrag);
+        let mut connection = Connection::new(now, id, ice, settings);
         link.held_datagram.take().into_iter().for_each(|own| connection.hold_datagram(own));
         self.connections.table.insert_connection(key, connection);
     }

@@ -19,10 +19,10 @@ use tollbridge_webrtc::{Behaviour, Certificate};
 
 use super::connection::Connection;
 use super::connection_set::ConnectionSet;
+use super::directory::SharedDirectory;
 use super::settings::{LocalEnd, RtpSupport};
 use crate::transport::demultiplexer::is_stun;
 use crate::transport::{DatagramHandler, Transport};
-use crate::workers::Workers;
 use crate::{DatagramSocket, generate_random_bytes, read_clock};
 
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -66,7 +66,10 @@ impl Transport for BrowserTransport {
         if is_stun(packet) {
             return self.handle_stun(arrival, source, packet);
         }
-        self.connections.handle_packet(arrival, source, packet, &mut |_, locator, datagram| {
+        let Some(locator) = self.connections.directory.lock().find_by_address(source) else {
+            return;
+        };
+        self.connections.handle_packet(arrival, source, locator, packet, &mut |_, _, datagram| {
             let noise = Duration::from_micros(self.random.u64(..TIMESTAMP_NOISE.as_micros()));
             self.links.entry(locator).and_modify(|link| link.record_arrival(arrival));
             handle_datagram((arrival + noise).min(read_clock()), locator, datagram);
@@ -90,7 +93,12 @@ impl Transport for BrowserTransport {
         let Some(link) = self.links.get_mut(&locator) else { return Some(0) };
         link.record_departure();
         let send_datagram = |connection: &mut Connection| {
-            connection.send_datagram(socket, now, datagram, &mut self.connections.outlet);
+            connection.send_datagram(
+                &mut |batch| socket.send(now, batch),
+                now,
+                datagram,
+                &mut self.connections.outlet,
+            );
             connection.get_buffered_bytes()
         };
         match self.connections.table.update_connection(locator, send_datagram) {
@@ -101,7 +109,7 @@ impl Transport for BrowserTransport {
     }
 
     fn flush_datagrams(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
-        self.connections.flush_output(socket, now);
+        self.connections.flush_output(&mut |batch| socket.send(now, batch), now);
     }
 
     fn update_connections(
@@ -109,13 +117,16 @@ impl Transport for BrowserTransport {
         socket: &mut dyn DatagramSocket,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
-        workers: Option<&mut Workers>,
     ) {
         self.relays = peer.iter_relay_locators().collect();
         self.renew_spare_ports(now);
         self.settle_replacements(now, peer);
         let mut ended = self.run_link_timers(now, peer);
-        ended.extend(self.connections.update_connections(socket, now, peer, workers));
+        self.connections.outlet.limiter.set_max_upload(peer.get_max_upload());
+        for change in self.connections.update_connections(&mut |own| socket.send(now, own), now) {
+            ended.extend(change.apply_to(&self.connections.directory, peer));
+        }
+        peer.record_transport_bytes(now, self.connections.outlet.limiter.take_unreported_bytes());
         for locator in ended {
             self.close_link(now, peer, locator);
             self.failures.push((locator, now));
@@ -132,7 +143,7 @@ impl Transport for BrowserTransport {
     fn poll_timeout(&self) -> Instant {
         (self.links.values().map(Link::poll_timeout))
             .chain(self.spare_ports.iter().map(LocalPort::poll_timeout))
-            .fold(self.connections.table.poll_timeout(), Instant::min)
+            .fold(self.connections.poll_timeout(), Instant::min)
     }
 }
 
@@ -155,7 +166,7 @@ impl BrowserTransport {
             relays: Vec::new(),
             has_many_ports: socket.takes_port_aliases(),
             connects_viewers,
-            connections: ConnectionSet::new(MAX_CONNECTION_COUNT),
+            connections: ConnectionSet::new(SharedDirectory::new(MAX_CONNECTION_COUNT), None),
             links: BTreeMap::new(),
             spare_ports: VecDeque::new(),
             port_count: 0,
@@ -173,10 +184,7 @@ impl BrowserTransport {
                 return self.nat_test.record_mapped_address(now, port.number.into(), address);
             }
         }
-        let locator = match message.ufrags {
-            Some((local_ufrag, _)) => self.connections.table.find_by_ufrag(local_ufrag),
-            None => self.connections.table.find_by_address(source),
-        };
+        let locator = self.connections.directory.lock().find_by_packet(source, packet);
         if let Some(locator) = locator
             && self.connections.handle_stun(now, source, locator, &message)
             && self.links.get(&locator).is_some_and(|link| link.withheld_candidates.is_some())
@@ -187,7 +195,7 @@ impl BrowserTransport {
 
     /// Returns the links that have ended without a connection.
     fn run_link_timers(&mut self, now: Instant, peer: &mut Peer<StandardSuite>) -> Vec<Locator> {
-        let ConnectionSet { table, outlet, .. } = &mut self.connections;
+        let ConnectionSet { table, outlet, directory, .. } = &mut self.connections;
         self.spare_ports.iter_mut().for_each(|port| port.handle_timeout(now, outlet));
         let mut ended = Vec::new();
         for (&locator, link) in self.links.iter_mut().filter(|(_, own)| own.poll_timeout() <= now) {
@@ -200,7 +208,7 @@ impl BrowserTransport {
             let candidates = link.withheld_candidates.take_if(|(release_at, _)| *release_at <= now);
             for candidate in candidates.into_iter().flat_map(|(_, candidates)| candidates) {
                 let address = link.port.create_alias(candidate);
-                table.add_address(locator, address);
+                directory.lock().add_address(locator, address);
                 table.update_connection(locator, |own| own.ice.add_candidate(address));
             }
             ended.extend((link.get_expiry() <= now).then_some(locator));
@@ -210,7 +218,10 @@ impl BrowserTransport {
 
     fn close_link(&mut self, now: Instant, peer: &mut Peer<StandardSuite>, locator: Locator) {
         self.links.remove(&locator);
-        self.connections.close_connection(now, peer, locator);
+        if self.connections.close_connection(now, locator).is_some() {
+            self.connections.directory.lock().remove_connection(locator);
+            peer.set_connection_properties(locator, None);
+        }
         peer.set_buffered_bytes(locator, 0);
     }
 }

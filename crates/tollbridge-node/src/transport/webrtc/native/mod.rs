@@ -1,41 +1,47 @@
 //! A native node's end: it is ICE-lite and the DTLS server, and decides which connections to accept.
 
+mod router;
+mod shard;
+mod shard_set;
+mod shard_thread;
 mod signalling;
 #[cfg(test)]
 mod tests;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 use std::sync::{Arc, LazyLock};
 
+use shard::{Command, Event, Shard};
+use shard_set::{ShardSet, ThreadedShards};
 use signalling::Dial;
 use tollbridge_proto::stream::VerifyingKey;
 use tollbridge_proto::transport::{Signal, Ticket, TransportId, TransportProperties};
 use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite, TokenBucket};
-use tollbridge_webrtc::stun::{self, Message, Password};
+use tollbridge_webrtc::stun::{Message, Password};
 use tollbridge_webrtc::{Behaviour, Certificate, DtlsRole, IceAgent, IceCredentials};
 
 use super::connection::{Connection, SETUP_TIMEOUT};
-use super::connection_set::ConnectionSet;
-use super::control_limiter::PacketClass;
+use super::directory::{SharedDirectory, Vacancy};
 use super::settings::{LocalEnd, RtpSupport, Settings};
-use super::table::Vacancy;
 use crate::DatagramSocket;
-use crate::transport::demultiplexer::is_stun;
+use crate::threads::{ServerThreads, ShardLoad};
 use crate::transport::{DatagramHandler, Transport};
-use crate::workers::Workers;
+use crate::workers::WorkerQueue;
 
-const MAX_ORIGIN_CONNECTION_COUNT: usize = 32_768;
 const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
-/// At most 5,000 connections start per second, so that those that never open cannot fill an origin.
-const ACCEPT_INTERVAL: Duration = Duration::from_micros(200);
-const _: () = assert!(
-    SETUP_TIMEOUT.as_micros() / ACCEPT_INTERVAL.as_micros() < MAX_ORIGIN_CONNECTION_COUNT as u64
-);
+/// A server holds this many connections for each shard, if they fit into half of its memory.
+const CONNECTIONS_PER_SHARD: usize = 32_768;
+/// The memory of one connection with its session.
+const CONNECTION_BYTES: u64 = 24 << 10;
+/// A viewer starts at most 5,000 connections per second.
+const VIEWER_ACCEPT_INTERVAL: Duration = Duration::from_micros(200);
 const ACCEPT_BURST_COUNT: usize = 512;
-/// With this many handshake jobs, the workers are behind: one needs about 100 ms for them.
-const MAX_RUNNING_JOB_COUNT: usize = 1_024;
+/// With this many jobs, the workers are behind: one needs about 100 ms for them.
+const MAX_WAITING_JOB_COUNT: usize = 1_024;
 /// It exceeds a page's, so that the page is the first to close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -47,10 +53,10 @@ pub(crate) struct NativeTransport {
     is_origin: bool,
     /// Derived at first use, which a native audience never reaches.
     local_end: OnceCell<Arc<LocalEnd>>,
-    connections: ConnectionSet,
+    directory: SharedDirectory,
+    shards: ShardSet,
+    workers: Option<Arc<WorkerQueue>>,
     dials: BTreeMap<Locator, Dial>,
-    /// An origin's connectivity checks that belong to no connection yet.
-    first_checks: Vec<(SocketAddr, Vec<u8>)>,
     accepts: TokenBucket,
 }
 
@@ -60,20 +66,28 @@ impl Transport for NativeTransport {
     }
 
     fn is_idle(&self) -> bool {
-        self.connections.is_empty() && self.dials.is_empty()
+        self.shards.is_idle() && self.dials.is_empty()
+    }
+
+    fn receive_until(&mut self, time: Instant, handle_datagram: DatagramHandler<'_>) {
+        if let ShardSet::Threaded(shards) = &mut self.shards {
+            shards.receive_until(time, handle_datagram);
+        }
     }
 
     fn handle_packet(
         &mut self,
-        now: Instant,
+        arrival: Instant,
         source: SocketAddr,
         packet: &mut [u8],
         handle_datagram: DatagramHandler<'_>,
     ) {
-        if is_stun(packet) {
-            self.handle_stun(now, source, packet);
-        } else {
-            self.connections.handle_packet(now, source, packet, handle_datagram);
+        match &mut self.shards {
+            ShardSet::Inline(shard) => {
+                let locator = self.directory.lock().find_by_packet(source, packet);
+                shard.handle_packet(arrival, source, locator, packet, handle_datagram);
+            }
+            ShardSet::Threaded(shards) => shards.route_packet(arrival, source, packet),
         }
     }
 
@@ -91,19 +105,16 @@ impl Transport for NativeTransport {
         locator: Locator,
         datagram: &[u8],
     ) -> Option<usize> {
-        let outlet = &mut self.connections.outlet;
-        let is_open = self.connections.table.update_connection(locator, |connection| {
-            connection.send_datagram(socket, now, datagram, outlet);
-            connection.is_open()
-        });
-        if is_open.is_none() && !self.is_origin {
+        if !self.is_origin && self.directory.lock().get_entry(locator).is_none() {
             self.start_dial(now, locator, datagram);
+        } else {
+            self.shards.send_datagram(socket, now, locator, datagram);
         }
-        (is_open != Some(true)).then_some(0)
+        Some(0)
     }
 
     fn flush_datagrams(&mut self, socket: &mut dyn DatagramSocket, now: Instant) {
-        self.connections.outlet.flush_payloads(socket, now);
+        self.shards.flush_output(socket, now);
     }
 
     fn update_connections(
@@ -111,79 +122,99 @@ impl Transport for NativeTransport {
         socket: &mut dyn DatagramSocket,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
-        workers: Option<&mut Workers>,
     ) {
-        for (source, packet) in std::mem::take(&mut self.first_checks) {
-            self.accept_first_check(now, peer, source, &packet);
-        }
         self.repeat_dials(now, peer);
-        self.connections.update_connections(socket, now, peer, workers);
+        for event in self.shards.update_connections(socket, now, peer.get_max_upload()) {
+            match event {
+                Event::Change(change) => _ = change.apply_to(&self.directory, peer),
+                Event::FirstCheck(source, check) => {
+                    self.accept_first_check(now, peer, source, check);
+                }
+                Event::SentBytes(wire_bytes) => peer.record_transport_bytes(now, wire_bytes),
+            }
+        }
     }
 
     fn poll_timeout(&self) -> Instant {
-        self.dials
-            .values()
-            .map(Dial::poll_timeout)
-            .fold(self.connections.table.poll_timeout(), Instant::min)
+        self.dials.values().map(Dial::poll_timeout).fold(self.shards.poll_timeout(), Instant::min)
+    }
+
+    fn poll_output_timeout(&self) -> Instant {
+        self.shards.get_threads().map_or(Instant::NEVER, ThreadedShards::poll_output_timeout)
+    }
+
+    fn get_readiness_fd(&self) -> Option<BorrowedFd<'_>> {
+        self.shards.get_threads().map(ThreadedShards::get_readiness_fd)
+    }
+
+    fn get_shard_load(&self) -> Option<ShardLoad> {
+        self.shards.get_threads().map(ThreadedShards::get_load)
     }
 }
 
 impl NativeTransport {
-    pub fn new(stream_key: VerifyingKey, is_origin: bool) -> Self {
-        let capacity =
-            if is_origin { MAX_ORIGIN_CONNECTION_COUNT } else { MAX_VIEWER_CONNECTION_COUNT };
+    /// A node with `threads` has a server's limits.
+    pub fn new(stream_key: VerifyingKey, is_origin: bool, threads: Option<&ServerThreads>) -> Self {
+        let (capacity, accept_interval) = match threads {
+            Some(threads) => compute_server_limits(threads.shard_count, read_memory_bytes()),
+            None => (MAX_VIEWER_CONNECTION_COUNT, VIEWER_ACCEPT_INTERVAL),
+        };
+        let directory = SharedDirectory::new(capacity);
+        let workers = threads.map(|threads| threads.workers.get_queue());
         Self {
             stream_key,
             is_origin,
             local_end: OnceCell::new(),
-            connections: ConnectionSet::new(capacity),
+            shards: ShardSet::Inline(Shard::new(directory.clone(), workers.clone(), is_origin)),
+            directory,
+            workers,
             dials: BTreeMap::new(),
-            first_checks: Vec::new(),
-            accepts: TokenBucket::new(ACCEPT_INTERVAL),
+            accepts: TokenBucket::new(accept_interval),
         }
     }
 
-    fn handle_stun(&mut self, now: Instant, source: SocketAddr, packet: &[u8]) {
-        let Some(message) = Message::parse(packet).filter(|own| own.is_request) else { return };
-        match message.ufrags.map(|(local, _)| self.connections.table.find_by_ufrag(local)) {
-            Some(Some(locator)) => _ = self.connections.handle_stun(now, source, locator, &message),
-            _ if !self.is_origin => {}
-            Some(None) if self.first_checks.len() < ACCEPT_BURST_COUNT => {
-                self.first_checks.push((source, packet.to_vec()));
-            }
-            Some(None) => {}
-            None => {
-                let response = stun::encode_response(message.transaction_id, source, None);
-                self.connections.outlet.queue_packet(source, response, PacketClass::Setup);
-            }
+    /// Moves the work of all connections to `shard_count` threads, unless that is 0. There must be
+    /// no connection yet.
+    pub fn start_shards(
+        &mut self,
+        socket: &mut dyn DatagramSocket,
+        shard_count: usize,
+    ) -> io::Result<()> {
+        if shard_count > 0 {
+            let create_shard =
+                |_| Shard::new(self.directory.clone(), self.workers.clone(), self.is_origin);
+            let shards = (0..shard_count).map(create_shard).collect();
+            let directory = self.directory.clone();
+            self.shards = ShardSet::Threaded(ThreadedShards::start(shards, directory, socket)?);
         }
+        Ok(())
     }
 
+    /// A shard has verified the password of `check`.
     fn accept_first_check(
         &mut self,
         now: Instant,
         peer: &mut Peer<StandardSuite>,
         source: SocketAddr,
-        packet: &[u8],
+        check: Vec<u8>,
     ) {
-        let Some(check @ Message { ufrags: Some((local, remote)), .. }) = Message::parse(packet)
-        else {
+        let Some(Message { ufrags: Some((local, remote)), .. }) = Message::parse(&check) else {
             return;
         };
         let locator = Locator::new(TransportId::WEBRTC, source);
         // The password is public, so a check with a forged source must not replace a connection.
-        if self.connections.table.get_connection(locator).is_none()
-            && self.connections.table.find_by_ufrag(local).is_none()
-            && check.is_signed_with(&ORIGIN_PASSWORD)
-            && self.admit_connection(now, peer, locator)
-        {
-            // No ticket names the password, so the connection needs no copy of it.
+        let is_new = {
+            let directory = self.directory.lock();
+            directory.get_entry(locator).is_none() && directory.find_by_ufrag(local).is_none()
+        };
+        if is_new && self.admit_connection(now, peer, locator) {
+            // No ticket names the password, so the directory needs no copy of it.
             let local = IceCredentials { ufrag: local.into(), password: String::new() };
+            let id = self.directory.lock().insert_connection(locator, local, remote.into());
             let ice = IceAgent::new(Arc::clone(&ORIGIN_PASSWORD));
-            let connection =
-                Connection::new(now, (local, remote.into()), ice, self.build_settings());
-            self.connections.table.insert_connection(locator, connection);
-            self.handle_stun(now, source, packet);
+            let connection = Connection::new(now, id, ice, self.build_settings());
+            self.shards.send_command(now, locator, Command::Open(Box::new(connection)));
+            self.shards.send_command(now, locator, Command::HandleCheck(source, check));
         }
     }
 
@@ -194,18 +225,26 @@ impl NativeTransport {
         peer: &mut Peer<StandardSuite>,
         locator: Locator,
     ) -> bool {
-        let Some(vacancy) = self.connections.table.find_vacancy(locator) else { return false };
-        let is_admitted = self.connections.jobs.get_running_count() < MAX_RUNNING_JOB_COUNT
-            && self.accepts.has_token(now, ACCEPT_BURST_COUNT)
+        let Some(vacancy) = self.directory.lock().find_vacancy(locator) else { return false };
+        let is_admitted = self.accepts.has_token(now, ACCEPT_BURST_COUNT)
+            && (self.workers.as_ref())
+                .is_none_or(|workers| workers.get_waiting_count() < MAX_WAITING_JOB_COUNT)
             && peer.admit_transport_handshake(now);
         if is_admitted {
             self.accepts.take_token(now, ACCEPT_BURST_COUNT);
             if let Vacancy::Evicting(evicted) = vacancy {
-                self.connections.close_connection(now, peer, evicted);
+                self.close_connection(now, peer, evicted);
             }
-            self.connections.close_connection(now, peer, locator);
+            self.close_connection(now, peer, locator);
         }
         is_admitted
+    }
+
+    fn close_connection(&mut self, now: Instant, peer: &mut Peer<StandardSuite>, locator: Locator) {
+        if self.directory.lock().remove_connection(locator).is_some() {
+            peer.set_connection_properties(locator, None);
+            self.shards.send_command(now, locator, Command::Close);
+        }
     }
 
     fn build_settings(&self) -> Settings {
@@ -219,4 +258,21 @@ impl NativeTransport {
             Arc::new(LocalEnd::new(certificate, Behaviour::Native, RtpSupport::BOTH, IDLE_TIMEOUT))
         })
     }
+}
+
+/// Returns the number of connections, and the least interval between new ones, at which those that
+/// never open fill three quarters of them.
+fn compute_server_limits(shard_count: usize, memory_bytes: Option<u64>) -> (usize, Duration) {
+    let capacity = memory_bytes
+        .map_or(usize::MAX, |bytes| (bytes / 2 / CONNECTION_BYTES) as usize)
+        .clamp(4 * ACCEPT_BURST_COUNT, CONNECTIONS_PER_SHARD * shard_count.max(1));
+    (capacity, SETUP_TIMEOUT / (capacity as u64 * 3 / 4))
+}
+
+/// Returns the memory of the container, or of the machine.
+fn read_memory_bytes() -> Option<u64> {
+    let mut system = sysinfo::System::new().ok()?;
+    system.refresh_memory();
+    let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+    (bytes > 0).then_some(bytes)
 }

@@ -7,9 +7,9 @@ use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
 use tollbridge_webrtc::stun::{self, Password};
 use tollbridge_webrtc::{IceAgent, IceCredentials};
 
+use super::shard::Command;
 use super::{MAX_VIEWER_CONNECTION_COUNT, NativeTransport};
 use crate::transport::webrtc::connection::Connection;
-use crate::transport::webrtc::control_limiter::PacketClass;
 
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 const SIGNAL_COUNT: u32 = 6;
@@ -63,9 +63,9 @@ impl NativeTransport {
             return;
         }
         let is_new = self
-            .connections
-            .table
-            .get_connection(locator)
+            .directory
+            .lock()
+            .get_entry(locator)
             .is_none_or(|own| own.remote_ufrag != ticket.ufrag);
         if is_new {
             if !self.admit_connection(now, peer, locator) {
@@ -75,12 +75,13 @@ impl NativeTransport {
                 self.dials.remove(&locator).map(|dial| (dial.local, dial.first_datagram)).unzip();
             let local = local.unwrap_or_else(IceCredentials::generate);
             let ice = IceAgent::new(Arc::new(Password::new(&local.password)));
-            let mut connection =
-                Connection::new(now, (local, ticket.ufrag.clone()), ice, self.build_settings());
+            let id = self.directory.lock().insert_connection(locator, local, ticket.ufrag.clone());
+            let mut connection = Connection::new(now, id, ice, self.build_settings());
             first_datagram.into_iter().for_each(|datagram| connection.hold_datagram(datagram));
-            self.connections.table.insert_connection(locator, connection);
+            self.shards.send_command(now, locator, Command::Open(Box::new(connection)));
         }
-        let Some(Connection { local, .. }) = self.connections.table.get_connection(locator) else {
+        let Some(local) = self.directory.lock().get_entry(locator).map(|own| own.local.clone())
+        else {
             return;
         };
         // A check opens the local NAT, and shows the browser the address that a symmetric NAT has chosen.
@@ -88,10 +89,10 @@ impl NativeTransport {
         for &address in ticket.candidates.iter().filter(|&&own| peer.is_address_allowed(own)) {
             let check =
                 stun::encode_check(stun::generate_transaction_id(), ufrags, &password, false);
-            self.connections.outlet.queue_packet(address, check, PacketClass::Setup);
+            self.shards.send_command(now, locator, Command::SendCheck(address, check));
         }
         if !is_answer {
-            self.send_ticket(now, peer, locator, local, Some(ticket.ufrag));
+            self.send_ticket(now, peer, locator, &local, Some(ticket.ufrag));
         }
     }
 
