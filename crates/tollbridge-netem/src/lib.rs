@@ -24,7 +24,7 @@ pub use driver::{
     Action, ActionKind, Driver, EmptySelectionError, Host, Ranking, TrueState, convert_seconds,
 };
 pub use fault::{Fault, PlaintextHook, falsify_report};
-pub use link::{Link, LinkCounters, LinkMode, LinkSettings, UNLIMITED_RATE};
+pub use link::{CubicWindow, Link, LinkCounters, LinkMode, LinkSettings, UNLIMITED_RATE};
 pub use nat::{MAPPING_TIMEOUT, Nat};
 pub use placement::Placement;
 pub use plan::{CoreNetwork, LinkProfile, SeedPurpose, TraceChoice, derive_seed};

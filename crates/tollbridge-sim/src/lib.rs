@@ -22,6 +22,7 @@
 //! ```
 
 mod broadcast;
+mod cdn;
 mod cpu;
 mod engine;
 mod peer;

@@ -1,8 +1,11 @@
 //! Runs a scenario on the engine, and lets a test look and intervene between steps.
 
+mod cdn_feed;
+
 use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::num::NonZero;
+use std::sync::Arc;
 
 use tollbridge_netem::records::{RunRecords, Runner};
 use tollbridge_netem::scenario::{KeyError, Operation};
@@ -16,6 +19,7 @@ use tollbridge_proto::{
 };
 
 use crate::broadcast::Broadcast;
+use crate::cdn::Edge;
 use crate::engine::{Command, Engine, TICK};
 use crate::{CpuCosts, ReadTiming, SimulatedPeer, SimulatedSuite};
 
@@ -73,6 +77,9 @@ pub enum SimulationError {
     /// A class has browsers, and the peer type is not Tollbridge's own.
     #[error("the class `{0}` has browsers, which run only Tollbridge's own peer")]
     Browsers(String),
+    /// The scenario has a CDN, and the peer type is not Tollbridge's own.
+    #[error("the scenario has a CDN, which only Tollbridge's own peer can use")]
+    Cdn,
     /// The operating system refused a thread.
     #[error("cannot start threads: {0}")]
     Threads(#[from] rayon_core::ThreadPoolBuildError),
@@ -94,6 +101,8 @@ pub struct Simulation<P = Peer<SimulatedSuite>> {
     driver: Driver,
     engine: Engine<P>,
     broadcast: Broadcast,
+    /// The CDN, if the scenario has one.
+    edge: Option<Arc<Edge>>,
     next_chunk: u32,
     /// Chunks from this one up to `next_chunk` wait for the publisher's permission to sign.
     first_unsigned_chunk: u32,
@@ -126,6 +135,9 @@ impl<P: SimulatedPeer> Simulation<P> {
         {
             return Err(SimulationError::Browsers(class.name.clone()));
         }
+        if scenario.cdn.is_some() && TypeId::of::<P>() != TypeId::of::<Peer<SimulatedSuite>>() {
+            return Err(SimulationError::Cdn);
+        }
         let run = scenario.build_run_info(Runner::Simulator, 1);
         let driver = Driver::new(scenario, Host::SINGLE);
         let sent_bytes_snapshots = (driver.list_rankings())
@@ -139,6 +151,7 @@ impl<P: SimulatedPeer> Simulation<P> {
             driver,
             engine: Engine::new(scenario, &run, options.thread_count)?,
             broadcast: Broadcast::new(scenario, &options)?,
+            edge: (scenario.cdn.as_ref()).map(|cdn| Arc::new(Edge::new(cdn, scenario.get_clock()))),
             next_chunk: 0,
             first_unsigned_chunk: 0,
             publisher_link: LinkId::PUBLISHER,
@@ -160,6 +173,7 @@ impl<P: SimulatedPeer> Simulation<P> {
         let time = time.min(self.scenario.get_end_time());
         while self.now < time {
             self.take_sent_bytes_snapshot();
+            self.feed_edge();
             if self.now == self.first_chunk_at + get_chunk_time(self.next_chunk) {
                 self.run_takeover_steps()?;
                 self.publish_next_chunk()?;
@@ -254,6 +268,7 @@ impl<P: SimulatedPeer> Simulation<P> {
     fn get_next_checkpoint(&self) -> Instant {
         let ranking_times = self.driver.list_rankings().map(|(time, _)| time);
         (ranking_times.chain(self.sent_bytes_snapshots.keys().copied()))
+            .chain([self.get_next_snapshot_time()])
             .filter(|&time| time > self.now)
             .fold(self.first_chunk_at + get_chunk_time(self.next_chunk), Instant::min)
     }
@@ -356,14 +371,18 @@ impl<P: SimulatedPeer> Simulation<P> {
         for action in actions {
             self.records.timeline.push(action.row.clone());
             let (time, link) = (action.time, action.state.link);
+            let mut cdn_command = None;
             let command = if action.kind == ActionKind::Start {
                 let profile = LinkProfile::derive_for_link(&self.scenario, link);
                 let setup = self.broadcast.build_peer_setup(&action, &profile);
+                cdn_command = self.build_cdn_command(&action.row, &profile);
                 Command::Start(Box::new(setup), Some(Box::new(action)))
             } else {
                 Command::Apply(Box::new(action))
             };
-            self.engine.push_command(&self.scenario, time, link, command);
+            for command in [command].into_iter().chain(cdn_command) {
+                self.engine.push_command(&self.scenario, time, link, command);
+            }
         }
         Ok(())
     }

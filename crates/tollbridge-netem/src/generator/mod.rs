@@ -51,6 +51,7 @@ pub fn generate_scenario(seed: u32, variants: Variants) -> Scenario {
         origins: ORIGINS,
         classes: classes::draw_classes(&mut random),
         delay_episodes: Vec::new(),
+        cdn: None,
         events: events::draw_events(&mut random),
     };
     variants.apply_to(&mut scenario, seed);

@@ -2,6 +2,7 @@
 
 mod bulk_flow;
 mod cross_traffic;
+mod cubic;
 mod impairment;
 mod settings;
 mod token_bucket;
@@ -9,6 +10,7 @@ mod token_bucket;
 use std::collections::VecDeque;
 
 use cross_traffic::CrossTraffic;
+pub use cubic::CubicWindow;
 use impairment::Impairments;
 pub use settings::{LinkMode, LinkSettings, UNLIMITED_RATE};
 use token_bucket::TokenBucket;

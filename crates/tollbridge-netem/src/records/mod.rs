@@ -26,8 +26,8 @@ pub use delivery::{DeliveryRow, DeliveryRun, LayerChecksum, LayerDigest, Outcome
 pub use histogram::Histogram;
 pub use recorder::{PlayerRecorder, PlayerRecords};
 pub use rows::{
-    BaseGapRow, CountersRow, HostRow, HostStallRow, LayoutRow, NatKind, OriginLoadRow, PeerRole,
-    PeerState, PlaybackRow, TimelineRow, TraceRow, TrafficRow,
+    BaseGapRow, CdnTrafficRow, CountersRow, HostRow, HostStallRow, LayoutRow, NatKind,
+    OriginLoadRow, PeerRole, PeerState, PlaybackRow, TimelineRow, TraceRow, TrafficRow,
 };
 pub use run::{EventMarker, MAX_CHUNK_COUNT, RunInfo, Runner};
 pub use status::{ClassSample, LayerState, ProcessUsage, StatusSampler, StatusSeries, UplinkSums};
@@ -60,6 +60,8 @@ pub struct RunRecords {
     pub hosts: Vec<HostRow>,
     /// `host_stalls.csv`, which exists only if it has rows.
     pub host_stalls: Vec<HostStallRow>,
+    /// `cdn_traffic.csv`, which exists only if the run has a CDN.
+    pub cdn_traffic: Vec<CdnTrafficRow>,
     /// `origin_load.csv`.
     pub origin_loads: Vec<OriginLoadRow>,
     /// `layouts.csv`, empty if the layers keep the rates in `run`.
@@ -81,6 +83,7 @@ impl RunRecords {
             counters: Vec::new(),
             hosts: Vec::new(),
             host_stalls: Vec::new(),
+            cdn_traffic: Vec::new(),
             origin_loads: Vec::new(),
             layouts: Vec::new(),
         }
@@ -112,6 +115,7 @@ impl RunRecords {
         self.counters.extend(other.counters);
         self.hosts.extend(other.hosts);
         self.host_stalls.extend(other.host_stalls);
+        self.cdn_traffic.extend(other.cdn_traffic);
         self.origin_loads.extend(other.origin_loads);
         self.layouts.extend(other.layouts);
     }
@@ -143,6 +147,9 @@ impl RunRecords {
         write_table(directory, &self.hosts)?;
         if !self.host_stalls.is_empty() {
             write_table(directory, &self.host_stalls)?;
+        }
+        if self.run.cdn.is_some() {
+            write_table(directory, &self.cdn_traffic)?;
         }
         write_table(directory, &self.origin_loads)?;
         write_table(directory, &self.layouts)?;
@@ -219,6 +226,7 @@ impl RunRecords {
             counters: read_optional_table(directory)?,
             hosts: read_optional_table(directory)?,
             host_stalls: read_optional_table(directory)?,
+            cdn_traffic: if run.cdn.is_some() { read_table(directory)? } else { Vec::new() },
             origin_loads: read_optional_table(directory)?,
             layouts: read_optional_table(directory)?,
             run,
@@ -238,6 +246,7 @@ impl RunRecords {
         self.counters.sort_by_key(|row| row.peer);
         self.hosts.sort_by_key(|row| row.host);
         self.host_stalls.sort_by_key(|row| row.peer);
+        self.cdn_traffic.sort_by_key(|row| row.peer);
         self.origin_loads.sort_by_key(|row| row.peer);
         self.layouts.sort_by_key(|row| row.first_chunk);
         self.layouts.dedup();
@@ -252,7 +261,7 @@ fn create_staging_directory(parent: &Path) -> Result<tempfile::TempDir, RecordEr
 /// Replaces the run in `target` by the one in `source`. `run.json` is removed first and moved
 /// last, so that a mix of two runs is never readable.
 fn move_files(source: &Path, target: &Path) -> io::Result<()> {
-    for name in [RunInfo::FILE_NAME, HostStallRow::FILE_NAME] {
+    for name in [RunInfo::FILE_NAME, HostStallRow::FILE_NAME, CdnTrafficRow::FILE_NAME] {
         match std::fs::remove_file(target.join(name)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}

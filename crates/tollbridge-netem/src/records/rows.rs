@@ -136,6 +136,17 @@ pub struct TrafficRow {
     pub sent_bytes: u64,
 }
 
+/// What one viewer has taken from the CDN.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CdnTrafficRow {
+    /// The viewer.
+    pub peer: u32,
+    /// Bytes of the responses that reached it, with their headers.
+    pub received_bytes: u64,
+    /// Its requests.
+    pub request_count: u64,
+}
+
 /// A peer's own totals, at its last status sample.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct CountersRow {
@@ -297,6 +308,7 @@ implement_tables! {
     TimelineRow => "timeline.csv",
     PlaybackRow => "playback.csv",
     BaseGapRow => "base_gaps.csv",
+    CdnTrafficRow => "cdn_traffic.csv",
     HostStallRow => "host_stalls.csv",
     TrafficRow => "traffic.csv",
     super::PublishedRow => "published.csv",

@@ -8,6 +8,7 @@ use tollbridge_proto::{CHUNK_DURATION, LAYER_COUNT};
 
 use super::table::{RecordError, read_text};
 use crate::RunClock;
+use crate::scenario::Cdn;
 
 /// The largest number of chunks in a run: 24 hours of 200 ms chunks.
 pub const MAX_CHUNK_COUNT: u32 = 432_000;
@@ -46,6 +47,9 @@ pub struct RunInfo {
     /// The scenario's events.
     #[serde(default)]
     pub events: Vec<EventMarker>,
+    /// The scenario's CDN.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cdn: Option<Cdn>,
     /// When a swarm started. It distinguishes the runs of one scenario and seed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start_unix_ms: Option<u64>,
@@ -94,6 +98,7 @@ impl Default for RunInfo {
             runner: None,
             host_count: get_default_host_count(),
             events: Vec::new(),
+            cdn: None,
             start_unix_ms: None,
             row_counts: BTreeMap::new(),
         }

@@ -1,5 +1,6 @@
 //! The scenario file: an audience, its access links and what happens to them.
 
+mod cdn;
 mod class;
 mod client;
 mod delay_episode;
@@ -22,6 +23,7 @@ use tollbridge_proto::{Instant, LAYER_COUNT};
 use crate::RunClock;
 use crate::chunk_sizes::ChunkSizes;
 
+pub use cdn::{Cdn, CdnFault, CdnFaultMode, HttpOnly};
 pub use class::{LinkClass, NatShares, Range};
 pub use client::{Client, ClientShares};
 pub use delay_episode::{DelayEpisode, EpisodeScope};
@@ -77,6 +79,8 @@ pub struct Scenario {
     /// Extra delay in the core. Only the simulator applies it.
     #[serde(rename = "delay_episode", default, skip_serializing_if = "Vec::is_empty")]
     pub delay_episodes: Vec<DelayEpisode>,
+    /// A CDN in front of the origins. Only the simulator applies it.
+    pub cdn: Option<Cdn>,
     /// The events, in file order.
     #[serde(rename = "event")]
     pub events: Vec<Event>,
@@ -268,6 +272,7 @@ impl Scenario {
                 .map_err(|error| error.prepend_table("class", index))?;
         }
         check_unit_sum("class.share", self.classes.iter().map(|class| class.share))?;
+        self.cdn.iter().try_for_each(|cdn| cdn.validate_values(&self.classes))?;
         for (index, episode) in self.delay_episodes.iter().enumerate() {
             episode
                 .validate_values()

@@ -21,6 +21,7 @@ impl Scenario {
             viewer_count: self.viewers,
             runner: Some(runner),
             host_count,
+            cdn: self.cdn.clone(),
             events: self.events.iter().map(build_marker).collect(),
             ..RunInfo::default()
         }

@@ -1,5 +1,7 @@
 //! One access link with its NAT and the process behind it.
 
+mod cdn_traffic;
+
 use std::collections::VecDeque;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::Arc;
@@ -9,13 +11,17 @@ use tollbridge_netem::{
     Action, ActionKind, Link, LinkId, LinkProfile, LinkSettings, Nat, Scenario, SeedPurpose,
     TraceChoice, derive_seed,
 };
+use tollbridge_proto::http::HttpTerms;
 use tollbridge_proto::stream::Segment;
 use tollbridge_proto::{Duration, Instant, SourceState, ViewerLimits};
 
+use self::cdn_traffic::{CDN_ADDRESS, CDN_LINK};
 use super::packet::{Envelope, Packet, PacketHeader, Router, prefetch_bytes};
 use super::process::{Process, SocketBuffer};
+use super::runtime::downcast_peer;
 use crate::SimulatedPeer;
 use crate::broadcast::PeerSetup;
+use crate::cdn::{CdnClient, ClientSetup};
 
 /// The resolution of time. An event at `end - TICK` is the last one before `end`.
 pub const TICK: Duration = Duration::from_micros(1);
@@ -34,6 +40,9 @@ pub enum Command {
     /// Tells a standby that its source has yielded a chunk.
     RecordSource,
     SetLimits(ViewerLimits),
+    /// Gives a viewer that has just started its HTTP client.
+    ConnectCdn(Box<ClientSetup>),
+    SetHttpTerms(HttpTerms),
 }
 
 pub struct Node<P> {
@@ -52,6 +61,7 @@ pub struct Node<P> {
     pub uplink: Link<(LinkId, Box<Packet>)>,
     pub downlink: Link<Box<Packet>>,
     nat: Nat,
+    cdn: Option<Box<CdnClient>>,
     pub process: Option<Box<Process<P>>>,
 }
 
@@ -90,6 +100,7 @@ impl<P: SimulatedPeer> Node<P> {
             )
             .with_trace(downlink_trace),
             nat: Nat::new(profile.nat_kind, *address.ip()),
+            cdn: None,
             process: None,
         }
     }
@@ -132,7 +143,8 @@ impl<P: SimulatedPeer> Node<P> {
 
     fn get_next_input(&self) -> Instant {
         let next_timer = self.process.as_ref().map(|p| p.timeout.min(p.next_sample));
-        self.downlink.get_next_exit().min(next_timer.unwrap_or(Instant::NEVER))
+        let next_cdn_timer = self.cdn.as_ref().map_or(Instant::NEVER, |cdn| cdn.poll_timeout());
+        self.downlink.get_next_exit().min(next_timer.unwrap_or(Instant::NEVER)).min(next_cdn_timer)
     }
 
     /// Runs the packets and timers before `end`. No command falls in that time, so the three
@@ -141,11 +153,19 @@ impl<P: SimulatedPeer> Node<P> {
         let arrival_count = inbox.partition_point(|envelope| envelope.time < end);
         for Envelope { time, source, packet, .. } in inbox.drain(..arrival_count) {
             packet.prefetch_all();
+            // The CDN's packets depend on earlier input, and must enter the downlink in order too.
+            if self.cdn.is_some() {
+                self.run_inputs(time, context);
+            }
             let header = packet.header;
             let is_connected =
                 header.side == self.side || source.is_publisher() || self.link.is_publisher();
             let is_addressed = header.destination.ip() == self.address.ip();
-            if is_connected && is_addressed && header.sent_at >= self.created_at {
+            if is_connected
+                && is_addressed
+                && header.sent_at >= self.created_at
+                && self.has_udp(time)
+            {
                 let is_queued = self.downlink.push_packet(time, header.wire_bytes, packet);
                 tracing::trace!(
                     link = self.link.0,
@@ -158,27 +178,34 @@ impl<P: SimulatedPeer> Node<P> {
                 );
             }
         }
+        self.run_inputs(end, context);
+        while let Some((time, (destination, packet))) = self.uplink.poll_departed(end - TICK) {
+            match destination {
+                CDN_LINK => context.router.recycle_packet(packet),
+                _ => context.router.route_packet(time, self.link, destination, packet),
+            }
+        }
+    }
+
+    fn run_inputs(&mut self, end: Instant, context: &mut Context<'_>) {
         while let now = self.get_next_input()
             && now < end
         {
             self.run_input(now, context);
         }
-        while let Some((time, (destination, packet))) = self.uplink.poll_departed(end - TICK) {
-            context.router.route_packet(time, self.link, destination, packet);
-        }
     }
 
     /// Runs the packets and timers that are due at `now`.
     fn run_input(&mut self, now: Instant, context: &mut Context<'_>) {
-        let Some(process) = &mut self.process else {
-            while self.downlink.poll_packet(now).is_some() {}
-            return;
-        };
         let _span =
             tracing::debug_span!("", link = self.link.0, ms = now.as_micros() / 1_000).entered();
         let mut has_input = false;
         while let Some((_, mut packet)) = self.downlink.poll_packet(now) {
-            if self.nat.accepts_inbound(now, packet.header.source, packet.header.destination) {
+            if packet.header.source == CDN_ADDRESS {
+                self.receive_cdn_packet(now, &mut packet, context.router);
+            } else if let Some(process) = &mut self.process
+                && self.nat.accepts_inbound(now, packet.header.source, packet.header.destination)
+            {
                 process.receive_packet(now, &mut packet);
                 has_input = true;
             } else {
@@ -186,6 +213,9 @@ impl<P: SimulatedPeer> Node<P> {
             }
             context.router.recycle_packet(packet);
         }
+        self.push_cdn_packets(now, context.router);
+        has_input |= self.deliver_cdn_responses(now);
+        let Some(process) = &mut self.process else { return };
         if process.timeout <= now {
             process.handle_timeout(now);
             has_input = true;
@@ -199,6 +229,7 @@ impl<P: SimulatedPeer> Node<P> {
     }
 
     fn poll_output(&mut self, now: Instant, context: &mut Context<'_>) {
+        let has_udp = self.has_udp(now);
         let Some(process) = self.process.as_mut().filter(|p| p.socket_buffer.is_none()) else {
             return;
         };
@@ -206,6 +237,7 @@ impl<P: SimulatedPeer> Node<P> {
         while let Some(transmit) = process.poll_transmit(now, &mut router.datagram) {
             if let SocketAddr::V4(destination) = transmit.destination.get_address()
                 && let Some(destination_link) = LinkId::from_ip(*destination.ip())
+                && has_udp
             {
                 let source = self.nat.translate_outbound(now, destination);
                 let (side, wire_bytes) = (self.side, transmit.wire_bytes);
@@ -228,6 +260,7 @@ impl<P: SimulatedPeer> Node<P> {
         if process.is_draining && process.peer.is_drained() {
             self.stop_process(now, context.records);
         }
+        self.execute_http_commands(now, context);
     }
 
     fn run_command(&mut self, now: Instant, command: Command, context: &mut Context<'_>) {
@@ -253,7 +286,11 @@ impl<P: SimulatedPeer> Node<P> {
                 let local_time = process.advance_peer_time(now);
                 process.peer.set_limits(local_time, limits);
             }
-            (Command::Publish(_) | Command::RecordSource | Command::SetLimits(_), None) => {}
+            (Command::ConnectCdn(setup), _) => self.connect_cdn(now, *setup),
+            (Command::SetHttpTerms(terms), Some(process)) => {
+                downcast_peer(&mut process.peer).into_iter().for_each(|p| p.set_http_terms(terms));
+            }
+            (_, None) => {}
         }
         self.poll_output(now, context);
     }
@@ -295,6 +332,7 @@ impl<P: SimulatedPeer> Node<P> {
     }
 
     pub fn stop_process(&mut self, now: Instant, records: &mut RunRecords) {
+        records.cdn_traffic.extend(self.cdn.take().map(|client| client.get_traffic()));
         if let Some(mut process) = self.process.take() {
             process.record_exit(now, records);
         }

@@ -32,7 +32,7 @@ pub(super) struct TrueState {
     side_index: usize,
     /// The payload rate that the peer's uplink can carry, or 0 if it does not relay.
     supply_kbps: f64,
-    downlink_kbps: f64,
+    pub downlink_kbps: f64,
     /// Whether both directions of the link are fast enough for a live path.
     has_usable_link: bool,
 }
@@ -77,11 +77,26 @@ impl<'a> Network<'a> {
 
     /// Returns each peer's unrounded fair payload rate, or 0 if it has no live path.
     pub fn compute_fair_rates(&self, rates: &Rates) -> Vec<f64> {
+        let mut fair_rates = self.compute_supplied_rates(rates, |_| true);
+        fair_rates.iter_mut().filter(|rate| **rate < rates[1]).for_each(|rate| *rate = 0.0);
+        fair_rates
+    }
+
+    /// Returns the max-min rates, also those below the base layer, of the peers whose index
+    /// `is_reachable`.
+    pub fn compute_supplied_rates(
+        &self,
+        rates: &Rates,
+        is_reachable: impl Fn(usize) -> bool,
+    ) -> Vec<f64> {
         let [_, layer_kbps @ ..] = rates;
         let mut sides = vec![Side::default(); self.roster.sides.len()];
         let mut fair_rates = vec![0.0; self.states.len()];
         let peers = self.states.iter().zip(&self.roster.peers).zip(&mut fair_rates);
-        for ((state, peer), fair_rate) in peers.filter(|((state, _), _)| state.is_running) {
+        for (index, ((state, peer), fair_rate)) in peers.enumerate() {
+            if !state.is_running || !is_reachable(index) {
+                continue;
+            }
             let side = &mut sides[state.side_index];
             side.has_origin |= !peer.is_viewer;
             side.supplies[state.nat_index] += state.supply_kbps;
@@ -93,8 +108,7 @@ impl<'a> Network<'a> {
         }
         let levels: Vec<_> = sides.iter().map(|side| side.find_levels(rates)).collect();
         for (state, fair_rate) in self.states.iter().zip(&mut fair_rates) {
-            let rate = fair_rate.min(levels[state.side_index][state.nat_index]);
-            *fair_rate = if rate >= rates[1] { rate } else { 0.0 };
+            *fair_rate = fair_rate.min(levels[state.side_index][state.nat_index]);
         }
         fair_rates
     }

@@ -4,6 +4,7 @@
 //! defines them.
 
 mod all_viewers;
+mod cdn;
 mod fair_share;
 mod faults;
 mod gaps;
@@ -29,6 +30,7 @@ use serde::Serialize;
 use tollbridge_netem::records::RunRecords;
 
 pub use all_viewers::AllViewerMetrics;
+pub use cdn::CdnMetrics;
 pub use faults::{FaultImpact, RateDip};
 pub use groups::{SymmetricNatMetrics, WaitingMetrics};
 pub use hosts::{HostHealth, assess_hosts};
@@ -101,6 +103,8 @@ pub struct CheckResult {
     pub peer_metrics: PeerMetrics,
     /// The times to the fair layer.
     pub phases: Phases,
+    /// The use of the CDN, if the run has one.
+    pub cdn: Option<CdnMetrics>,
     /// The health of a swarm's hosts.
     pub hosts: Option<HostHealth>,
     /// The load of the origins' processors.
@@ -154,6 +158,7 @@ fn check_and_inspect_run<T>(
     let symmetric_nats = SymmetricNatMetrics::compute(&roster, &replay);
     let inspection = inspect(&roster, &replay);
     let phases = Phases::compute(&records.run, &roster, &replay);
+    let cdn = CdnMetrics::compute(records, &roster, &replay);
     let series = replay.series;
     let is_steady = |second| series.is_steady(second);
     let result = CheckResult {
@@ -168,6 +173,7 @@ fn check_and_inspect_run<T>(
         verdicts,
         peer_metrics: PeerMetrics::compute(records, &roster, &series),
         phases,
+        cdn,
         hosts: assess_hosts(&records.hosts),
         origins: OriginLoad::compute(&records.origin_loads),
         loss: LossBreakdown::compute(records, &series, |_| true),

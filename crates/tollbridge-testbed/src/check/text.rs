@@ -53,11 +53,12 @@ impl Display for CheckResult {
 }
 
 impl CheckResult {
-    pub(crate) fn list_metric_tables(&self) -> [Table; 9] {
+    pub(crate) fn list_metric_tables(&self) -> [Table; 10] {
         let classes = &self.peer_metrics.classes;
         [
             Table::from_record("All viewers, eligible or not", &self.all_viewers),
             Table::from_record("Metrics", &self.metrics),
+            Table::from_record("CDN", &self.cdn),
             Table::from_rows("Phases", self.phases.iter_durations()),
             Table::from_record("Viewers that waited for the first chunk", &self.waiting),
             Table::from_record("Viewers behind symmetric NATs", &self.symmetric_nats),

@@ -108,6 +108,9 @@ impl SwarmConfig {
         let HostSet { addresses, own_index, origin_host_count, .. } = &self.hosts;
         let host_count = addresses.len();
         let reject = |cause| Err(SwarmError::InvalidSettings(cause));
+        if self.scenario.cdn.is_some() {
+            return reject("the scenario has a CDN, which only the simulator models".into());
+        }
         if let Some(LinkClass { name, .. }) = self.scenario.find_browser_class() {
             if !cfg!(feature = "webrtc") {
                 return reject(format!(

@@ -68,6 +68,9 @@ pub struct ScenarioOverrides {
     /// Make this share of each class, from 0 to 1, browsers
     #[arg(long, value_name = "SHARE")]
     browser_share: Option<f64>,
+    /// Add a CDN that supplies up to this many layers, from 1 to 5
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=5))]
+    cdn_layers: Option<u8>,
 }
 
 impl ScenarioArguments {
@@ -90,6 +93,9 @@ impl ScenarioOverrides {
         }
         if let Some(share) = self.browser_share {
             scenario.set_browser_share(share).context("invalid --browser-share")?;
+        }
+        if let Some(layers) = self.cdn_layers {
+            scenario.cdn.get_or_insert_default().layers = layers;
         }
         let result = match self.viewers {
             Some(count) if self.no_origin_floor => scenario.rescale_without_origin_floor(count),

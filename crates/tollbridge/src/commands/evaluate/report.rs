@@ -16,9 +16,12 @@ pub struct Column {
     select_worse: fn(f64, f64) -> f64,
 }
 
-pub const COLUMNS: [Column; 24] = [
+pub const COLUMNS: [Column; 27] = [
     Column::new("quality_efficiency", "quality", 4, f64::min),
     Column::new("steady_efficiency", "steady", 4, f64::min),
+    Column::new("cdn/cdn_share", "cdn", 4, f64::max),
+    Column::new("cdn/cdn_over_shortfall", "cdn/short", 3, f64::max),
+    Column::new("cdn/paid_efficiency", "paid", 4, f64::min),
     Column::new("mean_fair_kbps", "fair", 0, f64::min),
     Column::new("mean_played_kbps", "played", 0, f64::min),
     Column::new("base_gap_violation_count", "p3", 0, f64::max),
