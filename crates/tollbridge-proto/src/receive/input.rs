@@ -19,6 +19,8 @@ pub struct RoundInput<'a, S: Suite> {
     pub is_behind_symmetric_nat: bool,
     /// Whether a session to another viewer is open or in its handshake.
     pub has_viewer_session: bool,
+    /// The time that the transport needs to open a connection to another viewer.
+    pub setup_time: Duration,
 }
 
 /// The circumstances in which a block has arrived.

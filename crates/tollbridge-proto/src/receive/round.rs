@@ -13,7 +13,8 @@ use crate::link::LinkEstimate;
 use crate::parameters::count_fitting_layers;
 use crate::{Duration, Instant, LAYER_COUNT, Suite};
 
-/// The time that a new viewer needs to reach the offered relays, even if its first dials fail.
+/// The time that a new viewer needs to reach the offered relays, even if its first dials fail. A
+/// transport's set-up adds to it.
 const JOIN_DURATION: Duration = Duration::from_millis(1_500);
 
 /// The input and the output of the current round.
@@ -82,7 +83,7 @@ impl Receiver {
         commands: &'a mut Commands,
     ) -> Option<Round<'a, S>> {
         self.round_at = Instant::NEVER;
-        let RoundInput { now, stream, link, has_viewer_session, .. } = input;
+        let RoundInput { now, stream, link, has_viewer_session, setup_time, .. } = input;
         let (layout, downlink) = (stream.get_layout(), &link.downlink);
         let capped_count = (downlink.subscription_cap)
             .map_or(LAYER_COUNT, |rate| count_fitting_layers(&layout, rate));
@@ -119,7 +120,7 @@ impl Receiver {
         for id in self.filter.filter_suppliers(&mut context, &filter_input) {
             self.subscriptions.parents.record_foreign_epoch(now, id);
         }
-        let is_joining = now - *self.first_round_at.get_or_insert(now) < JOIN_DURATION;
+        let is_joining = now - *self.first_round_at.get_or_insert(now) < JOIN_DURATION + setup_time;
         Some(Round { context, stream, link, base, is_joining, has_viewer_session, commands })
     }
 

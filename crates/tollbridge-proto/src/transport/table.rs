@@ -69,6 +69,12 @@ impl<Id: Copy> TransportTable<Id> {
         self.transports.iter().filter(|own| own.connects_viewers).map(|own| own.id).collect()
     }
 
+    /// Returns the least set-up time of a connection to a viewer.
+    pub fn get_viewer_setup_time(&self) -> Duration {
+        let transports = self.transports.iter().filter(|own| own.connects_viewers);
+        transports.map(|own| own.setup_time).min().unwrap_or_default()
+    }
+
     /// Returns the coarsest resolution of any transport's arrival times.
     pub fn get_timestamp_precision(&self) -> Duration {
         self.transports.iter().map(|own| own.timestamp_precision).max().unwrap_or_default()

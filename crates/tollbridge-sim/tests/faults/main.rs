@@ -20,3 +20,4 @@ mod route_change;
 mod rush;
 mod shortage;
 mod slow_link;
+mod web_rush;

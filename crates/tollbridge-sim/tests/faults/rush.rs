@@ -9,7 +9,7 @@ use tollbridge_netem::{LinkId, Scenario};
 
 use crate::harness::{AllLayersRun, PROMISED_GAP_S, build_options};
 
-fn load_scenario(name: &str, seed: u64) -> Scenario {
+pub fn load_scenario(name: &str, seed: u64) -> Scenario {
     let path = format!("{}/../../scenarios/rushes/{name}.toml", env!("CARGO_MANIFEST_DIR"));
     Scenario { seed, ..Scenario::load_file(Path::new(&path)).unwrap() }
 }

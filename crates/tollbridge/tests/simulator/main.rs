@@ -9,3 +9,4 @@ mod search;
 mod simulate;
 mod support;
 mod timing;
+mod web_audience;

@@ -3,7 +3,7 @@
 use super::Endpoint;
 use crate::session::SessionId;
 use crate::transport::ConnectionProperties;
-use crate::{Instant, Locator, MAX_DATAGRAM_BYTES, Suite};
+use crate::{Duration, Instant, Locator, MAX_DATAGRAM_BYTES, Suite};
 
 impl<S: Suite> Endpoint<S> {
     pub fn set_connection_properties(
@@ -29,6 +29,11 @@ impl<S: Suite> Endpoint<S> {
                 connection.path.record_held_packets(buffered_bytes.div_ceil(MAX_DATAGRAM_BYTES));
             }
         }
+    }
+
+    /// Returns the least set-up time of a connection to a viewer.
+    pub fn get_viewer_setup_time(&self) -> Duration {
+        self.transports.get_viewer_setup_time()
     }
 
     /// Returns whether a congestion window may stall the datagrams to `id` while the links are idle.

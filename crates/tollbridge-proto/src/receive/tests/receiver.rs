@@ -68,6 +68,7 @@ impl Viewer {
             spare: Bitrate::ZERO,
             is_behind_symmetric_nat: false,
             has_viewer_session: self.has_viewer_session,
+            setup_time: Duration::ZERO,
         };
         receiver.run_periodic_round(input, true, &mut self.random, commands);
         std::mem::take(commands)

@@ -7,7 +7,7 @@ use crate::delivery::{Requester, StreamState, Transfer, UplinkState};
 use crate::parameters::{BASE_SILENCE_TIMEOUT, get_stripe_wire_rate};
 use crate::session::SessionId;
 use crate::wire::{Demand, Message};
-use crate::{Instant, Suite};
+use crate::{Duration, Instant, Suite};
 
 /// The held chunks before the newest that a new credit is sent at most.
 const BACKFILL_CHUNK_COUNT: u32 = 5;
@@ -36,7 +36,7 @@ impl Relay {
             let (uplink, requester) =
                 (self.describe_uplink(stream), self.describe_requester(endpoint, id, stripe));
             let is_join = stripe == 0 && demand.value == value::JOIN_VALUE;
-            if (!is_join || self.admit_join_request(now, &uplink, &transfer))
+            if (!is_join || self.admit_join_request(stream, now, &uplink, &transfer))
                 && self.admission.admit_request(now, &uplink, &requester, &transfer, value)
             {
                 self.uploads.push_extra_transfer(transfer, self.get_answer_value(id, value));
@@ -54,16 +54,19 @@ impl Relay {
 
     /// Returns whether a joining viewer may have `transfer`. An origin leaves a rush to the relays,
     /// once those have more uplink to yield than it has itself.
-    fn admit_join_request(
+    fn admit_join_request<S: Suite>(
         &mut self,
+        stream: &StreamState<S>,
         now: Instant,
         uplink: &UplinkState,
         transfer: &Transfer,
     ) -> bool {
+        let slack = (stream.get_deadlines(now))
+            .map_or(Duration::MAX, |deadlines| deadlines.get_slack(transfer.segment.get_chunk()));
         !self.is_origin
             || transfer.is_partial()
             || self.allocator.get_relayed_enhancement_rate() <= uplink.budget
-            || self.rush.admit_request(now, uplink, transfer)
+            || self.rush.admit_request(now, uplink, transfer, slack)
     }
 
     /// Pushes the held segments that a new credit covers.
