@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use tollbridge_proto::transport::{
-    Carrier, CarrierProperties, CarrierSelector, ConnectionProperties, Fingerprints, Ticket,
+    CONNECTION_IDLE_TIMEOUT, Carrier, CarrierProperties, CarrierSelector, ConnectionProperties,
+    Fingerprints, Ticket,
 };
 use tollbridge_proto::{Duration, Instant};
 
@@ -11,8 +12,8 @@ use crate::host::{ConnectionId, Host};
 use crate::rtp::AudioDirection;
 use crate::sdp::{format_answer, format_candidates};
 
-/// A connection closes if it does not open, or delivers nothing, for this long.
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection closes if it does not open for this long.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// An origin may have lost a connection that is silent for this long despite this many datagrams.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_COUNT: u32 = 4;
@@ -70,6 +71,11 @@ impl Connection {
 
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    /// Returns whether it has failed to open, or has been silent for longer than any session is.
+    pub fn is_expired(&self, now: Instant) -> bool {
+        now - self.active_at >= if self.is_open { CONNECTION_IDLE_TIMEOUT } else { SETUP_TIMEOUT }
     }
 
     /// Returns whether the origin has stopped answering, as after its restart or an address change.

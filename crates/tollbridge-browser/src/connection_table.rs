@@ -7,7 +7,7 @@ use serde::Serialize;
 use tollbridge_proto::transport::{Carrier, CarrierSelector, IceNatTest, Ticket};
 use tollbridge_proto::{Duration, Instant, Locator};
 
-use crate::connection::{Connection, IDLE_TIMEOUT};
+use crate::connection::Connection;
 use crate::host::{ConnectionId, Host};
 use crate::rtp::{AudioDirection, RtpSupport};
 
@@ -259,7 +259,7 @@ impl<H: Host> ConnectionTable<H> {
             connection.add_due_candidates(&self.host, now);
         }
         self.failures.retain(|(_, failed_at)| now - *failed_at < REDIAL_DELAY);
-        let idle = self.close_connections(|_, own| now - own.active_at >= IDLE_TIMEOUT);
+        let idle = self.close_connections(|_, own| own.is_expired(now));
         self.failures.extend(idle.iter().map(|locator| (*locator, now)));
         idle
     }

@@ -8,10 +8,9 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use tollbridge_proto::transport::{Carrier, Ticket, TransportId};
+use tollbridge_proto::transport::{CONNECTION_IDLE_TIMEOUT, Carrier, Ticket, TransportId};
 use tollbridge_proto::{Duration, Instant, Locator};
 
-use crate::connection::IDLE_TIMEOUT;
 use crate::connection_table::{ConnectionTable, MAX_CONNECTION_COUNT, Route, SPARE_COUNT};
 use crate::host::{ConnectionId, Host};
 use crate::rtp::{AudioDirection, RtpSupport};
@@ -100,7 +99,7 @@ fn two_hours_of_dials_stay_within_the_limit_and_leave_no_connection() {
     }
     assert!(table.count_connections().created > 100_000);
     table.set_stun_addresses(Vec::new());
-    table.handle_timeout(now + IDLE_TIMEOUT);
+    table.handle_timeout(now + CONNECTION_IDLE_TIMEOUT);
     assert_eq!(*host.unclosed.borrow(), BTreeSet::new());
 }
 
@@ -192,4 +191,15 @@ fn viewer_that_does_not_share_uses_webrtc_unless_udp_is_blocked() {
     assert_eq!(selector.get_transport().id, TransportId::WEBRTC);
     assert_eq!(selector.get_sharing(), Sharing::Off);
     assert!(selector.get_limits().is_servers_only && !selector.needs_stun());
+}
+
+#[test]
+fn open_connection_outlasts_the_silence_of_a_throttled_origin() {
+    let (host, locator) = (RecordingHost::default(), get_locator(1));
+    let mut table = ConnectionTable::new(&host, RtpSupport::default(), [0; 8]);
+    table.dial_locator(get_time(0), locator, Route::Origin([1; 32]));
+    assert_eq!(table.handle_arrival(get_time(0), 1), Some(locator));
+    // Pings are 4 s apart, and the session survives the loss of two answers.
+    assert_eq!(table.handle_timeout(get_time(6_900)), []);
+    assert_eq!(table.handle_timeout(get_time(7_000)), [locator]);
 }

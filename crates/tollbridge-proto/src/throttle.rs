@@ -11,6 +11,9 @@ use crate::Duration;
 pub const PING_INTERVAL: Duration = Duration::from_secs(2);
 /// No throttle makes it longer, so that the origin's counts and the news of an end stay current.
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(4);
+/// The most that a throttle adds to the silence between two pings.
+pub const MAX_PING_EXTENSION: Duration =
+    Duration::from_micros(MAX_PING_INTERVAL.as_micros() - PING_INTERVAL.as_micros());
 /// The steps of a [`Throttle`] that double its factor.
 const STEPS_PER_DOUBLING: f64 = 8.0;
 /// The binary logarithm of the greatest factor.

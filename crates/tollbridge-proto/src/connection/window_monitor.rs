@@ -23,6 +23,10 @@ impl WindowMonitor {
         };
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.stall_end == Some(Instant::NEVER)
+    }
+
     /// Returns whether the window may hold a packet that is stamped at `now`.
     pub fn may_hold_packet(&self, now: Instant) -> bool {
         self.has_stalled_within(now, HOLD_DURATION)

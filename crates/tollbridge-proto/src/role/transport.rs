@@ -49,6 +49,12 @@ impl<S: Suite> Peer<S> {
         self.endpoint.set_buffered_bytes(destination, buffered_bytes);
     }
 
+    /// Returns a connection to close, because its congestion window holds the datagrams of a session
+    /// that has ended. Nothing else discards them, and they would take seconds of a collapsed downlink.
+    pub fn poll_obsolete_connection(&mut self) -> Option<Locator> {
+        self.endpoint.poll_obsolete_connection()
+    }
+
     /// Returns the rate that the user's limit sustains.
     pub fn get_max_upload(&self) -> Option<Bitrate> {
         self.endpoint.get_max_upload()

@@ -13,7 +13,9 @@
 //!   [`Peer::set_connection_properties`](crate::Peer::set_connection_properties), unless the
 //!   transport's properties apply.
 //! - It reports the send buffer of each connection with a congestion window to
-//!   [`Peer::set_buffered_bytes`](crate::Peer::set_buffered_bytes).
+//!   [`Peer::set_buffered_bytes`](crate::Peer::set_buffered_bytes), and closes those that
+//!   [`Peer::poll_obsolete_connection`](crate::Peer::poll_obsolete_connection) returns.
+//! - It closes a connection that has delivered nothing for [`CONNECTION_IDLE_TIMEOUT`], and no sooner.
 
 mod address_policy;
 mod carrier;
@@ -39,6 +41,14 @@ pub(crate) use reachability::ReachabilityTester;
 pub use signal::{MAX_SIGNAL_BYTES, Signal, SignalError};
 pub(crate) use table::TransportTable;
 pub use ticket::Ticket;
+
+use crate::Duration;
+use crate::parameters::SESSION_TIMEOUT;
+use crate::throttle::MAX_PING_EXTENSION;
+
+/// The longest silence that a session outlasts: its timeout, plus what an origin's throttle adds to it.
+pub const CONNECTION_IDLE_TIMEOUT: Duration =
+    Duration::from_micros(SESSION_TIMEOUT.as_micros() + MAX_PING_EXTENSION.as_micros());
 
 #[cfg(test)]
 mod tests;

@@ -5,13 +5,16 @@ use std::net::SocketAddrV4;
 
 use serde::{Deserialize, Serialize};
 use tollbridge_proto::transport::{
-    Carrier, CarrierProperties, CarrierSelector, ConnectionProperties, Fingerprints,
+    CONNECTION_IDLE_TIMEOUT, Carrier, CarrierProperties, CarrierSelector, ConnectionProperties,
+    Fingerprints,
 };
 use tollbridge_proto::{Duration, Instant, Locator};
 
 use super::association::{Association, Implementation};
 use super::frame::{ConnectionId, Frame, LAST_DTLS_STEP, SETUP_BYTES};
 
+const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
+const NATIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// DTLS and SCTP repeat a lost flight after this time.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -150,7 +153,12 @@ impl Connection {
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
-        now - self.active_at >= Duration::from_secs(if self.is_browser { 5 } else { 10 })
+        now - self.active_at
+            >= match (self.is_open, self.is_browser) {
+                (false, _) => SETUP_TIMEOUT,
+                (true, true) => CONNECTION_IDLE_TIMEOUT,
+                (true, false) => NATIVE_IDLE_TIMEOUT,
+            }
     }
 
     /// Returns whether the local ticket is due. It is repeated until the remote one arrives.

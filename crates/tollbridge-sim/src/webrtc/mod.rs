@@ -239,6 +239,11 @@ impl WebRtcTransport {
         while let Some(signal) = peer.poll_signal() {
             self.handle_signal(now, &signal);
         }
+        while let Some(locator) = peer.poll_obsolete_connection() {
+            if let Some(&id) = self.ids.get(&locator) {
+                self.close_connection(now, id);
+            }
+        }
         let mut has_calls = !self.peer_calls.is_empty();
         if now >= self.report_at {
             if let Some(test) = &self.nat_test {

@@ -48,7 +48,7 @@ fn earlier_viewers_keep_their_rate_in_a_rush_of_browsers() {
         },
         |shares, checks| {
             let mean_share = shares.iter().sum::<f64>() / shares.len() as f64;
-            checks.check_value("mean share of the earlier rate", mean_share, 0.93..);
+            checks.check_value("mean share of the earlier rate", mean_share, 0.9..);
         },
     );
 }

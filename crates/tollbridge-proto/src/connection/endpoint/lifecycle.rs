@@ -115,6 +115,9 @@ impl<S: Suite> Endpoint<S> {
     /// Ends the session with `id` silently.
     pub fn remove_connection(&mut self, id: SessionId) {
         self.report_removal(id, false, None);
+        if self.connections.get(id).is_some_and(|connection| connection.window.is_stalled()) {
+            self.obsolete_locators.extend(self.sessions.get_locator(id));
+        }
         self.sessions.close(id);
         self.connections.remove(id);
     }

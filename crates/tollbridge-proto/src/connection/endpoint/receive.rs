@@ -48,6 +48,7 @@ impl<S: Suite> Endpoint<S> {
             self.udp_received_at = now;
         }
         self.connections[id].path.has_hold_flags = carrier.may_stall(source);
+        self.connections[id].path.is_acknowledged = carrier.acknowledgement_bytes > 0;
         let packet = self.parse_plaintext(now, id, plaintext, packet_bytes);
         self.counters.dropped_datagram_count += u64::from(packet.is_none());
         if let Some(Packet { first_message: Some(Message::Block(_)), .. }) = packet {

@@ -36,6 +36,11 @@ impl<S: Suite> Endpoint<S> {
         self.transports.get_viewer_setup_time()
     }
 
+    /// See [`Peer::poll_obsolete_connection`](crate::Peer::poll_obsolete_connection).
+    pub fn poll_obsolete_connection(&mut self) -> Option<Locator> {
+        self.obsolete_locators.pop()
+    }
+
     /// Returns whether a congestion window may stall the datagrams to `id` while the links are idle.
     pub fn may_stall(&self, id: SessionId) -> bool {
         (self.sessions.get_locator(id))

@@ -107,3 +107,17 @@ fn buffered_websocket_is_no_stall() {
     assert_eq!(pair.ends[0].get_max_burst(START, pair.ids[0]), None);
     assert!(!pair.ends[1].get_connections()[pair.ids[1]].has_inbound_window());
 }
+
+#[test]
+fn connection_is_obsolete_only_if_its_window_holds_datagrams_when_the_session_ends() {
+    for buffered_bytes in [0, 1_000] {
+        let mut pair = connect_with_carrier(CarrierProperties::BROWSER_CHANNEL);
+        send_block(&mut pair, START);
+        pair.ends[0].set_buffered_bytes(pair.locators[1], buffered_bytes);
+        assert_eq!(pair.ends[0].poll_obsolete_connection(), None);
+        pair.ends[1].close_connection(START, pair.ids[1]);
+        pair.exchange_datagrams();
+        let expected = (buffered_bytes > 0).then_some(pair.locators[1]);
+        assert_eq!(pair.ends[0].poll_obsolete_connection(), expected);
+    }
+}

@@ -27,6 +27,7 @@ struct Viewer {
     advertisements: Vec<Advertisement>,
     removed_ids: Vec<SessionId>,
     has_viewer_session: bool,
+    setup_time: Duration,
     now: Instant,
     random: fastrand::Rng,
     commands: Commands,
@@ -44,6 +45,7 @@ impl Viewer {
             advertisements: vec![Advertisement::for_idle_uplink(0); supplier_count],
             removed_ids: Vec::new(),
             has_viewer_session: true,
+            setup_time: Duration::ZERO,
             now: Instant::from_test_millis(0),
             random,
             commands: Commands::new(),
@@ -68,7 +70,7 @@ impl Viewer {
             spare: Bitrate::ZERO,
             is_behind_symmetric_nat: false,
             has_viewer_session: self.has_viewer_session,
-            setup_time: Duration::ZERO,
+            setup_time: self.setup_time,
         };
         receiver.run_periodic_round(input, true, &mut self.random, commands);
         std::mem::take(commands)
@@ -154,6 +156,21 @@ fn base_bids_and_requests_have_the_join_value_only_at_first() {
             .collect();
         assert!(!values.is_empty());
         assert!(values.iter().all(|&value| (value == JOIN_VALUE) == is_joining), "{values:?}");
+    }
+}
+
+#[test]
+fn setup_time_of_the_transport_lengthens_the_join() {
+    for (setup_ms, is_joining) in [(0, false), (700, true)] {
+        let mut viewer = Viewer { setup_time: Duration::from_millis(setup_ms), ..Viewer::new(1) };
+        viewer.run_tick(10);
+        viewer.run_tick(1_500);
+        let mut commands = (0..6).flat_map(|_| viewer.run_tick(100));
+        let value = commands.find_map(|command| match command {
+            Command::SendRequest(request) => Some(request.demand.value),
+            _ => None,
+        });
+        assert_eq!(value.unwrap() == JOIN_VALUE, is_joining, "{setup_ms} ms");
     }
 }
 

@@ -277,7 +277,8 @@ impl Membership {
     }
 
     /// Closes the sessions to viewers that supply nothing. In a search, new ones get time to do so.
-    /// A former parent's stays for `horizon`, so that its blocks can prompt a lost release again.
+    /// A former parent's stays for `horizon`, so that its blocks can prompt a lost release again,
+    /// unless a congestion window holds them, which only the end of the connection clears.
     fn close_unneeded_sessions<S: Suite>(
         &self,
         endpoint: &mut Endpoint<S>,
@@ -297,7 +298,7 @@ impl Membership {
             let is_needed = self.is_standby(id)
                 || receiver.is_supplier(id)
                 || sources.contains(&id)
-                || other.has_recent_block(now, horizon);
+                || (other.has_recent_block(now, horizon) && !other.has_inbound_window());
             other.get_kind() == PeerKind::Viewer
                 && !is_needed
                 && other.get_opened_at() < min_opened_at
