@@ -33,12 +33,21 @@
  *     | "origin_budget_kbps" | "origin_granted_kbps" | "viewer_media_kbps" | "origin_count"
  *     | "missing_origin_count", number> & {layer_counts: number[]}} Audience
  *
+ * @typedef {object} Relay
+ * @property {string} address
+ * @property {string} credential_id
+ * @property {number} expiry_s
+ * @property {Record<"layer_count" | "viewer_count" | "budget_kbps" | "granted_kbps", number>
+ *   & {is_draining: boolean}} load
+ *
  * @typedef {object} Overview
  * @property {number} unix_ms
  * @property {string} phase
  * @property {Incident[]} alarms
  * @property {Server[]} origins
  * @property {Server[]} publishers
+ * @property {Relay[]} relays
+ * @property {number} relay_count
  * @property {ViewerCounts & {hls: number}} viewers
  * @property {Figures | null} figures
  * @property {Audience} audience

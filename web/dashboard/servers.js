@@ -1,4 +1,4 @@
-// The origins and the publishers, with each publisher's ingest health.
+// The origins, the relays and the publishers, with each publisher's ingest health.
 
 import { createElement, createRow, getElement, updateChildren } from "../player/dom.js";
 import { formatRate } from "../player/format.js";
@@ -19,12 +19,26 @@ export const PHASES = {
 };
 
 /** @param {import("./api.js").Overview} overview */
-export function renderServers({ origins, publishers }) {
+export function renderServers({ origins, publishers, relays, relay_count }) {
   const heading = createRow("th", ["Name", "State", "Viewers", "Uplink granted"]);
   updateChildren(getElement(document, "origins", HTMLElement), [
     heading,
     ...origins.map(createOriginRow),
   ]);
+  getElement(document, "relay-section", HTMLElement).hidden = relay_count === 0;
+  updateChildren(
+    getElement(document, "relays", HTMLElement),
+    relays.length > 0
+      ? [
+          createRow("th", ["Address", "State", "Viewers", "Uplink granted"]),
+          ...relays.map(createRelayRow),
+        ]
+      : [
+          createRow("td", [
+            `${formatCount(relay_count)} running. An origin's dashboard lists them.`,
+          ]),
+        ],
+  );
   const cards = publishers
     .toSorted((first, second) => first.name.localeCompare(second.name))
     .map(createPublisherCard);
@@ -56,13 +70,32 @@ function createOriginRow(origin) {
   let texts = ["–", "–"];
   if (report && state === "up") {
     const { native, webrtc, websocket } = report.viewer_counts;
-    const share = Math.round((100 * report.granted_kbps) / Math.max(report.budget_kbps, 1));
     texts = [
       formatCount(native + webrtc + websocket + report.hls_viewer_count),
-      `${share} % of ${formatRate(report.budget_kbps)}`,
+      formatUplink(report),
     ];
   }
   return createRow("td", [name, createStateLabel(origin, false), ...texts]);
+}
+
+/** @param {import("./api.js").Relay} relay */
+function createRelayRow({ address, credential_id, expiry_s, load }) {
+  const state = load.is_draining ? "draining" : load.budget_kbps > 0 ? "live" : "waiting";
+  const [label, severity] = PHASES[state];
+  const expiry = new Date(expiry_s * 1000).toLocaleString("sv").slice(0, 16);
+  const credential = `Credential ${credential_id}, until ${expiry}`;
+  return createRow("td", [
+    createElement("span", {}, address, createElement("div", { class: "detail" }, credential)),
+    createElement("b", { "data-severity": severity }, label),
+    formatCount(load.viewer_count),
+    formatUplink(load),
+  ]);
+}
+
+/** @param {{granted_kbps: number, budget_kbps: number}} uplink */
+function formatUplink({ granted_kbps, budget_kbps }) {
+  const share = Math.round((100 * granted_kbps) / Math.max(budget_kbps, 1));
+  return `${share} % of ${formatRate(budget_kbps)}`;
 }
 
 /** @param {Server} publisher */

@@ -139,6 +139,10 @@ impl<H: Host> Driver<H> {
             self.directory.record_datagram();
         }
         self.peer.handle_datagram(now, source, datagram);
+        if let Some(update) = self.peer.poll_update() {
+            self.directory.apply_update(update.get_content());
+            self.update_origins(now);
+        }
         while let Some(signal) = self.peer.poll_signal() {
             let is_viewer = matches!(self.directory.find_route(signal.source), Some(Route::Viewer));
             let ticket = Ticket::decode(&signal.payload).filter(|_| is_viewer);
@@ -310,6 +314,7 @@ impl<H: Host> Driver<H> {
 
     fn update_origins(&mut self, now: Instant) {
         let transport = self.selector.get_transport();
+        self.peer.restore_update(now, self.directory.get_update_number(), None);
         self.peer.set_origins(now, self.directory.build_descriptor(transport.id).origins);
     }
 }

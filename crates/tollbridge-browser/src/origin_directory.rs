@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::Deserialize;
+use tollbridge_proto::session::PublicKey;
 use tollbridge_proto::transport::TransportId;
+use tollbridge_proto::update::{StreamUpdate, UpdatedOrigin};
 use tollbridge_proto::{
     Duration, Instant, Locator, ManifestOrigin, StreamDescriptor, StreamManifest,
 };
@@ -77,8 +79,38 @@ impl OriginDirectory {
         self.answered_at = now;
         self.listeners.insert(normalize_url(url), Some(manifest.websocket_key));
         let mut resolved = manifest.origins.clone();
+        if manifest.update_number > self.manifest.update_number {
+            self.manifest.update_number = manifest.update_number;
+            self.manifest.origins.retain(|own| resolved.iter().any(|new| new.key == own.key));
+        } else if manifest.update_number < self.manifest.update_number {
+            resolved.retain(|new| self.manifest.origins.iter().any(|own| own.key == new.key));
+        }
         resolved.retain(|origin| !origin.address.ip().is_unspecified());
         resolved.sort_by_key(|origin| origin.key != manifest.websocket_key);
+        self.merge_addresses(resolved);
+    }
+
+    /// Takes the origins of `update`. Those that the page knows keep their addresses, which a listener
+    /// may have resolved later.
+    pub fn apply_update(&mut self, update: &StreamUpdate) {
+        self.manifest.update_number = update.number;
+        self.manifest.origins.retain(|own| update.has_origin(&PublicKey(own.key)));
+        let is_added = |origin: &&UpdatedOrigin| {
+            self.manifest.origins.iter().all(|own| own.key != origin.key.0)
+        };
+        let added = update.origins.iter().filter(is_added).flat_map(|origin| {
+            origin.resolved.iter().map(|&address| ManifestOrigin { key: origin.key.0, address })
+        });
+        self.merge_addresses(added.collect());
+    }
+
+    /// Returns the number of the update that the origins come from.
+    pub fn get_update_number(&self) -> u64 {
+        self.manifest.update_number
+    }
+
+    /// Replaces the addresses of the origins that `resolved` names.
+    fn merge_addresses(&mut self, resolved: Vec<ManifestOrigin>) {
         let origins = &mut self.manifest.origins;
         origins
             .retain(|own| resolved.contains(own) || resolved.iter().all(|new| new.key != own.key));

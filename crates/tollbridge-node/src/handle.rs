@@ -1,19 +1,21 @@
 //! Control of a running node from other threads.
 
 use std::os::unix::net::UnixDatagram;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tollbridge_media::IngestStatus;
 use tollbridge_proto::session::{Contact, PublicKey, SessionCrypto};
 use tollbridge_proto::stream::{Segment, VerifyingKey};
+use tollbridge_proto::update::SignedUpdate;
 use tollbridge_proto::{
     DEFAULT_PRIORITY, Duration, Instant, Peer, PeerConfig, Role, SigningState, StandardSuite,
     Status, ViewerLimits,
 };
 
 use crate::playout::{ChunkReader, PlayoutLog};
+use crate::resolver::ResolverInput;
 use crate::revocations::RevocationStore;
 use crate::token_verifier::TokenVerifier;
 
@@ -67,6 +69,9 @@ struct Shared {
     playout_delay: Duration,
     token_verifier: Option<TokenVerifier>,
     revocation_store: OnceLock<RevocationStore>,
+    /// Receives the updates that the peer learns.
+    resolver: OnceLock<std::sync::mpsc::Sender<ResolverInput>>,
+    update_number: AtomicU64,
     commands: mpsc::Sender<Command>,
     wake_sender: UnixDatagram,
     playout: watch::Receiver<PlayoutLog>,
@@ -95,6 +100,8 @@ impl NodeHandle {
             playout_delay: config.descriptor.playout_delay,
             token_verifier: TokenVerifier::new(&config.descriptor),
             revocation_store: OnceLock::new(),
+            resolver: OnceLock::new(),
+            update_number: AtomicU64::new(0),
             commands,
             wake_sender,
             playout,
@@ -154,6 +161,32 @@ impl NodeHandle {
     /// Replaces the origins' addresses, for example after their host names are resolved again.
     pub async fn set_origins(&self, origins: Vec<Contact>) -> Result<(), NodeStopped> {
         self.send_command(Command::SetOrigins(origins)).await
+    }
+
+    /// Gives the peer the update that its origins come from, and sends later ones to `resolver`.
+    pub(crate) async fn connect_resolver(
+        &self,
+        (number, update): (u64, Option<SignedUpdate>),
+        resolver: std::sync::mpsc::Sender<ResolverInput>,
+    ) -> Result<(), NodeStopped> {
+        self.0.resolver.get_or_init(|| resolver);
+        self.set_update_number(number);
+        let restore = move |peer: &mut Peer<_>, now| peer.restore_update(now, number, update);
+        self.send_command(Command::AccessPeer(Box::new(restore))).await
+    }
+
+    pub(crate) fn forward_update(&self, update: SignedUpdate) {
+        // A send fails only after the resolver is dropped.
+        self.0.resolver.get().map(|resolver| resolver.send(ResolverInput::Update(update)));
+    }
+
+    /// Returns the number of the signed update that the node's origins come from, or 0.
+    pub fn get_update_number(&self) -> u64 {
+        self.0.update_number.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn set_update_number(&self, number: u64) {
+        self.0.update_number.store(number, Ordering::Release);
     }
 
     /// At a publisher, returns a reading of the host's clock, and the signing state at that time.

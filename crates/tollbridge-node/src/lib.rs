@@ -43,6 +43,7 @@ mod test_config;
 mod threads;
 mod token_verifier;
 mod transport;
+mod update_sender;
 mod workers;
 
 pub use clock::{read_clock, read_unix_time, sleep_until};
@@ -62,6 +63,7 @@ pub use tollbridge_proto as proto;
 #[cfg(feature = "webrtc")]
 #[doc(hidden)]
 pub use transport::RtpSupport;
+pub use update_sender::UpdateSender;
 
 /// Returns the configuration of a viewer of `descriptor`: a new key, no token and no limits.
 pub fn create_viewer_config(

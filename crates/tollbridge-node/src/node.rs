@@ -192,6 +192,7 @@ impl<S: DatagramSocket> Node<S> {
             self.handle_command(command);
         }
         self.save_end();
+        self.follow_updates();
         self.transports.update_connections(&mut self.socket, self.now, &mut self.peer);
         let send_time = self.send_datagrams();
         self.protect_feed();
@@ -215,6 +216,11 @@ impl<S: DatagramSocket> Node<S> {
     pub fn start_drain(&mut self) {
         self.is_draining = true;
         self.peer.start_drain(self.now);
+    }
+
+    /// Returns whether a signed update has removed this origin or revoked this relay.
+    pub fn is_retired(&self) -> bool {
+        self.peer.is_retired(self.now)
     }
 
     /// Returns the socket, for a caller that drives the node with [`run_once`](Self::run_once).
@@ -317,6 +323,14 @@ impl<S: DatagramSocket> Node<S> {
         }
         while let Some(job) = self.peer.poll_key_exchange() {
             workers.submit_job(job);
+        }
+    }
+
+    fn follow_updates(&mut self) {
+        self.peer.poll_update().into_iter().for_each(|update| self.handle.forward_update(update));
+        if !self.is_draining && self.is_retired() {
+            tracing::warn!("draining: a signed update has removed or revoked this server");
+            self.start_drain();
         }
     }
 

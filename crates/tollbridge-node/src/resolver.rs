@@ -1,4 +1,4 @@
-//! Keeps the addresses of the origins up to date with DNS. See `journal/reachability.md`.
+//! Keeps the origins up to date with DNS and with signed updates. See `journal/reachability.md`.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -6,9 +6,10 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use tollbridge_proto::session::{Contact, PublicKey};
+use tollbridge_proto::update::SignedUpdate;
 use tollbridge_proto::{Phase, Role, StreamDescriptor};
 
-use crate::files::{Descriptor, OriginAddress};
+use crate::files::{Descriptor, OriginAddress, UpdateStore};
 use crate::{NodeHandle, NodeStopped};
 
 /// How long a start waits for slow names. Without a wait, the whole audience would join through
@@ -21,10 +22,17 @@ const CONNECTED_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 const UNKNOWN_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 type Lookup = dyn Fn(&OriginAddress) -> io::Result<Vec<SocketAddr>> + Send + Sync;
-/// The index of an entry, and the result of its lookup.
-type Answer = (usize, io::Result<Vec<SocketAddr>>);
 
-/// Resolves the origins' host names for as long as a node runs.
+/// What the resolver waits for.
+#[derive(Debug)]
+pub(crate) enum ResolverInput {
+    /// The result of a lookup.
+    Answer(OriginAddress, io::Result<Vec<SocketAddr>>),
+    /// An update that the node has learned.
+    Update(SignedUpdate),
+}
+
+/// Resolves the origins' host names for as long as a node runs, and follows the node's signed updates.
 ///
 /// Each lookup has its own thread, so a slow name delays no other. A name whose lookup fails keeps
 /// its last addresses.
@@ -32,12 +40,15 @@ pub struct OriginResolver {
     descriptor: Descriptor,
     entries: Vec<Entry>,
     lookup: Arc<Lookup>,
-    answer_sender: mpsc::Sender<Answer>,
-    answers: mpsc::Receiver<Answer>,
+    answer_sender: mpsc::Sender<ResolverInput>,
+    answers: mpsc::Receiver<ResolverInput>,
+    store: Option<UpdateStore>,
+    /// An update that the store has not taken yet, and whether an attempt has failed.
+    unsaved: Option<(SignedUpdate, bool)>,
 }
 
 /// The state of one origin entry of the descriptor.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Entry {
     addresses: Vec<SocketAddr>,
     is_pending: bool,
@@ -56,9 +67,16 @@ impl OriginResolver {
         self.descriptor.build_stream_descriptor(self.list_contacts())
     }
 
+    /// Saves each later update in `store`.
+    pub fn set_update_store(&mut self, store: UpdateStore) {
+        self.store = Some(store);
+    }
+
     /// Starts a thread that repeats the lookups and passes each change to `node`, until it stops.
     pub fn forward_changes(self, node: NodeHandle) -> io::Result<()> {
-        if self.descriptor.origins.iter().any(|origin| origin.address.get_literal().is_none()) {
+        let update = self.descriptor.verify_update().map_err(io::Error::other)?;
+        let (state, sender) = ((self.descriptor.update_number, update), self.answer_sender.clone());
+        if pollster::block_on(node.connect_resolver(state, sender)).is_ok() {
             let builder = std::thread::Builder::new().name("resolver".into());
             builder.spawn(move || self.repeat_lookups(&node))?;
         }
@@ -68,8 +86,15 @@ impl OriginResolver {
     fn start_with_lookup(descriptor: &Descriptor, lookup: Arc<Lookup>) -> Self {
         let (answer_sender, answers) = mpsc::channel();
         let entries = descriptor.origins.iter().map(|_| Entry::default()).collect();
-        let mut resolver =
-            Self { descriptor: descriptor.clone(), entries, lookup, answer_sender, answers };
+        let mut resolver = Self {
+            descriptor: descriptor.clone(),
+            entries,
+            lookup,
+            answer_sender,
+            answers,
+            store: None,
+            unsaved: None,
+        };
         resolver.start_lookups();
         let deadline = Instant::now() + START_TIMEOUT;
         while resolver.entries.iter().any(|entry| entry.is_pending)
@@ -85,7 +110,13 @@ impl OriginResolver {
             while let Some(has_changed) = self.receive_answer(deadline) {
                 if has_changed {
                     pollster::block_on(node.set_origins(self.list_contacts()))?;
+                    node.set_update_number(self.descriptor.update_number);
+                    self.save_update();
                 }
+            }
+            self.save_update();
+            if self.descriptor.origins.iter().all(|origin| origin.address.get_literal().is_some()) {
+                continue;
             }
             if looked_up_at.elapsed() >= CONNECTED_LOOKUP_INTERVAL || !is_connected_viewer(node) {
                 looked_up_at = Instant::now();
@@ -96,27 +127,40 @@ impl OriginResolver {
     }
 
     fn start_lookups(&mut self) {
-        for (index, origin) in self.descriptor.origins.iter().enumerate() {
-            let entry = &mut self.entries[index];
+        for (origin, entry) in self.descriptor.origins.iter().zip(&mut self.entries) {
             if let Some(address) = origin.address.get_literal() {
                 entry.addresses = vec![address];
             } else if !std::mem::replace(&mut entry.is_pending, true) {
                 let (address, lookup) = (origin.address.clone(), self.lookup.clone());
                 let sender = self.answer_sender.clone();
                 // A send fails only after the resolver is dropped.
-                let run_lookup = move || drop(sender.send((index, lookup(&address))));
+                let run_lookup = move || {
+                    let result = lookup(&address);
+                    drop(sender.send(ResolverInput::Answer(address, result)));
+                };
                 if let Err(error) = std::thread::Builder::new().spawn(run_lookup) {
-                    drop(self.answer_sender.send((index, Err(error))));
+                    drop(
+                        self.answer_sender
+                            .send(ResolverInput::Answer(origin.address.clone(), Err(error))),
+                    );
                 }
             }
         }
     }
 
-    /// Waits for one answer until `deadline`, and returns whether it changed an address.
+    /// Waits for one answer or update until `deadline`, and returns whether it changed an address.
     fn receive_answer(&mut self, deadline: Instant) -> Option<bool> {
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let (index, result) = self.answers.recv_timeout(timeout).ok()?;
-        let (entry, origin) = (&mut self.entries[index], &self.descriptor.origins[index].address);
+        let (origin, result) = match self.answers.recv_timeout(timeout).ok()? {
+            ResolverInput::Answer(origin, result) => (origin, result),
+            ResolverInput::Update(update) => return Some(self.apply_update(update)),
+        };
+        let mut entries = self.descriptor.origins.iter().zip(&mut self.entries);
+        let Some((_, entry)) =
+            entries.find(|(own, entry)| own.address == origin && entry.is_pending)
+        else {
+            return Some(false);
+        };
         entry.is_pending = false;
         let had_failed = std::mem::replace(&mut entry.has_failed, result.is_err());
         match result {
@@ -133,6 +177,47 @@ impl OriginResolver {
             _ => {}
         }
         Some(false)
+    }
+
+    /// Takes the origins of `update`, and returns whether it is newer. An added origin starts with the
+    /// addresses in the update.
+    fn apply_update(&mut self, update: SignedUpdate) -> bool {
+        let previous: Vec<_> =
+            self.descriptor.origins.iter().cloned().zip(self.entries.clone()).collect();
+        match self.descriptor.apply_update(&update) {
+            Ok(true) => {}
+            Ok(false) => return false,
+            Err(error) => {
+                tracing::error!(%error, "ignoring an update");
+                return false;
+            }
+        }
+        let content = update.get_content();
+        let entries =
+            self.descriptor.origins.iter().zip(&content.origins).map(|(origin, updated)| {
+                match previous.iter().find(|(own, _)| own == origin) {
+                    Some((_, entry)) => entry.clone(),
+                    None => Entry { addresses: updated.resolved.clone(), ..Entry::default() },
+                }
+            });
+        self.entries = entries.collect();
+        let origins: Vec<_> = content.origins.iter().map(|origin| &origin.address).collect();
+        tracing::info!(number = content.number, ?origins, "applied a signed update");
+        self.unsaved = Some((update, false));
+        self.start_lookups();
+        true
+    }
+
+    fn save_update(&mut self) {
+        let (Some(store), Some((update, has_failed))) = (&self.store, self.unsaved.take()) else {
+            return;
+        };
+        if let Err(error) = store.save_update(&update) {
+            if !has_failed {
+                tracing::error!(%error, "cannot save the update, so a restart may lose it; retrying");
+            }
+            self.unsaved = Some((update, true));
+        }
     }
 
     fn list_contacts(&self) -> Vec<Contact> {
@@ -210,6 +295,8 @@ mod tests {
             feed_key: key,
             token_key: None,
             playout_delay_ms: 3000,
+            update: None,
+            update_number: 0,
             origins: (addresses.iter().map(|text| Origin { address: text.parse().unwrap(), key }))
                 .collect(),
         };

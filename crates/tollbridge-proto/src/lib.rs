@@ -30,6 +30,7 @@ mod token_bucket;
 pub mod tokens;
 pub mod transport;
 mod units;
+pub mod update;
 // Public only for the tests and the fuzz target that act as a neighbour.
 #[doc(hidden)]
 pub mod wire;
@@ -43,7 +44,7 @@ pub use feed::{
 };
 pub use manifest::{ManifestOrigin, RtpPlatform, StreamManifest};
 pub use parameters::EPOCH_TIMEOUT;
-pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer};
+pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer, UpdateClient};
 pub use status::{
     Counters, FeedSummary, Load, Phase, RelayStatus, Status, StripeStatus, TrafficBytes,
 };

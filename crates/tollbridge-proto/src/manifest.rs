@@ -25,6 +25,9 @@ pub struct StreamManifest {
     pub playout_delay_ms: u32,
     /// One entry for each address of each origin.
     pub origins: Vec<ManifestOrigin>,
+    /// The number of the signed update that `origins` come from, or 0.
+    #[serde(default)]
+    pub update_number: u64,
     /// The SHA-256 digest of the DTLS certificate, which all origins of a stream share.
     pub fingerprint: [u8; 32],
     /// The key of the origin behind the WebSocket of the listener that served this manifest.

@@ -60,6 +60,9 @@ pub struct Status {
     pub feed: Option<FeedSummary>,
     /// At an origin or a publisher of a stream with tokens, the tokens that it knows.
     pub tokens: Option<TokenStatus>,
+    /// The number of the newest signed update that the peer holds, or 0.
+    #[serde(default)]
+    pub update_number: u64,
     /// At an origin, the relay servers that report to it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<RelayStatus>,

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 /// Each module may import only those before it. Items at the crate's root are not checked.
-const MODULES: [&str; 22] = [
+const MODULES: [&str; 23] = [
     "round_trip",
     "token_bucket",
     "throttle",
@@ -15,6 +15,7 @@ const MODULES: [&str; 22] = [
     "clock",
     "session",
     "tokens",
+    "update",
     "inbox",
     "link",
     "audience",

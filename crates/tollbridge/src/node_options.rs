@@ -1,14 +1,14 @@
-//! What `publish`, `origin` and `view` have in common.
+//! What `publish`, `origin`, `relay` and `view` have in common.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tollbridge_node::files::{Descriptor, HostPort};
-use tollbridge_node::limits::LimitsStore;
+use tollbridge_node::files::{Descriptor, HostPort, UpdateStore};
 use tollbridge_node::{
     ControlCredential, Node, OriginResolver, ServerNames, Service, ServiceConfig, UdpSocket,
 };
+use tollbridge_proto::stream::VerifyingKey;
 use tollbridge_proto::{PeerConfig, Role};
 
 use crate::output::print_line_with_timeout;
@@ -24,11 +24,12 @@ pub struct NodeOptions {
     /// A TOML file of settings, which flags and environment variables override
     #[arg(long, env = "TOLLBRIDGE_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The UDP address [default: all addresses, on an origin's port in the descriptor or any port]
+    /// The UDP address [default: all addresses, on an origin's port in the descriptor, 7410 for a
+    /// relay, or any port]
     #[arg(long, env = "TOLLBRIDGE_LISTEN", value_name = "HOST:PORT")]
     listen: Option<HostPort>,
     /// The HTTP address; port 0 is any port [default: 127.0.0.1, on port 7480 for a viewer, 7481
-    /// for an origin and 7482 for the publisher]
+    /// for an origin, 7482 for the publisher and 7484 for a relay]
     #[arg(long, env = "TOLLBRIDGE_HTTP", value_name = "HOST:PORT")]
     http: Option<HostPort>,
     /// A host name that HTTP clients may use, besides localhost and IP addresses
@@ -38,15 +39,25 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
-    /// Reads the descriptor.
+    /// Reads the descriptor, and applies the stored update if that is newer.
     pub fn load_descriptor(&self) -> anyhow::Result<Descriptor> {
-        Ok(Descriptor::load(&self.stream)?)
+        let mut descriptor = Descriptor::load(&self.stream)?;
+        if let Some(update) = open_update_store(&descriptor).load_update() {
+            descriptor.apply_update(&update)?;
+        }
+        Ok(descriptor)
     }
 
     /// Returns the address to serve HTTP on.
     pub fn find_http_address(&self, role: Role) -> anyhow::Result<SocketAddr> {
         let default = (Ipv4Addr::LOCALHOST, get_http_port(role)).into();
         find_local_address(self.http.as_ref(), default).context("--http")
+    }
+
+    /// Returns the UDP address to bind.
+    pub fn find_listen_address(&self, default_port: u16) -> anyhow::Result<SocketAddr> {
+        let default = (Ipv6Addr::UNSPECIFIED, default_port).into();
+        find_local_address(self.listen.as_ref(), default).context("--listen")
     }
 
     /// Binds the sockets, starts the service thread, and prints the URL of the node's page.
@@ -56,20 +67,22 @@ impl NodeOptions {
         default_udp_port: u16,
         server_names: ServerNames,
     ) -> anyhow::Result<(Node, Service)> {
-        self.start_node_with_store(config, default_udp_port, None, server_names)
+        self.start_node_with_service(
+            config,
+            default_udp_port,
+            ServiceConfig { server_names, ..Default::default() },
+        )
     }
 
-    /// Like [`start_node`](Self::start_node), with the store of a viewer's limits.
-    pub fn start_node_with_store(
+    /// Like [`start_node`](Self::start_node), with the names, the limits' store and any control
+    /// credential of `service`.
+    pub fn start_node_with_service(
         &self,
         config: PeerConfig,
         default_udp_port: u16,
-        limits_store: Option<LimitsStore>,
-        server_names: ServerNames,
+        service: ServiceConfig,
     ) -> anyhow::Result<(Node, Service)> {
-        let default_listen = (Ipv6Addr::UNSPECIFIED, default_udp_port).into();
-        let listen =
-            find_local_address(self.listen.as_ref(), default_listen).context("--listen")?;
+        let listen = self.find_listen_address(default_udp_port)?;
         let socket = UdpSocket::bind(listen)
             .with_context(|| format!("cannot bind UDP address {listen}; set --listen"))?;
         if config.role.is_open_server() && !socket.has_large_buffers() {
@@ -89,10 +102,9 @@ impl NodeOptions {
         let service_config = ServiceConfig {
             http_address: Some(http),
             http_host_names: self.http_host.iter().cloned().chain(own_name).collect(),
-            control_credential: Some(credential),
-            limits_store,
-            server_names,
+            control_credential: service.control_credential.or(Some(credential)),
             drain_on_signal: true,
+            ..service
         };
         let service = Service::start(node.get_handle(), service_config)
             .with_context(|| format!("cannot serve HTTP on {http}; set --http"))?;
@@ -106,7 +118,21 @@ impl NodeOptions {
     }
 }
 
-/// Runs an origin or a viewer until it stops.
+/// Starts to resolve the origins of `descriptor`, and to save the updates that replace them.
+pub fn start_resolver(descriptor: &Descriptor) -> OriginResolver {
+    let mut resolver = OriginResolver::start(descriptor);
+    resolver.set_update_store(open_update_store(descriptor));
+    resolver
+}
+
+/// Returns the store in which this host's nodes keep the stream's newest update.
+pub fn open_update_store(descriptor: &Descriptor) -> UpdateStore {
+    let key = descriptor.verifying_key.0;
+    let path = get_state_directory().join(format!("update-{}.txt", format_key_prefix(key)));
+    UpdateStore::new(path, VerifyingKey(key))
+}
+
+/// Runs an origin, a relay or a viewer until it stops.
 pub fn run_node(node: Node, service: Service, resolver: OriginResolver) -> anyhow::Result<()> {
     resolver.forward_changes(node.get_handle())?;
     let result = node.run();

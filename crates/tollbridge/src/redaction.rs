@@ -2,10 +2,10 @@
 
 use regex_lite::Regex;
 
-/// A viewer token, the 64 hexadecimal digits of a key, or PEM text.
-const SECRET_PATTERN: &str = r"tbt1_[\w-]+|[[:xdigit:]]{64,}|(?s:-----BEGIN .*-----)";
+/// A viewer token, a relay credential, the 64 hexadecimal digits of a key, or PEM text.
+const SECRET_PATTERN: &str = r"tb[tr]1_[\w-]+|[[:xdigit:]]{64,}|(?s:-----BEGIN .*-----)";
 /// A whole token or key, with whitespace anywhere after the token's prefix.
-const SPLIT_SECRET_PATTERN: &str = r"tbt1_(?:\s*[\w-]){139}|(?:[[:xdigit:]]\s*){64}";
+const SPLIT_SECRET_PATTERN: &str = r"tb[tr]1_(?:\s*[\w-]){139}|(?:[[:xdigit:]]\s*){64}";
 /// A shorter part reveals little, and may occur in the message by chance.
 const MIN_PART_LENGTH: usize = 6;
 const REPLACEMENT: &str = "<redacted secret>";

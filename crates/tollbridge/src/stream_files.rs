@@ -3,10 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use tollbridge_node::files::{Descriptor, KeyBytes, read_key_file};
-use tollbridge_proto::StandardSuite;
-use tollbridge_proto::session::{SecretKey, SessionCrypto};
-use tollbridge_proto::stream::{SigningKey, StreamCrypto};
+use tollbridge_node::ControlCredential;
+use tollbridge_node::files::{
+    Descriptor, KeyBytes, normalize_pasted_text, read_key_file, read_text_file,
+};
+use tollbridge_proto::session::{ParseCredentialError, RelayCredential, SecretKey, SessionCrypto};
+use tollbridge_proto::stream::{SigningKey, StreamCrypto, VerifyingKey};
+use tollbridge_proto::{Role, StandardSuite};
 
 pub const DESCRIPTOR_FILE: &str = "stream.toml";
 pub const URL_FILE: &str = "stream.url";
@@ -44,4 +47,45 @@ pub fn read_matching_key(
     let path = path.display();
     ensure!(derive_key(secret) == expected, "{path}: does not match the descriptor's {field}");
     Ok(secret)
+}
+
+/// Reads the signing key at `path`, or else the one beside the descriptor file `stream`.
+pub fn read_signing_key(
+    path: Option<&Path>,
+    stream: &str,
+    descriptor: &Descriptor,
+) -> anyhow::Result<SigningKey> {
+    let path = locate_file(path, stream, SIGNING_KEY_FILE)?;
+    read_matching_key(&path, derive_verifying_key, descriptor.verifying_key, "verifying_key")
+        .map(SigningKey)
+}
+
+/// Reads a relay's credential, and checks that it belongs to the stream of `descriptor`.
+pub fn read_relay_credential(
+    path: &Path,
+    descriptor: &Descriptor,
+) -> anyhow::Result<RelayCredential> {
+    let credential: RelayCredential = normalize_pasted_text(&read_text_file(path)?)
+        .parse()
+        .context(path.display().to_string())?;
+    ensure!(
+        credential.is_authentic::<StandardSuite>(&VerifyingKey(descriptor.verifying_key.0)),
+        "{}: the relay credential is mistyped, or was issued for another stream",
+        path.display()
+    );
+    Ok(credential)
+}
+
+/// Returns the control credential of a key file or of a relay's credential file, and the role whose
+/// default port goes with it.
+pub fn read_control_credential(path: &Path) -> anyhow::Result<(ControlCredential, Role)> {
+    Ok(match normalize_pasted_text(&read_text_file(path)?).parse() {
+        Err(ParseCredentialError::MissingPrefix) => {
+            (ControlCredential::derive_from_key(&SecretKey(read_key_file(path)?)), Role::Origin)
+        }
+        result => {
+            let credential = result.context(path.display().to_string())?;
+            (ControlCredential::derive_for_relay(&credential), Role::Relay)
+        }
+    })
 }

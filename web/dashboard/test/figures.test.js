@@ -45,6 +45,8 @@ const OVERVIEW = {
   origins: [createServer("a.example:7400")],
   publishers: [createServer("main")],
   viewers: { ...VIEWER_COUNTS, hls: 500 },
+  relays: [],
+  relay_count: 0,
   layer_kbps: [300, 700, 1400, 2600, 4500],
   figures: {
     viewer_count: 40_500,

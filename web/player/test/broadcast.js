@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -55,6 +55,42 @@ export class Broadcast {
     const key = join(this.directory, `origin-${index}.key`);
     const listenOptions = ["--listen", this.#originAddresses[index]];
     return this.#startNode("origin", this.directory, [...listenOptions, "--key", key, ...options]);
+  }
+
+  /** Starts a relay server with a new credential. */
+  startRelay() {
+    const path = join(this.directory, "relay.credential");
+    writeFileSync(path, this.#runCommand("relay-credential", []));
+    return this.#startNode("relay", this.directory, [...ANY_PORT_OPTIONS, "--credential", path]);
+  }
+
+  /** Adds an origin by a signed update, and returns its index. */
+  async addOrigin() {
+    const address = `127.0.0.1:${await reservePort()}`;
+    this.#runCommand("update", ["--add-origin", address]);
+    return this.#originAddresses.push(address) - 1;
+  }
+
+  /** @param {number} index */
+  removeOrigin(index) {
+    this.#runCommand("update", ["--remove-origin", this.#originAddresses[index]]);
+  }
+
+  /**
+   * @param {string} command
+   * @param {string[]} options
+   */
+  #runCommand(command, options) {
+    const words = [
+      command,
+      join(this.directory, "stream.toml"),
+      "--log-level",
+      "error",
+      ...options,
+    ];
+    return execFileSync(PROGRAM, words, {
+      env: { ...process.env, XDG_STATE_HOME: this.directory },
+    });
   }
 
   /**

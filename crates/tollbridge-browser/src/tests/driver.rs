@@ -16,6 +16,7 @@ pub(super) fn create_listener(origins: &[(u8, &str)]) -> Listener {
         address: address.parse().unwrap(),
     };
     let manifest = StreamManifest {
+        update_number: 0,
         version: StreamManifest::VERSION,
         verifying_key: [7; 32],
         feed_key: [8; 32],

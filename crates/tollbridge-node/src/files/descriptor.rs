@@ -9,9 +9,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 use tollbridge_proto::session::{Contact, PublicKey};
 use tollbridge_proto::stream::VerifyingKey;
-use tollbridge_proto::{Duration, StreamDescriptor};
+use tollbridge_proto::update::{SignedUpdate, UpdateError};
+use tollbridge_proto::{Duration, StandardSuite, StreamDescriptor};
 
-use super::{FileError, OriginAddress, normalize_pasted_text, parse_toml, read_text_file};
+use super::{
+    FileError, InvalidAddress, OriginAddress, normalize_pasted_text, parse_toml, read_text_file,
+};
 use crate::OriginResolver;
 
 const CHECKSUM_BYTES: usize = 4;
@@ -32,10 +35,19 @@ pub struct Descriptor {
     pub token_key: Option<KeyBytes>,
     /// Time from the publication of a chunk to its playout.
     pub playout_delay_ms: u32,
+    /// The text of the signed update that `origins` come from. A URL has only its number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub update: Option<String>,
+    /// The number of that update, or 0.
+    #[serde(skip)]
+    pub update_number: u64,
     /// The origins. One that has several addresses has an entry for each.
     #[serde(rename = "origin")]
     pub origins: Vec<Origin>,
 }
+
+/// The fields of a URL, in the order of [`Descriptor`]. A nonzero update number follows them.
+type UrlFields = (u32, KeyBytes, KeyBytes, Option<KeyBytes>, u32, Vec<Origin>);
 
 /// One address of one origin.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +86,12 @@ pub enum DescriptorError {
         /// The valid values.
         range: RangeInclusive<u64>,
     },
+    /// The signed update is damaged, or belongs to another stream.
+    #[error("update: {0}")]
+    Update(#[from] UpdateError),
+    /// An origin of the signed update has an invalid address.
+    #[error("update: {0}")]
+    UpdatedAddress(#[from] InvalidAddress),
     /// DNS gave an address for none of the origins.
     #[error("no origin's host name can be resolved")]
     Unresolved,
@@ -144,9 +162,38 @@ impl Descriptor {
 
     /// Returns the stream URL, which needs no quoting in a shell.
     pub fn format_url(&self) -> String {
-        let mut bytes = postcard::to_stdvec(self).expect("every field has a known length");
+        let Self { version, verifying_key, feed_key, token_key, playout_delay_ms, .. } = *self;
+        let fields: UrlFields =
+            (version, verifying_key, feed_key, token_key, playout_delay_ms, self.origins.clone());
+        let bytes = match self.update_number {
+            0 => postcard::to_stdvec(&fields),
+            number => postcard::to_stdvec(&(fields, number)),
+        };
+        let mut bytes = bytes.expect("every field has a known length");
         bytes.extend(compute_checksum(&bytes));
         format!("{}{}", Self::URL_PREFIX, URL_SAFE_NO_PAD.encode(bytes))
+    }
+
+    /// Returns the signed update, if the descriptor has one.
+    pub fn verify_update(&self) -> Result<Option<SignedUpdate>, UpdateError> {
+        let stream_key = VerifyingKey(self.verifying_key.0);
+        let parse_text = |text| SignedUpdate::parse_text::<StandardSuite>(text, &stream_key);
+        self.update.as_deref().map(parse_text).transpose()
+    }
+
+    /// Takes the origins of `update` if it is newer, and returns whether it was.
+    pub fn apply_update(&mut self, update: &SignedUpdate) -> Result<bool, DescriptorError> {
+        let content = update.get_content();
+        if content.number <= self.update_number {
+            return Ok(false);
+        }
+        check_range("number of origins", content.origins.len() as u64, Self::ORIGIN_COUNT_RANGE)?;
+        let origins = content.origins.iter().map(|origin| {
+            origin.address.parse().map(|address| Origin { address, key: KeyBytes(origin.key.0) })
+        });
+        self.origins = origins.collect::<Result<_, _>>()?;
+        (self.update, self.update_number) = (Some(update.to_string()), content.number);
+        Ok(true)
     }
 
     /// Resolves the origins' host names once. A node needs an [`OriginResolver`] instead.
@@ -181,7 +228,9 @@ impl Descriptor {
             version: u32,
         }
         check_version(parse_toml::<Header>(path, text)?.version)?;
-        let descriptor: Self = parse_toml(path, text)?;
+        let mut descriptor: Self = parse_toml(path, text)?;
+        descriptor.update_number =
+            descriptor.verify_update()?.map_or(0, |update| update.get_content().number);
         descriptor.upgrade_fields()
     }
 
@@ -195,7 +244,22 @@ impl Descriptor {
             return Err(DamagedUrl);
         }
         check_version(postcard::from_bytes(fields).map_err(|_| DamagedUrl)?)?;
-        let descriptor: Self = postcard::from_bytes(fields).map_err(|_| DamagedUrl)?;
+        let ((version, verifying_key, feed_key, token_key, playout_delay_ms, origins), rest) =
+            postcard::take_from_bytes::<UrlFields>(fields).map_err(|_| DamagedUrl)?;
+        let update_number = match rest {
+            [] => 0,
+            _ => postcard::from_bytes(rest).map_err(|_| DamagedUrl)?,
+        };
+        let descriptor = Self {
+            version,
+            verifying_key,
+            feed_key,
+            token_key,
+            playout_delay_ms,
+            update: None,
+            update_number,
+            origins,
+        };
         descriptor.upgrade_fields()
     }
 }
@@ -346,6 +410,8 @@ mod tests {
             feed_key: KeyBytes([2; 32]),
             token_key: Some(KeyBytes([3; 32])),
             playout_delay_ms: 3000,
+            update: None,
+            update_number: 0,
             origins: ["localhost:7400", "[::1]:7401"].map(create_origin).into(),
         }
     }

@@ -6,6 +6,7 @@ mod end_store;
 mod file_set;
 mod host_port;
 mod publisher_state;
+mod update_store;
 mod writing;
 
 use std::fs::File;
@@ -22,6 +23,7 @@ pub use end_store::EndStore;
 pub use file_set::{CreatedFiles, NewFile, create_files};
 pub use host_port::{HostPort, InvalidHostPort};
 pub use publisher_state::PublisherState;
+pub use update_store::UpdateStore;
 pub(crate) use writing::create_parent_directory;
 pub use writing::replace_file;
 

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use axum::http::{StatusCode, Uri, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use rust_embed::Embed;
 use tollbridge_proto::Role;
 
@@ -30,7 +30,11 @@ pub(super) async fn get_asset(State(node): State<NodeHandle>, uri: Uri) -> Respo
     };
     let file = match node.get_role() {
         Role::Viewer => PlayerPage::get(name),
-        Role::Origin | Role::Relay | Role::Publisher { .. } => match name.split_once('/') {
+        Role::Relay if name == "index.html" => {
+            return Redirect::temporary("status").into_response();
+        }
+        Role::Relay => None,
+        Role::Origin | Role::Publisher { .. } => match name.split_once('/') {
             Some(("dashboard", name)) => DashboardPage::get(name),
             // The dashboard imports the player's helpers.
             Some(("player", name)) if name.ends_with(".js") => PlayerPage::get(name),

@@ -1,4 +1,4 @@
-//! The credential of a request that changes an origin or a publisher.
+//! The credential of a request that changes a server.
 
 use std::fmt;
 
@@ -9,11 +9,11 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
-use tollbridge_proto::session::SecretKey;
+use tollbridge_proto::session::{RelayCredential, SecretKey};
 
 const DERIVATION_LABEL: &str = "tollbridge control credential 1";
 const REFUSAL_TEXT: &str = "a change needs the Authorization header that `tollbridge credential \
-    KEY_FILE` prints for this origin's key, or for a publisher's feed.key\n";
+    KEY_FILE` prints for this origin's key, this relay's credential file, or a publisher's feed.key\n";
 
 /// A bearer token that proves access to a server's secret key, and does not reveal that key.
 #[derive(Clone)]
@@ -22,7 +22,16 @@ pub struct ControlCredential(String);
 impl ControlCredential {
     /// Returns the credential of an origin's key or of the feed key.
     pub fn derive_from_key(key: &SecretKey) -> Self {
-        Self(hex::encode(Sha256::new_with_prefix(DERIVATION_LABEL).chain_update(key.0).finalize()))
+        Self::derive_from_secret(&key.0)
+    }
+
+    /// Returns the credential of the relay servers that have `credential`.
+    pub fn derive_for_relay(credential: &RelayCredential) -> Self {
+        Self::derive_from_secret(credential.to_string().as_bytes())
+    }
+
+    fn derive_from_secret(secret: &[u8]) -> Self {
+        Self(hex::encode(Sha256::new_with_prefix(DERIVATION_LABEL).chain_update(secret).finalize()))
     }
 
     /// Returns the value of the `Authorization` header.

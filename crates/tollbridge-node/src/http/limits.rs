@@ -60,6 +60,27 @@ pub(super) async fn patch_limits(
     build_response(controller.apply_patch(patch).await)
 }
 
+/// An origin or a relay server has only the limit of its rate.
+pub(super) async fn patch_server_limits(
+    controller: Extension<LimitsController>,
+    Json(PatchRequest(fields)): Json<PatchRequest>,
+) -> ChangeResult {
+    let PatchFields {
+        relay: None,
+        max_layer: None,
+        upload_quota: None,
+        upload_quota_bytes: None,
+        ..
+    } = fields
+    else {
+        let reason = "a server takes only max_upload and max_upload_kbps\n";
+        return Err((StatusCode::UNPROCESSABLE_ENTITY, reason.into()));
+    };
+    let response = patch_limits(controller, Json(PatchRequest(fields))).await?;
+    tracing::info!(max_upload_kbps = response.limits.max_upload_kbps, "set the upload limit");
+    Ok(response)
+}
+
 pub(super) async fn delete_count(
     Extension(controller): Extension<LimitsController>,
 ) -> ChangeResult {

@@ -41,6 +41,8 @@ fn format_metrics(
     add_link_metrics(&metrics, status)?;
     add_counters(&metrics, &status.counters)?;
     add_load_metrics(&metrics, &status.load)?;
+    let help = "The number of the newest signed update that the node holds, or 0.";
+    metrics.add_sample("update_number", help, &[], status.update_number as f64)?;
     if let Some(factor) = status.throttle_factor {
         let help = "The factor by which the origin's load lengthens its viewers' intervals.";
         metrics.add_sample("throttle_factor", help, &[], factor.into())?;
@@ -218,6 +220,18 @@ fn add_overview_metrics(metrics: &Metrics, overview: &Overview) -> Result<()> {
         for state in [ServerState::Up, ServerState::Down, ServerState::Unknown] {
             let count = servers.iter().filter(|server| server.state == state).count();
             metrics.add_sample("servers", "Origins and publishers by state.", &[("role", role), ("state", &format_label(state))], count as f64)?;
+        }
+    }
+    metrics.add_sample("relays", "Relay servers that report to an origin.", &[], overview.relay_count as f64)?;
+    for relay in &overview.relays {
+        let (labels, load) = ([("relay", &*relay.address.to_string()), ("credential", &*relay.credential_id)], relay.load);
+        for (name, help, value) in [
+            ("relay_budget_bytes_per_second", "Uplink that a relay server may grant.", convert_rate(load.budget_kbps.into())),
+            ("relay_granted_bytes_per_second", "Uplink that a relay server's children hold.", convert_rate(load.granted_kbps.into())),
+            ("relay_viewers", "Viewers that a relay server supplies.", load.viewer_count.into()),
+            ("relay_expiry_timestamp_seconds", "When a relay server's credential expires.", relay.expiry_s as f64),
+        ] {
+            metrics.add_sample(name, help, &labels, value)?;
         }
     }
     for alarm in overview.alarms.iter().map(|incident| &incident.alarm) {

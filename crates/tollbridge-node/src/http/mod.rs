@@ -193,17 +193,22 @@ fn build_router(
         Role::Publisher { .. } => router
             .route("/end", post(handover::post_end))
             .route("/takeover", post(handover::post_takeover)),
-        Role::Origin | Role::Relay => router,
+        Role::Origin | Role::Relay => router
+            .route("/limits", get(limits::get_limits).patch(limits::patch_server_limits))
+            .layer(Extension(limits_controller)),
     };
+    let require_credential =
+        middleware::from_fn_with_state(credential, credential::require_credential);
     let post_revoke =
         post(tokens::post_revoke).layer(DefaultBodyLimit::max(tokens::MAX_BODY_BYTES));
     let router = match node.get_role() {
-        Role::Viewer | Role::Relay => router,
+        Role::Viewer => router,
+        Role::Relay => router.layer(require_credential),
         Role::Origin | Role::Publisher { .. } => router
             .route("/overview", get(overview::get_overview))
             .route("/history", get(overview::get_history))
             .route("/tokens/revoke", post_revoke)
-            .layer(middleware::from_fn_with_state(credential, credential::require_credential)),
+            .layer(require_credential),
     };
     router
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

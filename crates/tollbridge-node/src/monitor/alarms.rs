@@ -31,8 +31,9 @@ pub(crate) enum AlarmKind {
     NoCapacity,
     Skips,
     ReducedOutput,
-    /// Only an incident has this kind.
+    /// Only incidents have these two kinds.
     Takeover,
+    RelayLost,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
@@ -73,6 +74,19 @@ pub(super) fn find_alarms(overview: &Overview) -> Vec<Alarm> {
         alarms.extend(check_audience(overview));
     }
     alarms
+}
+
+/// Returns an alarm for each relay server of `previous` that has left `overview` without a drain.
+pub(super) fn find_lost_relays(previous: &Overview, overview: &Overview) -> Vec<Alarm> {
+    let lost = previous.relays.iter().filter(|relay| {
+        !relay.load.is_draining
+            && overview.relays.iter().all(|other| other.address != relay.address)
+    });
+    let alarms = lost.map(|relay| {
+        let message = format!("Relay {} is down, unreachable or revoked", relay.address);
+        Alarm::new(Severity::Warning, AlarmKind::RelayLost, &relay.address.to_string(), message)
+    });
+    alarms.collect()
 }
 
 fn check_origin(origin: &Server, stream_phase: Phase) -> Option<Alarm> {

@@ -77,11 +77,13 @@ async fn exchange_reports(
     let mut table = ServerTable::new(builder.started_at, own_id, origin_names);
     let mut ticks = interval(REPORT_INTERVAL.into());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut update_number = node.get_update_number();
     loop {
         ticks.tick().await;
-        let (status, viewer_counts, payloads, end_numbers) = node
+        let (update, status, viewer_counts, payloads, end_numbers) = node
             .access_peer(|peer, now| {
                 (
+                    peer.get_update().cloned(),
                     peer.get_status(now),
                     peer.count_viewers(now),
                     peer.take_server_reports(),
@@ -90,6 +92,12 @@ async fn exchange_reports(
             })
             .await?;
         let (now, unix_ms) = (read_clock(), read_unix_time().as_millis());
+        if let Some(update) = update.as_ref().map(|update| update.get_content())
+            && std::mem::replace(&mut update_number, update.number) < update.number
+        {
+            let names = update.origins.iter().map(|origin| (origin.key, origin.address.clone()));
+            table.set_origins(now, names.collect());
+        }
         table.set_end_numbers(end_numbers);
         for (arrival, payload) in payloads {
             table.handle_payload(arrival, &payload);
@@ -142,6 +150,7 @@ impl ReportBuilder {
             budget_kbps: status.budget_kbps,
             granted_kbps: status.granted_kbps,
             viewer_counts,
+            relay_count: status.relays.iter().filter(|relay| relay.is_primary).count() as u32,
             hls_viewer_count: hls.viewer_count,
             hls_kbps: hls_rate.as_kbps(),
             ingest,

@@ -13,7 +13,7 @@ mod tests;
 use serde::Serialize;
 use tollbridge_proto::{Duration, Instant, Phase, Status};
 
-use alarms::{Alarm, AlarmKind, Severity, find_alarms};
+use alarms::{Alarm, AlarmKind, Severity, find_alarms, find_lost_relays};
 pub use exchange::ServerNames;
 pub(crate) use exchange::{MonitorReceiver, start_monitor};
 use history::{History, MAX_SAMPLE_COUNT, Point};
@@ -88,7 +88,8 @@ impl Monitor {
             }
             _ => {}
         }
-        if let Some(alarm) = self.detect_takeover(&overview, table) {
+        let takeover = self.detect_takeover(&overview, table);
+        for alarm in takeover.into_iter().chain(find_lost_relays(&self.overview, &overview)) {
             self.incidents.add_incident(alarm, unix_ms, Duration::ZERO);
         }
         self.incidents.record_alarms(now, unix_ms, find_alarms(&overview));

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tollbridge_proto::audience::AudienceSummary;
-use tollbridge_proto::{LAYER_COUNT, Phase, Status};
+use tollbridge_proto::{LAYER_COUNT, Phase, RelayStatus, Status};
 
 use super::history::Figures;
 use super::incidents::Incident;
@@ -20,6 +20,9 @@ pub(crate) struct Overview {
     pub alarms: Vec<Incident>,
     pub origins: Vec<Server>,
     pub publishers: Vec<Server>,
+    /// The relay servers that report to this origin. A publisher knows only their number.
+    pub relays: Vec<RelayStatus>,
+    pub relay_count: u64,
     pub viewers: ViewerTotals,
     pub figures: Option<Figures>,
     pub audience: AudienceSummary,
@@ -64,6 +67,7 @@ impl Overview {
             hls: sum_counts(|report| report.hls_viewer_count),
             unserved: sum_counts(|report| report.viewer_counts.unserved),
         };
+        let relay_count = sum_counts(|report| report.relay_count).max(status.relays.len() as u64);
         let hls_kbps: u64 = reports.clone().map(|report| report.hls_kbps).sum();
         let phases = reports.map(|report| report.phase).chain([status.phase]);
         // Origins that have restarted since their last chunk do not know that a broadcast has begun.
@@ -85,6 +89,8 @@ impl Overview {
             alarms,
             origins,
             publishers,
+            relays: status.relays.clone(),
+            relay_count,
             viewers,
             figures,
             audience,

@@ -16,6 +16,8 @@ pub(crate) struct ServerReport {
     pub budget_kbps: u64,
     pub granted_kbps: u64,
     pub viewer_counts: ViewerCounts,
+    /// The relay servers whose primary origin this is.
+    pub relay_count: u32,
     pub hls_viewer_count: u32,
     pub hls_kbps: u64,
     pub ingest: Option<IngestStatus>,

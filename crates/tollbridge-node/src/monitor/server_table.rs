@@ -87,15 +87,24 @@ pub(super) struct ServerTable {
 impl ServerTable {
     /// `origins` has the key and the name of each origin. The first name of a key applies.
     pub fn new(now: Instant, own_id: ServerId, origins: Vec<(PublicKey, String)>) -> Self {
-        let mut entries = Vec::<Entry>::new();
+        let (entries, end_numbers) = (Vec::new(), EndNumbers::default());
+        let mut table = Self { own_id, entries, created_at: now, has_ended: false, end_numbers };
+        table.set_origins(now, origins);
+        table
+    }
+
+    /// Replaces the origins, which are given as to [`Self::new`]. Those that stay keep their reports.
+    pub fn set_origins(&mut self, now: Instant, origins: Vec<(PublicKey, String)>) {
+        self.entries.retain(|entry| match entry.id {
+            ServerId::Origin(key) => origins.iter().any(|(other, _)| *other == key),
+            ServerId::Publisher { .. } => true,
+        });
         for (key, name) in origins {
             let id = ServerId::Origin(key);
-            if entries.iter().all(|entry| entry.id != id) {
-                entries.push(Entry::new(id, name, now));
+            if self.entries.iter().all(|entry| entry.id != id) {
+                self.entries.push(Entry::new(id, name, now));
             }
         }
-        let end_numbers = EndNumbers::default();
-        Self { own_id, entries, created_at: now, has_ended: false, end_numbers }
     }
 
     /// Starts a reporting interval. Call it after the payloads that have arrived.

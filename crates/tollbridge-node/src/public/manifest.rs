@@ -45,6 +45,7 @@ pub(super) fn build_router(node: NodeHandle, config: &PublicConfig) -> Router {
             .map(|address| ManifestOrigin { key: keys.session_key.0, address })
             .into_iter()
             .collect(),
+        update_number: 0,
         fingerprint: Certificate::derive(keys.verifying_key).get_fingerprint(),
         websocket_key: keys.session_key.0,
         listener_urls: config.listener_urls.iter().map(|url| url.0.clone()).collect(),
@@ -64,10 +65,12 @@ async fn get_manifest(
         key: contact.key.0,
         address: contact.locator.get_address(),
     };
+    // The resolver raises the number after it has changed the origins.
+    let update_number = node.get_update_number();
     let origins =
         node.access_peer(move |peer, _| peer.get_origins().iter().map(build_origin).collect());
     let origins = origins.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
-    let mut manifest = StreamManifest { origins, ..manifest };
+    let mut manifest = StreamManifest { origins, update_number, ..manifest };
     replace_local_addresses(&mut manifest, client.ip, find_source_ip);
     Ok(Json(manifest))
 }
@@ -125,6 +128,7 @@ mod tests {
     fn get_listed_address(resolved_ip: &str, source_ip: &str, client_ip: &str) -> String {
         let address = (resolved_ip.parse::<IpAddr>().unwrap(), 7400).into();
         let mut manifest = StreamManifest {
+            update_number: 0,
             version: StreamManifest::VERSION,
             verifying_key: [7; 32],
             feed_key: [8; 32],

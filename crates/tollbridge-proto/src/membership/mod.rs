@@ -24,6 +24,8 @@ pub use origin_dialer::Attempt;
 pub use origin_selector::OriginSelector;
 pub use relay_table::RelayTable;
 pub use signalling::Signalling;
+pub use update_exchange::UpdateExchange;
 
 #[cfg(test)]
 mod tests;
+mod update_exchange;

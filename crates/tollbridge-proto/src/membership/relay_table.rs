@@ -31,6 +31,7 @@ pub struct AdmittedRelay {
 pub struct RelayTable {
     relays: BTreeMap<SessionId, AdmittedRelay>,
     last_sampled: Option<SessionId>,
+    revoked: Vec<TokenId>,
 }
 
 impl RelayTable {
@@ -42,7 +43,8 @@ impl RelayTable {
         self.relays.iter().map(|(&id, relay)| (id, relay))
     }
 
-    /// Records the `report` of `id`, whose credential is valid. Returns false if the table is full.
+    /// Records the `report` of `id`, whose credential is authentic. Returns false if that is revoked,
+    /// or the table is full.
     pub fn record_report(
         &mut self,
         now: Instant,
@@ -50,12 +52,18 @@ impl RelayTable {
         (credential, expiry): (TokenId, Duration),
         &RelayReport { is_primary, load, .. }: &RelayReport,
     ) -> bool {
-        let has_room = self.relays.len() < CAPACITY || self.relays.contains_key(&id);
-        if has_room {
+        let is_admitted = (self.relays.len() < CAPACITY || self.relays.contains_key(&id))
+            && !self.revoked.contains(&credential);
+        if is_admitted {
             let relay = AdmittedRelay { credential, expiry, is_primary, load, reported_at: now };
             self.relays.insert(id, relay);
         }
-        has_room
+        is_admitted
+    }
+
+    pub fn set_revoked(&mut self, credentials: &[TokenId]) {
+        self.relays.retain(|_, relay| !credentials.contains(&relay.credential));
+        self.revoked = credentials.to_vec();
     }
 
     pub fn remove_relay(&mut self, id: SessionId) {

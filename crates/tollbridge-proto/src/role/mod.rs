@@ -11,6 +11,8 @@ mod publisher;
 mod relay;
 mod tokens;
 mod transport;
+mod update_client;
+mod updates;
 mod viewer;
 
 use std::sync::Arc;
@@ -21,6 +23,8 @@ use self::monitoring::ServerReportQueue;
 use self::origin::Origin;
 use self::publisher::Publisher;
 use self::tokens::Tokens;
+pub use self::update_client::UpdateClient;
+use self::updates::Updates;
 use self::viewer::Viewer;
 use crate::allocation::HANDOVER_DURATION;
 use crate::connection::{ConnectionEvent, Endpoint};
@@ -45,6 +49,7 @@ pub struct Peer<S: Suite> {
     stream: StreamState<S>,
     role: RoleState,
     tokens: Tokens,
+    updates: Updates,
     limits: ViewerLimits,
     /// When a drain ends at the latest.
     drain_deadline: Option<Instant>,
@@ -106,6 +111,7 @@ impl<S: Suite> Peer<S> {
             stream,
             role,
             tokens: Tokens::new::<S>(&config),
+            updates: Updates::new::<S>(&config),
             limits: config.limits,
             drain_deadline: None,
             ticked_at: now - Link::UPDATE_INTERVAL,
@@ -151,11 +157,14 @@ impl<S: Suite> Peer<S> {
                 self.server_reports.push_payload(now, sender, payload);
                 continue;
             }
-            if !self.tokens.filter_message(&mut self.endpoint, now, packet.id, &message) {
+            if !self.filter_update(now, packet.id, &message)
+                || !self.tokens.filter_message(&mut self.endpoint, now, packet.id, &message)
+            {
                 continue;
             }
             dispatch!(&mut self.role, role => role.handle_message(&mut self.endpoint, &mut self.stream,  now, packet.id, message));
         }
+        self.announce_update(now, packet.id);
         self.tokens.finish_packet(&mut self.endpoint, now);
         self.process_connection_events(now);
     }
@@ -361,12 +370,14 @@ impl<S: Suite> Peer<S> {
             status.phase = Phase::Draining;
         }
         self.tokens.complete_status(&mut status);
+        status.update_number = self.updates.exchange.get_number();
         status
     }
 
     fn run_tick(&mut self, now: Instant, elapsed: Duration) {
         dispatch!(&mut self.role, role => role.advance_window(&mut self.stream,  now));
         self.run_token_tick(now);
+        self.run_update_tick(now);
         // Viewers that are no children learn of an end only by their next ping.
         let is_idle = !dispatch!(&self.role, role => role.has_receivers())
             && !self.get_end_ledger_mut().is_some_and(|ends| ends.has_recent_end(now));
@@ -383,6 +394,7 @@ impl<S: Suite> Peer<S> {
         while let Some(event) = self.endpoint.poll_event() {
             if let ConnectionEvent::Removed { id, .. } = event {
                 self.stream.remove_source(id);
+                self.updates.exchange.remove_session(id);
             }
             self.tokens.handle_connection_event(&mut self.endpoint, now, event);
             dispatch!(&mut self.role, role => role.handle_connection_event(&mut self.endpoint, &self.stream,  now, event));

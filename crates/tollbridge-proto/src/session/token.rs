@@ -42,6 +42,17 @@ impl fmt::Display for TokenId {
     }
 }
 
+/// Reads the 16 hexadecimal digits that `Display` writes.
+impl FromStr for TokenId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let is_valid = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| is_valid);
+        number.map(|number| Self(number.to_be_bytes())).ok_or("expected 16 hexadecimal digits")
+    }
+}
+
 impl From<VerifyingKey> for TokenId {
     fn from(holder_key: VerifyingKey) -> Self {
         Self(std::array::from_fn(|index| holder_key.0[index]))

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use super::Locator;
 
 /// Peers bind unprivileged ports, so a lower port belongs to another service.
-const MIN_PORT: u16 = 1024;
+pub const MIN_PEER_PORT: u16 = 1024;
 
 /// How far from the public internet an address is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,7 @@ impl AddressPolicy {
 
     pub fn is_allowed(self, locator: Locator) -> bool {
         let address = locator.get_address();
-        address.port() >= MIN_PORT && get_scope(address.ip()) <= self.narrowest_scope
+        address.port() >= MIN_PEER_PORT && get_scope(address.ip()) <= self.narrowest_scope
     }
 }
 

@@ -30,7 +30,7 @@ mod table;
 mod ticket;
 
 pub(crate) use address_policy::AddressPolicy;
-pub use address_policy::{get_client_network, is_in_scope};
+pub use address_policy::{MIN_PEER_PORT, get_client_network, is_in_scope};
 pub use carrier::{Carrier, CarrierSelector, SendPlan};
 pub use connection_properties::{CarrierProperties, ConnectionProperties, Fingerprints};
 pub use ice_nat_test::IceNatTest;

@@ -1,6 +1,7 @@
 //! Failures of relays, origins and the publisher, judged by what each viewer's player receives.
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod added_relay;
 mod broadcast;
 mod collapse;
 mod cross_traffic;

@@ -42,7 +42,8 @@ pub struct Arguments {
     require_token: bool,
 }
 
-type OriginAddresses = Vec<OriginAddress>;
+/// The addresses of one origin.
+pub type OriginAddresses = Vec<OriginAddress>;
 
 /// The files to write.
 #[derive(Default)]
@@ -86,6 +87,8 @@ fn create_stream(arguments: &Arguments, files: &mut FileSet) -> anyhow::Result<D
         feed_key: derive_session_key(files.generate_key(FEED_KEY_FILE.into())?),
         token_key: token_secret.transpose()?.map(derive_verifying_key),
         playout_delay_ms: arguments.playout_delay_ms,
+        update: None,
+        update_number: 0,
         origins,
     };
     descriptor.validate_fields()?;
@@ -104,7 +107,8 @@ impl FileSet {
     }
 }
 
-fn parse_origin(text: &str) -> anyhow::Result<OriginAddresses> {
+/// Parses the addresses of one origin.
+pub fn parse_origin(text: &str) -> anyhow::Result<OriginAddresses> {
     let addresses: OriginAddresses = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
     for [first, second] in addresses.array_windows() {
         ensure!(

@@ -11,10 +11,13 @@ mod evaluate;
 mod generate;
 mod generate_trace;
 mod keygen;
+mod max_upload;
 mod origin;
 mod publish;
 #[cfg(feature = "encoder")]
 mod record_sizes;
+mod relay;
+mod relay_credential;
 mod report;
 mod search;
 mod simulate;
@@ -26,6 +29,7 @@ mod swarm_peer;
 #[cfg(target_os = "linux")]
 mod swarm_watchdog;
 mod token;
+mod update;
 mod view;
 
 pub use publish::SOURCE_KEYWORDS;
@@ -35,9 +39,13 @@ pub use publish::SOURCE_KEYWORDS;
 pub enum Command {
     Keygen(keygen::Arguments),
     Token(token::Arguments),
+    RelayCredential(relay_credential::Arguments),
     Credential(credential::Arguments),
+    Update(update::Arguments),
+    MaxUpload(max_upload::Arguments),
     Publish(publish::Arguments),
     Origin(origin::Arguments),
+    Relay(relay::Arguments),
     View(view::Arguments),
     #[cfg(all(target_os = "linux", feature = "encoder"))]
     Demo(demo::Arguments),
@@ -60,9 +68,9 @@ pub enum Command {
 }
 
 impl Command {
-    /// Returns whether the command runs a publisher, an origin or a viewer of a real broadcast.
+    /// Returns whether the command runs a publisher, an origin, a relay or a viewer of a real broadcast.
     pub fn is_node(&self) -> bool {
-        matches!(self, Self::Publish(_) | Self::Origin(_) | Self::View(_))
+        matches!(self, Self::Publish(_) | Self::Origin(_) | Self::Relay(_) | Self::View(_))
     }
 }
 
@@ -74,6 +82,10 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Credential(arguments) => credential::run_command(arguments),
         Command::Publish(arguments) => publish::run_command(arguments),
         Command::Origin(arguments) => origin::run_command(arguments),
+        Command::Relay(arguments) => relay::run_command(arguments),
+        Command::RelayCredential(arguments) => relay_credential::run_command(arguments),
+        Command::Update(arguments) => update::run_command(arguments),
+        Command::MaxUpload(arguments) => max_upload::run_command(arguments),
         Command::View(arguments) => view::run_command(arguments),
         #[cfg(all(target_os = "linux", feature = "encoder"))]
         Command::Demo(arguments) => demo::run_command(arguments),

@@ -4,14 +4,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use tollbridge_node::OriginResolver;
 use tollbridge_node::ServerNames;
 use tollbridge_node::files::{EndStore, read_key_file};
 use tollbridge_node::quantity::parse_rate_setting;
 use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::{Bitrate, Mechanisms, PeerConfig, Role, ViewerLimits};
 
-use crate::node_options::{NodeOptions, run_node};
+use crate::node_options::{NodeOptions, run_node, start_resolver};
 #[cfg(feature = "public")]
 use crate::public_options::{PublicOptions, start_public_listener};
 use crate::state_directory::{format_key_prefix, get_state_directory};
@@ -46,7 +45,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let secret = read_key_file(&arguments.key)?;
     let key = derive_session_key(secret);
     let origin = descriptor.origins.iter().find(|origin| origin.key == key).with_context(|| {
-        format!("{}: does not match any origin's key in the descriptor", arguments.key.display())
+        let source = if descriptor.update_number == 0 { "" } else { " after its latest update" };
+        format!(
+            "{}: does not match any origin's key in the descriptor{source}",
+            arguments.key.display()
+        )
     })?;
     let port = origin.address.get_port();
     for other in descriptor.origins.iter().filter(|other| other.key == key) {
@@ -56,7 +59,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     #[cfg(feature = "public")]
     let public_config = arguments.public.build_config()?;
-    let resolver = OriginResolver::start(&descriptor);
+    let resolver = start_resolver(&descriptor);
     let config = PeerConfig {
         role: Role::Origin,
         descriptor: resolver.get_stream_descriptor(),

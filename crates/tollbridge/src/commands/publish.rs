@@ -7,12 +7,12 @@ use anyhow::bail;
 use clap::builder::BoolishValueParser;
 use tollbridge_node::files::{PublisherState, is_absent};
 use tollbridge_node::publisher::{ChunkSource, PacedSyntheticSource, Publisher, Schedule};
-use tollbridge_node::{OriginResolver, ServerNames, read_clock, read_unix_time};
+use tollbridge_node::{ServerNames, read_clock, read_unix_time};
 use tollbridge_proto::session::SecretKey;
 use tollbridge_proto::stream::{SigningKey, SyntheticSource, get_chunk_time};
 use tollbridge_proto::{DEFAULT_PRIORITY, Mechanisms, PeerConfig, Role, ViewerLimits};
 
-use crate::node_options::NodeOptions;
+use crate::node_options::{NodeOptions, start_resolver};
 use crate::stream_files::{
     FEED_KEY_FILE, SIGNING_KEY_FILE, STATE_FILE, derive_session_key, derive_verifying_key,
     locate_file, read_matching_key,
@@ -92,7 +92,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         read_matching_key(&path, derive_verifying_key, files.verifying_key, "verifying_key")?;
     let path = locate(&arguments.feed_key, FEED_KEY_FILE)?;
     let feed_key = read_matching_key(&path, derive_session_key, files.feed_key, "feed_key")?;
-    let resolver = OriginResolver::start(&files);
+    let resolver = start_resolver(&files);
     let descriptor = resolver.get_stream_descriptor();
     let state = match locate(&arguments.state, STATE_FILE) {
         Ok(path) if !is_absent(&path) => PublisherState::load(&path, descriptor.verifying_key)?,

@@ -65,6 +65,23 @@ impl Stream {
         self.build_command(arguments).output().unwrap()
     }
 
+    /// Runs a command that must succeed, and returns its output.
+    pub fn run_successfully(&self, arguments: &str) -> String {
+        let output = self.run_command(arguments);
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Asserts that a command exits with status 2 and a message that contains `expected`.
+    pub fn assert_failure(&self, arguments: &str, expected: &str) {
+        let output = self.run_command(arguments);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(2) && message.contains(expected),
+            "{arguments}: {message}"
+        );
+    }
+
     pub fn start_node(&self, arguments: &str) -> NodeProcess {
         NodeProcess::start(self.build_command(arguments))
     }
@@ -185,7 +202,7 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
 
 /// Returns a listener whose port number is free for UDP. No other test takes that number while the
 /// listener exists, and the kernel assigns it to no socket, since it is below the ephemeral range.
-fn reserve_udp_port() -> TcpListener {
+pub fn reserve_udp_port() -> TcpListener {
     let mut listeners = (25_000..32_768).filter_map(|port| {
         let listener = TcpListener::bind(("127.0.0.1", port)).ok()?;
         UdpSocket::bind(("::", port)).map(|_| listener).ok()

@@ -18,7 +18,9 @@ mod player;
 mod public;
 mod publishers;
 mod records;
+mod relays;
 mod swarm;
 mod tokens;
+mod updates;
 #[cfg(all(feature = "encoder", feature = "public", target_os = "linux"))]
 mod upgrade;

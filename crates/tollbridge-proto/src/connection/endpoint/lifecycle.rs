@@ -70,6 +70,14 @@ impl<S: Suite> Endpoint<S> {
                 self.remove_connection(id);
             }
         }
+        // An added origin may have dialled while its key was unknown.
+        for origin in self.directory.get_origins().to_vec() {
+            if let Some(id) = self.find_connection(&origin.key)
+                && self.connections[id].get_kind() == PeerKind::Viewer
+            {
+                self.remove_connection(id);
+            }
+        }
         self.sessions.set_exempt_keys(self.directory.list_server_keys());
     }
 

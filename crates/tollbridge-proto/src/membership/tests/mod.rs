@@ -7,3 +7,4 @@ mod introducer;
 mod neighbours;
 mod origin_selector;
 mod signalling;
+mod update_exchange;

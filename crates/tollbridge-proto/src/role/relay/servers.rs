@@ -27,9 +27,13 @@ impl Relay {
             .filter(|&(_, expiry)| unix_time < expiry)
             .is_some_and(|credential| self.servers.record_report(now, id, credential, report));
         endpoint.send_message(now, id, &Message::RelayAnswer { is_admitted });
-        match is_admitted {
-            true => self.send_advertisement(endpoint, stream, now, id),
-            false => endpoint.close_connection(now, id),
+        if is_admitted {
+            self.send_advertisement(endpoint, stream, now, id);
+        } else if credential.is_none() {
+            endpoint.close_connection(now, id);
+        } else {
+            // The session stays, so that a revoked relay learns the update.
+            self.servers.remove_relay(id);
         }
     }
 

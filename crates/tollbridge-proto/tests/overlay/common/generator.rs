@@ -13,11 +13,12 @@ use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ChunkMask, ClockReport, Demand, EndReport, EpochState, FeedAnswer,
     FeedStatus, Message, OriginFeedState, OriginFlags, OtherPublishers, OwnerReport, Participation,
-    PeerTag, Pong, Query, Rank, Reachability, StripeSet, Throttle, TreePath,
+    PeerTag, Pong, Query, Rank, Reachability, RelayLoad, RelayReport, StripeSet, Throttle,
+    TreePath, UpdateMessage,
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 26;
+pub const MESSAGE_CODE_COUNT: u8 = 29;
 pub const CLOSE_CODE: u8 = 19;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
@@ -106,7 +107,25 @@ impl<'a> Generator<'a, '_> {
             23 => Message::ServerReports(&[0; StripeSet::CAPACITY][..stripe.into()]),
             24 => Message::Token(Box::new(self.generate_token_message()?)),
             25 => Message::MaxRate { kbps: self.input.arbitrary()? },
+            26 => Message::RelayReport(Box::new(RelayReport {
+                proof: self.input.arbitrary::<[u8; 168]>()?.into(),
+                is_primary: flag,
+                load: RelayLoad { budget_kbps: chunk, ..RelayLoad::default() },
+            })),
+            27 => Message::RelayAnswer { is_admitted: flag },
+            28 => Message::Update(self.generate_update_message(flag)?),
             _ => Message::StreamTime(self.generate_duration()?),
+        })
+    }
+
+    fn generate_update_message(&mut self, is_last: bool) -> Result<UpdateMessage<'a>> {
+        let number = *self.input.choose(&[0, 1, u64::MAX])?;
+        let offset = *self.input.choose(&[0, 768, u16::MAX])?;
+        Ok(match self.input.int_in_range(0..=3)? {
+            0 => UpdateMessage::Announcement { number },
+            1 => UpdateMessage::Confirmation { number },
+            2 => UpdateMessage::Request { number, offset },
+            _ => UpdateMessage::Part { number, offset, is_last, bytes: self.generate_body()? },
         })
     }
 

@@ -7,12 +7,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::builder::ArgPredicate;
-use tollbridge_node::OriginResolver;
+use tollbridge_node::ServiceConfig;
 use tollbridge_node::files::{normalize_pasted_text, read_text_file};
 use tollbridge_proto::session::ViewerToken;
 use tollbridge_proto::{PeerConfig, Role};
 
-use crate::node_options::{NodeOptions, run_node};
+use crate::node_options::{NodeOptions, run_node, start_resolver};
 use limit_options::LimitOptions;
 
 const EXAMPLES: &str = "\
@@ -54,11 +54,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let http_address = arguments.node.find_http_address(Role::Viewer)?;
     let store = arguments.limits.open_store(&descriptor, http_address)?;
     let limits = store.get_initial_limits();
-    let resolver = OriginResolver::start(&descriptor);
+    let resolver = start_resolver(&descriptor);
     let defaults = tollbridge_node::create_viewer_config(resolver.get_stream_descriptor())?;
     let config = PeerConfig { token, limits, ..defaults };
-    let (node, service) =
-        arguments.node.start_node_with_store(config, 0, Some(store), Default::default())?;
+    let (node, service) = arguments.node.start_node_with_service(
+        config,
+        0,
+        ServiceConfig { limits_store: Some(store), ..Default::default() },
+    )?;
     run_node(node, service, resolver)?;
     Ok(ExitCode::SUCCESS)
 }
