@@ -12,7 +12,9 @@ use std::sync::{Arc, OnceLock};
 
 use link::Link;
 use port::LocalPort;
-use tollbridge_proto::transport::{IceNatTest, Signal, Ticket, TransportProperties};
+use tollbridge_proto::transport::{
+    CONNECTION_IDLE_TIMEOUT, IceNatTest, Signal, Ticket, TransportProperties,
+};
 use tollbridge_proto::{Duration, Instant, Locator, Peer, StandardSuite};
 use tollbridge_webrtc::stun::Message;
 use tollbridge_webrtc::{Behaviour, Certificate};
@@ -26,7 +28,6 @@ use crate::transport::{DatagramHandler, Transport};
 use crate::{DatagramSocket, generate_random_bytes, read_clock};
 
 const MAX_CONNECTION_COUNT: usize = 256;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A Worker reads its clock when a message's task runs, up to this long after the arrival.
 const TIMESTAMP_NOISE: Duration = Duration::from_millis(2);
 
@@ -127,6 +128,7 @@ impl Transport for BrowserTransport {
             ended.extend(change.apply_to(&self.connections.directory, peer));
         }
         peer.record_transport_bytes(now, self.connections.outlet.limiter.take_unreported_bytes());
+        ended.extend(std::iter::from_fn(|| peer.poll_obsolete_connection()));
         for locator in ended {
             self.close_link(now, peer, locator);
             self.failures.push((locator, now));
@@ -161,7 +163,12 @@ impl BrowserTransport {
         let mut origins: Vec<_> = peer.get_origins().iter().map(|origin| origin.locator).collect();
         random.shuffle(&mut origins);
         Ok(Self {
-            local_end: Arc::new(LocalEnd::new(certificate, Behaviour::Browser, rtp, IDLE_TIMEOUT)),
+            local_end: Arc::new(LocalEnd::new(
+                certificate,
+                Behaviour::Browser,
+                rtp,
+                CONNECTION_IDLE_TIMEOUT,
+            )),
             origins,
             relays: Vec::new(),
             has_many_ports: socket.takes_port_aliases(),
