@@ -43,12 +43,9 @@ pub(crate) use table::TransportTable;
 pub use ticket::Ticket;
 
 use crate::Duration;
-use crate::parameters::SESSION_TIMEOUT;
-use crate::throttle::MAX_PING_EXTENSION;
 
 /// The longest silence that a session outlasts: its timeout, plus what an origin's throttle adds to it.
-pub const CONNECTION_IDLE_TIMEOUT: Duration =
-    Duration::from_micros(SESSION_TIMEOUT.as_micros() + MAX_PING_EXTENSION.as_micros());
+pub const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(7);
 
 #[cfg(test)]
 mod tests;
