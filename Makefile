@@ -3,7 +3,7 @@
 BUILD_PACKAGES := build-essential pkg-config libvpx-dev libopus-dev libsrt-gnutls-dev \
 	libavcodec-dev libavfilter-dev libavformat-dev libavutil-dev libclang-dev clang llvm
 RUN_PACKAGES := fonts-dejavu-core
-TEST_PACKAGES := chromium curl ffmpeg firefox-esr iproute2 jq nftables nginx procps python3-venv shellcheck strace
+TEST_PACKAGES := chromium curl ffmpeg firefox-esr iproute2 jq nftables nginx openssl procps python3-venv shellcheck strace
 
 VENV := .venv/installed
 PROMTOOL := .venv/bin/promtool
@@ -23,6 +23,7 @@ endif
 
 build: browser-peer
 	cargo build --release --locked
+	scripts/package-player
 
 # The program embeds this module, so it is built first.
 browser-peer: install-build-packages

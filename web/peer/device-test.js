@@ -11,7 +11,7 @@ import { createPeerSource } from "./source.js";
 const PATH_NAMES = {
   channel: "WebRTC data channel",
   rtp: "WebRTC with RTP",
-  websocket: "WebSocket",
+  http: "HTTP",
   hls: "HLS",
 };
 /** An origin starts its HLS encoders at the first request. */
@@ -57,9 +57,7 @@ async function startPlayer(path) {
 function findProblem(player, path) {
   const { status, state } = player;
   if (state.name !== "live") return `${state.title || state.badge}. ${state.detail}`;
-  if (status?.transport === "websocket" && path !== "websocket") {
-    return "The page has fallen back to the WebSocket.";
-  }
+  if (status?.transport === "http" && path !== "http") return "The page plays only over HTTP.";
   if (path === "rtp" && !status?.connections?.receiving_rtp) return "No RTP arrives.";
   return getPlayedSeconds(player) < MIN_PLAYED_SECONDS ? "The picture does not move." : null;
 }

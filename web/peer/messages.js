@@ -1,7 +1,7 @@
 // The messages between the page and the Worker.
 
 /**
- * @typedef {object} Preferences See `transport_selector.rs`.
+ * @typedef {object} Preferences See `sharing_selector.rs`.
  * @property {boolean} isSharingEnabled
  * @property {boolean} isMetered
  * @property {number | null} [uploadQuotaBytes]
@@ -15,15 +15,27 @@
  * @property {WebAssembly.Module} module
  * @property {Listener} listener The first origin that answered.
  * @property {string[]} originUrls
+ * @property {string | null} prefetchUrl Its response follows in a message.
  * @property {string | null} token
  * @property {Preferences} preferences
  * @property {RtpSupport} rtp
  * @property {boolean} reportsChunks
  *
- * @typedef {{ url: string, manifest: { rtp_platforms?: string[] } }} Listener An origin's public listener.
+ * @typedef {{ url: string, manifest: Manifest }} Listener An origin's public listener.
+ * @typedef {{ status: number, body: Uint8Array }} Resource
+ *
+ * @typedef {object} Manifest The fields of `/stream.json` that the scripts read.
+ * @property {number} protocol_version
+ * @property {number[]} verifying_key
+ * @property {number[] | null} token_key
+ * @property {string[]} cdn_urls
+ * @property {string[]} rtp_platforms
  *
  * @typedef {StartMessage
+ *   | { type: "prefetched", response: Resource }
  *   | { type: "preferences", preferences: Preferences }
+ *   | { type: "origin-urls", urls: string[] }
+ *   | { type: "token", token: string }
  *   | { type: "get-status" }
  *   | { type: "open-media", streamId: number }
  *   | { type: "close-media" }

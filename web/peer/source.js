@@ -1,13 +1,18 @@
 // The player's source for a browser peer: starts the Worker, and passes on what it plays.
 
 import { classifyLink, getNetwork } from "./device.js";
-import { fetchListener } from "./listener.js";
+import { fetchListener, fetchResource } from "./listener.js";
 import { PeerConnections } from "./peer-connections.js";
 import { getRtpSupport } from "./rtp-support.js";
 
-/** @import { MediaMessage, PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
-/** @import { UploadLimits } from "../player/source.js" */
-/** @typedef {"rtp" | "channel" | "websocket"} ForcedPath For `/device-test`. */
+/** @import { Listener, MediaMessage, PageMessage, Resource, StartMessage, WorkerMessage } from "./messages.js" */
+/** @import { SourceOptions, UploadLimits } from "../player/source.js" */
+/** @typedef {"rtp" | "channel" | "http"} ForcedPath For `/device-test`. */
+
+/** Bounds the base layer of some seconds. */
+const MAX_START_BYTES = 8 << 20;
+/** A peer in one of these has closed its sessions for good. */
+const FINAL_PHASES = ["displaced", "revoked", "ended"];
 
 /**
  * Rejects if the WebAssembly module or the Worker cannot be loaded, or if no origin answers.
@@ -19,7 +24,7 @@ export async function createPeerSource({ originUrls, token, forcedPath }) {
     const urls = originUrls.map(String);
     const [module, listener] = await Promise.all([
       WebAssembly.compileStreaming(fetch(new URL("generated/viewer_bg.wasm", import.meta.url))),
-      Promise.any(urls.map(fetchListener)),
+      Promise.any(urls.map(fetchListener)).then((listener) => source.prefetchStart(listener)),
       source.waitForWorker(),
     ]);
     source.startViewer({ module, listener, token, originUrls: urls });
@@ -63,6 +68,11 @@ class PeerSource {
   /** @type {{ resolve: (status: any) => void, reject: (error: Error) => void }[]} */
   #statusRequests = [];
   #streamId = 0;
+  /** @type {Pick<StartMessage, "listener" | "token" | "originUrls"> | null} */
+  #options = null;
+  #updateCount = 0;
+  /** @type {{ url: string, response: Promise<Resource> } | null} */
+  #prefetch = null;
   /** @type {(message: MediaMessage) => void} */
   #handleMedia = () => {};
 
@@ -73,7 +83,7 @@ class PeerSource {
       (message, transfer) => this.#postMessage(message, transfer),
       this.#worker,
       // Without a TURN server, the policy "relay" sends no UDP.
-      forcedPath === "websocket" ? "relay" : "all",
+      forcedPath === "http" ? "relay" : "all",
     );
     this.#worker.onmessage = ({ data }) => this.#handleMessage(data);
     this.#worker.onerror = ({ message }) => this.#stop(message ?? "the Worker cannot be loaded");
@@ -89,16 +99,55 @@ class PeerSource {
   }
 
   /**
+   * Requests the first pictures while the module loads. A stream with tokens needs the module's key.
+   * @param {Listener} listener
+   */
+  prefetchStart(listener) {
+    const { token_key: tokenKey, cdn_urls: cdnUrls } = listener.manifest;
+    if (tokenKey) return listener;
+    const url = `${cdnUrls?.[0] ?? listener.url}media/start`;
+    const options = { maxBytes: MAX_START_BYTES, signal: this.#lifetime.signal };
+    this.#prefetch = { url, response: fetchResource(url, options) };
+    return listener;
+  }
+
+  /**
    * @param {Pick<StartMessage, "module" | "listener" | "token" | "originUrls">} options
    */
   startViewer(options) {
     this.#lifetime.signal.throwIfAborted();
+    this.#options = options;
     const reportsChunks = new URLSearchParams(location.search).has("chunks");
     const preferences = this.#getPreferences();
     const rtp = getRtpSupport(options.listener.manifest.rtp_platforms, this.#forcedPath);
-    this.#postMessage({ type: "start", ...options, preferences, rtp, reportsChunks });
+    const prefetchUrl = this.#prefetch?.url ?? null;
+    this.#postMessage({ type: "start", ...options, prefetchUrl, preferences, rtp, reportsChunks });
+    this.#prefetch?.response.then((response) =>
+      this.#postMessage({ type: "prefetched", response }),
+    );
+    this.#prefetch = null;
     const { signal } = this.#lifetime;
     getNetwork()?.addEventListener("change", () => this.#postPreferences(), { signal });
+  }
+
+  /** @param {SourceOptions} options */
+  async updateOptions({ originUrls, token }) {
+    const [previous, urls] = [this.#options, originUrls.map(String)];
+    const updateCount = ++this.#updateCount;
+    const status = await this.fetchStatus().catch(() => null);
+    if (!previous || !status || (previous.token && !token)) return false;
+    if (token !== previous.token && FINAL_PHASES.includes(status.phase)) return false;
+    if (!urls.every((url) => previous.originUrls.includes(url))) {
+      const listener = await Promise.any(urls.map(fetchListener)).catch(() => null);
+      const key = listener?.manifest.verifying_key;
+      if (`${key}` !== `${previous.listener.manifest.verifying_key}`) return false;
+    }
+    // A later call has overtaken this one.
+    if (updateCount !== this.#updateCount) return true;
+    this.#options = { ...previous, originUrls: urls, token };
+    this.#postMessage({ type: "origin-urls", urls });
+    if (token && token !== previous.token) this.#postMessage({ type: "token", token });
+    return true;
   }
 
   fetchStatus() {

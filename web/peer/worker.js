@@ -1,21 +1,27 @@
-// Gives the WebAssembly viewer its timer and connections. All decisions are the viewer's.
+// Gives the WebAssembly viewer its timer, connections and requests. All decisions are the viewer's.
 
 // @ts-ignore The module exists once scripts/build-browser-peer has run.
 import { BrowserViewer, initSync } from "./generated/viewer.js";
-import { fetchListener } from "./listener.js";
+import { fetchListener, fetchResource } from "./listener.js";
 import { RtpCarrier } from "./rtp-carrier.js";
 
-/** @import { AudioDirection, PageMessage, StartMessage, WorkerMessage } from "./messages.js" */
+/** @import { AudioDirection, PageMessage, Resource, StartMessage, WorkerMessage } from "./messages.js" */
 
 /** @type {BrowserViewer} */
 let viewer;
 /**
  * An entry is null until the page has transferred the connection's channel.
- * @type {Map<number, RTCDataChannel | WebSocket | null>}
+ * @type {Map<number, RTCDataChannel | null>}
  */
 const channels = new Map();
 /** @type {Map<number, RtpCarrier>} The connections with an audio section. */
 const rtpCarriers = new Map();
+/** @type {Map<number, AbortController>} */
+const requests = new Map();
+/** @type {{ url: string, response: Promise<Resource> } | null} What the page has requested already. */
+let prefetch = null;
+/** @type {(response: Resource) => void} */
+let resolvePrefetch = () => {};
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
 let timerDueMs = Infinity;
@@ -43,11 +49,6 @@ const host = {
    * @param {string[]} candidates
    */
   addCandidates: (id, candidates) => postToPage({ type: "candidates", id, candidates }),
-  /**
-   * @param {number} id
-   * @param {string} url
-   */
-  openWebSocket: (id, url) => attachChannel(id, new WebSocket(url)),
   /** @param {number} id */
   closeConnection(id) {
     const channel = channels.get(id);
@@ -55,8 +56,7 @@ const host = {
     rtpCarriers.get(id)?.close();
     rtpCarriers.delete(id);
     if (channel) channel.onopen = channel.onmessage = channel.onclose = null;
-    if (channel instanceof WebSocket) channel.close();
-    else postToPage({ type: "close-connection", id });
+    postToPage({ type: "close-connection", id });
   },
   /**
    * @param {number} id
@@ -73,8 +73,28 @@ const host = {
   /** @param {string} url */
   requestListener: (url) =>
     fetchListener(url)
-      .then((listener) => viewer.addListener(JSON.stringify(listener)))
+      .then(({ manifest }) => viewer.addManifest(JSON.stringify(manifest)))
       .catch(console.warn),
+  /**
+   * @param {number} id
+   * @param {string} url
+   * @param {string | undefined} authorization
+   * @param {number} maxBytes
+   */
+  async sendRequest(id, url, authorization, maxBytes) {
+    const controller = new AbortController();
+    requests.set(id, controller);
+    const prefetched = url === prefetch?.url ? prefetch.response : null;
+    if (prefetched) prefetch = null;
+    const options = { authorization, maxBytes, signal: controller.signal };
+    const { status, body } = await (prefetched ?? fetchResource(url, options));
+    if (requests.delete(id)) callViewer(() => viewer.handleResponse(id, status, body));
+  },
+  /** @param {number} id */
+  abortRequest(id) {
+    requests.get(id)?.abort();
+    requests.delete(id);
+  },
   /** @param {Uint8Array<ArrayBuffer>} bytes */
   writeMedia: (bytes) => postToPage({ type: "media", streamId, bytes }, [bytes.buffer]),
   /** @param {boolean} isVideo */
@@ -93,7 +113,7 @@ function postToPage(message, transfer = []) {
 
 /**
  * @param {number} id
- * @param {RTCDataChannel | WebSocket} channel
+ * @param {RTCDataChannel} channel
  */
 function attachChannel(id, channel) {
   channels.set(id, channel);
@@ -135,12 +155,15 @@ function handleTimer() {
 }
 
 /** @param {StartMessage} message */
-function startViewer({ module, ...options }) {
+function startViewer({ module, prefetchUrl, ...options }) {
+  const response = new Promise((resolve) => (resolvePrefetch = resolve));
+  prefetch = prefetchUrl ? { url: prefetchUrl, response } : null;
   initSync({ module });
   const [secretKey, seed, ufragSeed] = [32, 32, 8].map((length) => [
     ...crypto.getRandomValues(new Uint8Array(length)),
   ]);
-  viewer = new BrowserViewer(host, JSON.stringify({ ...options, secretKey, seed, ufragSeed }));
+  const json = JSON.stringify({ ...options, secretKey, seed, ufragSeed });
+  viewer = new BrowserViewer(host, options.listener.manifest.protocol_version, json);
 }
 
 /** @param {PageMessage} message */
@@ -148,8 +171,14 @@ function handleMessage(message) {
   switch (message.type) {
     case "start":
       return startViewer(message);
+    case "prefetched":
+      return resolvePrefetch(message.response);
     case "preferences":
       return viewer.setPreferences(JSON.stringify(message.preferences));
+    case "origin-urls":
+      return viewer.setOriginUrls(message.urls);
+    case "token":
+      return viewer.setToken(message.token);
     case "get-status":
       return postToPage({ type: "status", json: viewer.getStatus() });
     case "open-media":

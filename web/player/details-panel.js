@@ -11,7 +11,7 @@ import { getText } from "./texts.js";
 /** Transfer rates are averaged over this many status samples. */
 const RATE_SAMPLE_COUNT = 8;
 const NO_VALUE = "–";
-const TRANSPORT_NAMES = { udp: "UDP", webrtc: "WebRTC", websocket: "WebSocket", hls: "HLS" };
+const TRANSPORT_NAMES = { udp: "UDP", webrtc: "WebRTC", http: "HTTP", hls: "HLS" };
 
 export class DetailsPanel {
   /** @type {{ timeMs: number, sentBytes: number, receivedBytes: number }[]} */

@@ -94,6 +94,7 @@ export class HlsPlayback {
       liveDurationInfinity: true,
       backBufferLength: 30,
       capLevelToPlayerSize: true,
+      xhrSetup: (request, url) => request.open("GET", this.#source.renewToken(url)),
     });
     this.#library = library;
     try {

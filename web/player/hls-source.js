@@ -37,11 +37,33 @@ export class HlsSource {
    */
   constructor({ originUrls, token, libraryUrl }) {
     this.libraryUrl = libraryUrl;
-    this.#playlistUrls = originUrls.map((originUrl) => {
-      const url = new URL("hls/live.m3u8", originUrl);
-      if (token) url.searchParams.set("token", token);
-      return url;
-    });
+    this.#playlistUrls = originUrls.map((url) => createPlaylistUrl(url, token));
+  }
+
+  /**
+   * The origin in use must stay, since no playlist shows whether another has the same stream.
+   * @param {import("./source.js").SourceOptions} options
+   */
+  async updateOptions({ originUrls, token, libraryUrl }) {
+    const current = this.getPlaylistUrl();
+    const urls = originUrls.map((url) => createPlaylistUrl(url, token));
+    const index = urls.findIndex((url) => url.href.split("?")[0] === current.href.split("?")[0]);
+    const isSameLibrary = `${libraryUrl}` === `${this.libraryUrl}`;
+    if (index < 0 || !isSameLibrary || FINAL_PHASES.includes(this.phase)) return false;
+    const claim = current.searchParams.get("claim");
+    if (claim && token) urls.forEach((url) => url.searchParams.set("claim", claim));
+    this.#playlistUrls = [...urls.splice(index), ...urls];
+    return true;
+  }
+
+  /**
+   * Returns the playlist's URL `text` with the current token.
+   * @param {string} text
+   */
+  renewToken(text) {
+    const [url, token] = [new URL(text), this.getPlaylistUrl().searchParams.get("token")];
+    if (token && url.searchParams.has("token")) url.searchParams.set("token", token);
+    return url.href;
   }
 
   /** Returns the multivariant playlist of the origin in use. */
@@ -103,4 +125,14 @@ export class HlsSource {
     const [, phase] = Object.entries(PHASE_BY_CAUSE).find(([cause]) => body.includes(cause)) ?? [];
     return PHASE_BY_HTTP_STATUS[response.status] ?? phase ?? "unreachable";
   }
+}
+
+/**
+ * @param {URL} originUrl
+ * @param {string | null} token
+ */
+function createPlaylistUrl(originUrl, token) {
+  const url = new URL("hls/live.m3u8", originUrl);
+  if (token) url.searchParams.set("token", token);
+  return url;
 }

@@ -10,7 +10,12 @@ import { QuotaNotice } from "./quota-notice.js";
 import { Session } from "./session.js";
 import { CONSENT_ATTRIBUTE, isValidSiteConsent } from "./sharing-choice.js";
 import { SharingNotice } from "./sharing-notice.js";
-import { createHlsSource, hasHlsPlayer, selectSource } from "./source-selection.js";
+import {
+  createHlsSource,
+  hasHlsPlayer,
+  parseAttributes,
+  selectSource,
+} from "./source-selection.js";
 import { getFailureState, getJoiningState } from "./state.js";
 import { renderLabels } from "./template.js";
 import { loadTexts } from "./texts.js";
@@ -19,6 +24,8 @@ import { loadTexts } from "./texts.js";
 
 /** The player changes to HLS at the second decoder failure within this time. */
 const DECODER_FAILURE_WINDOW_MS = 60_000;
+/** An element that returns to a document within this time keeps its history and its position. */
+const REMOVAL_TIMEOUT_MS = 10_000;
 
 export class TollbridgePlayer extends MediaFacade {
   static observedAttributes = ["src", "token", "mode", "hls-library", "muted", CONSENT_ATTRIBUTE];
@@ -35,8 +42,16 @@ export class TollbridgePlayer extends MediaFacade {
   #session = null;
   /** @type {Source | null} */
   #assignedSource = null;
-  /** Aborts when the element is removed or reconfigured. */
+  /** Aborts when the element is removed or its source is replaced. */
   #lifetime = new AbortController();
+  /** @type {ReturnType<typeof parseAttributes> | null} What the running source was given. */
+  #options = null;
+  /** Counts the changes of the attributes, of which only the last applies. */
+  #changeCount = 0;
+  /** @type {{ mode?: string, timer: ReturnType<typeof setTimeout> } | null} */
+  #removal = null;
+  /** Whether the element has left its document in this task. */
+  #isMoving = false;
   #decoderFailedAtMs = -Infinity;
   /** @type {object | null} The texts that the labels show. */
   #renderedTexts = null;
@@ -74,11 +89,26 @@ export class TollbridgePlayer extends MediaFacade {
       for (const source of video.querySelectorAll("source")) source.remove();
       video.load();
     }
-    this.#restartPlayer();
+    if (this.#isMoving) return;
+    const removal = this.#removal;
+    clearTimeout(removal?.timer);
+    this.#removal = null;
+    this.#replaceSource();
+    // The browser has paused the video element at its removal.
+    if (removal?.mode === "live") this.#session?.timeShift.returnToLive();
+    if (removal?.mode === "rewound") this.#session?.timeShift.setPaused(false);
   }
 
-  disconnectedCallback() {
-    this.#restartPlayer();
+  /** A move to another parent removes and inserts the element in one task. */
+  async disconnectedCallback() {
+    if (this.#isMoving) return;
+    const mode = this.#session?.timeShift.getMode();
+    this.#isMoving = true;
+    await Promise.resolve();
+    this.#isMoving = false;
+    if (this.isConnected) return;
+    this.#removal = { mode, timer: setTimeout(() => this.#restartPlayer(), REMOVAL_TIMEOUT_MS) };
+    this.#replaceSource();
   }
 
   /**
@@ -91,13 +121,41 @@ export class TollbridgePlayer extends MediaFacade {
     const isConsent = name === CONSENT_ATTRIBUTE && [oldValue, newValue].every(isValidSiteConsent);
     if (isConsent) this.#sharing.applyChoices();
     else if (name === "muted") this.muted = newValue !== null;
+    else if (!this.#assignedSource) this.#applyAttributes();
+  }
+
+  /** Passes the attributes to the running source, and replaces it only if it cannot take them. */
+  async #applyAttributes() {
+    const changeCount = ++this.#changeCount;
+    // Several changes in one task apply together.
+    await Promise.resolve();
+    if (changeCount !== this.#changeCount) return;
+    const [previous, source] = [this.#options, this.source];
+    let options;
+    try {
+      options = parseAttributes(this);
+    } catch {
+      return this.#restartPlayer();
+    }
+    if (!previous || !source || options.mode !== previous.mode) return this.#restartPlayer();
+    const isApplied = this.#session?.hasSource() && (await source.updateOptions?.(options));
+    if (changeCount !== this.#changeCount) return;
+    if (isApplied && source === this.source) this.#options = options;
+    else if (`${options.originUrls}` === `${previous.originUrls}`) this.#replaceSource();
     else this.#restartPlayer();
   }
 
-  async #restartPlayer() {
-    this.#lifetime.abort();
+  /** Discards the history, and starts a new source. */
+  #restartPlayer() {
     this.#session?.close();
-    this.#session = null;
+    this.#session = this.#options = null;
+    return this.#replaceSource();
+  }
+
+  /** Starts a new source, which continues the history if it can. */
+  async #replaceSource() {
+    this.#lifetime.abort();
+    this.#session?.releaseSource();
     this.#sharing.setSource(null);
     this.#quality.setSession(null);
     const { signal } = (this.#lifetime = new AbortController());
@@ -111,9 +169,11 @@ export class TollbridgePlayer extends MediaFacade {
       if (!signal.aborted) this.#showState(getFailureState(error));
     };
     try {
+      const options = this.#assignedSource ? null : parseAttributes(this);
       const source = this.#assignedSource ?? (await selectSource(this, signal, showFailure));
-      if (signal.aborted) source.close();
-      else this.#startSession(source);
+      if (signal.aborted) return source.close();
+      this.#options = options;
+      this.#startSession(source);
     } catch (error) {
       showFailure(/** @type {Error} */ (error));
     }
@@ -128,18 +188,21 @@ export class TollbridgePlayer extends MediaFacade {
     });
     this.#video.addEventListener("error", () => this.#handleDecoderFailure(), { signal });
     const reclaimButton = getElement(this.#root, "reclaim", HTMLElement);
-    reclaimButton.addEventListener("click", () => this.#restartPlayer(), { signal });
+    reclaimButton.addEventListener("click", () => this.#replaceSource(), { signal });
     this.#sharing.followChoices(signal);
   }
 
   /** @param {Source} source */
   #startSession(source) {
-    this.#session?.close();
     this.#sharing.setSource(source);
+    if (this.#session?.attachSource(source)) return this.#quality.setSession(this.#session);
+    this.#session?.close();
     const session = new Session(this.#video, source);
     this.#session = session;
     this.#quality.setSession(session);
-    session.addEventListener("change", () => this.#showState(session.getState()));
+    session.addEventListener("change", () => {
+      if (session.hasSource()) this.#showState(session.getState());
+    });
     session.addEventListener("status", () => {
       const status = session.failure ? null : session.status;
       const isPlaying = ["live", "still", "paused", "rewound"].includes(this.#state.name);

@@ -1,4 +1,4 @@
-// Runs one source: polls its status, and keeps its media playing.
+// Runs a source: polls its status, and keeps its media playing. The media outlasts a peer.
 
 import { HlsPlayback } from "./hls-playback.js";
 import { isBufferManaged } from "./media-buffer.js";
@@ -7,7 +7,7 @@ import { getPlayerState } from "./state.js";
 import { TimeShift } from "./time-shift.js";
 import { WebmPlayback } from "./webm-playback.js";
 
-/** @import { Playback, PlaybackProblem, Source, Status } from "./source.js" */
+/** @import { Playback, PlaybackProblem, Source, Status, WebmSource } from "./source.js" */
 
 const STATUS_INTERVAL_MS = 500;
 const PICTURE_INTERVAL_MS = 250;
@@ -34,6 +34,8 @@ export class Session extends EventTarget {
   #connectedAtMs = -Infinity;
   /** When the connection opened, played, or had nothing to play. */
   #progressAtMs = 0;
+  /** Aborts when the source is released. */
+  #sourceLifetime = new AbortController();
 
   /**
    * @param {HTMLVideoElement} video
@@ -47,7 +49,7 @@ export class Session extends EventTarget {
     this.timeShift = new TimeShift(video, () => this.#playback.getSeekWindow(), signal);
     this.#video = video;
     this.#playback = isWebm
-      ? new WebmPlayback(video, source, this.timeShift)
+      ? new WebmPlayback(video, this.#createMediaProxy(), this.timeShift)
       : new HlsPlayback(video, source, this.timeShift);
     this.#pictureMonitor = new PictureMonitor(video, isWebm && !isBufferManaged());
     // It has its own timer, because a status request to a suspended viewer takes seconds to fail.
@@ -83,24 +85,68 @@ export class Session extends EventTarget {
     return this.#playback.isSuspended();
   }
 
+  hasSource() {
+    return !this.#sourceLifetime.signal.aborted;
+  }
+
+  /** Closes the source, and keeps the media for another. */
+  releaseSource() {
+    if (!this.hasSource()) return;
+    this.#sourceLifetime.abort();
+    this.source.close();
+    [this.status, this.failure, this.#problem] = [{ phase: "joining" }, null, null];
+  }
+
+  /**
+   * Appends the media of `source` to the history, and returns whether that is possible.
+   * @param {Source} source
+   */
+  attachSource(source) {
+    if (!("openMedia" in source && "openMedia" in this.source)) return false;
+    this.releaseSource();
+    [this.source, this.#sourceLifetime] = [source, new AbortController()];
+    this.#connectedAtMs = -Infinity;
+    this.#pollStatus();
+    return true;
+  }
+
   close() {
     this.#lifetime.abort();
     this.#connection?.abort();
-    this.source.close();
+    this.releaseSource();
     this.#video.removeAttribute("src");
     this.#video.disableRemotePlayback = false;
     this.#video.load();
   }
 
+  /** Returns a source that stands for whichever one is attached. */
+  #createMediaProxy() {
+    return {
+      fetchStatus: () => this.source.fetchStatus(),
+      openMedia: (/** @type {AbortSignal} */ signal) => this.#openMedia(signal),
+      close: () => this.releaseSource(),
+    };
+  }
+
+  /**
+   * The release of the source ends the stream without `signal`, which would discard the history.
+   * @param {AbortSignal} signal
+   */
+  #openMedia(signal) {
+    const stream = new AbortController();
+    for (const own of [signal, this.#sourceLifetime.signal]) {
+      own.addEventListener("abort", () => stream.abort(own.reason), { signal: stream.signal });
+    }
+    return /** @type {WebmSource} */ (this.source).openMedia(stream.signal);
+  }
+
   async #pollStatus() {
-    while (!this.#lifetime.signal.aborted) {
-      try {
-        this.status = await this.source.fetchStatus();
-        this.failure = null;
-      } catch (error) {
-        this.failure = error instanceof Error ? error : new Error(String(error));
-      }
-      if (this.#lifetime.signal.aborted) return;
+    const { signal } = this.#sourceLifetime;
+    while (!signal.aborted) {
+      const [result] = await Promise.allSettled([this.source.fetchStatus()]);
+      if (signal.aborted) return;
+      if (result.status === "fulfilled") [this.status, this.failure] = [result.value, null];
+      else this.failure = result.reason instanceof Error ? result.reason : new Error(result.reason);
       this.#connectMedia();
       this.dispatchEvent(new Event("change"));
       this.dispatchEvent(new Event("status"));
@@ -114,10 +160,11 @@ export class Session extends EventTarget {
     const isFinished = this.status.phase === "ended" && !this.#playback.hasRemainder();
     if (isFinished) return this.#playback.finishMedia();
     if (this.failure || performance.now() - this.#connectedAtMs < RECONNECT_INTERVAL_MS) return;
+    const { signal } = this.#sourceLifetime;
     this.#connection = new AbortController();
     this.#connectedAtMs = this.#progressAtMs = performance.now();
     this.#problem = await this.#playback.playMedia(this.#connection.signal).catch((error) => {
-      if (!this.#lifetime.signal.aborted) console.warn("playback failed:", error);
+      if (!signal.aborted) console.warn("playback failed:", error);
       return null;
     });
     this.#connection.abort();

@@ -62,8 +62,11 @@ export function createHlsSource(element) {
   return new HlsSource(parseAttributes(element));
 }
 
-/** @param {Element} element */
-function parseAttributes(element) {
+/**
+ * Throws a `SourceError` that names an invalid attribute.
+ * @param {Element} element
+ */
+export function parseAttributes(element) {
   const originTexts = element.getAttribute("src")?.match(/\S+/g);
   if (!originTexts) throw new SourceError(SETUP_ERROR_TITLE, "Set src to the URL of an origin.");
   const mode = element.getAttribute("mode") ?? "auto";

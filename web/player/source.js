@@ -45,9 +45,11 @@
  * @property {Counters} [counters]
  * @property {"on" | "off" | "metered" | "unavailable"} [sharing] Only at a browser peer.
  * @property {Link} [link] Only at a browser peer.
- * @property {"webrtc" | "websocket" | "hls"} [transport] Absent at a native viewer.
+ * @property {"webrtc" | "http" | "hls"} [transport] Absent at a native viewer.
  * @property {{ sending_rtp: number, receiving_rtp: number }} [connections] Only at a browser peer.
  */
+
+/** @typedef {{ originUrls: URL[], token: string | null, libraryUrl: URL | null }} SourceOptions */
 
 /**
  * @typedef {object} SourceControl
@@ -56,6 +58,8 @@
  * the source talks only to the operator's servers. The player asks the user if this method exists.
  * @property {(layerCount: number | null) => void} [setMaxLayerCount] The player shows its quality
  * menu if this method exists.
+ * @property {(options: SourceOptions) => Promise<boolean>} [updateOptions] Applies them while the
+ * media continues. Resolves to false if that needs another source.
  * @property {() => void} close
  */
 

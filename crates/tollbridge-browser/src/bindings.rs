@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use serde::Serialize;
 use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_skip_line};
+use tollbridge_proto::http::MAX_BODY_BYTES;
+use tollbridge_proto::http_client::{ClientCommand, ClientResponse};
 use tollbridge_proto::transport::{Carrier, Reachability};
 use tollbridge_proto::{Bitrate, Duration, Event, Instant, SkipReason, Status};
 use wasm_bindgen::prelude::*;
@@ -12,8 +14,9 @@ use crate::connection_table::ConnectionCounts;
 use crate::driver::{Driver, StartOptions};
 use crate::host::{ConnectionId, Host};
 use crate::media_output::MediaOutput;
+use crate::preroll::Preroll;
 use crate::rtp::AudioDirection;
-use crate::transport_selector::Sharing;
+use crate::sharing_selector::Sharing;
 
 /// The least interval between two timeouts. Browsers impose it on nested timers anyway.
 const TIMER_TICK: Duration = Duration::from_millis(4);
@@ -35,8 +38,6 @@ extern "C" {
     fn set_answer(this: &WorkerHost, id: u32, sdp: &str);
     #[wasm_bindgen(method, js_name = addCandidates)]
     fn add_candidates(this: &WorkerHost, id: u32, candidates: Vec<String>);
-    #[wasm_bindgen(method, js_name = openWebSocket)]
-    fn open_websocket(this: &WorkerHost, id: u32, url: &str);
     #[wasm_bindgen(method, js_name = closeConnection)]
     fn close_connection(this: &WorkerHost, id: u32);
     #[wasm_bindgen(method, catch, js_name = sendMessage)]
@@ -47,6 +48,16 @@ extern "C" {
     fn get_buffered_bytes(this: &WorkerHost, id: u32) -> usize;
     #[wasm_bindgen(method, js_name = requestListener)]
     fn request_listener(this: &WorkerHost, url: &str);
+    #[wasm_bindgen(method, js_name = sendRequest)]
+    fn send_request(
+        this: &WorkerHost,
+        id: u32,
+        url: &str,
+        authorization: Option<String>,
+        max_bytes: usize,
+    );
+    #[wasm_bindgen(method, js_name = abortRequest)]
+    fn abort_request(this: &WorkerHost, id: u32);
     #[wasm_bindgen(method, js_name = writeMedia)]
     fn write_media(this: &WorkerHost, bytes: Vec<u8>);
     #[wasm_bindgen(method, js_name = endMedia)]
@@ -77,10 +88,6 @@ impl Host for WorkerHost {
 
     fn add_candidates(&self, id: ConnectionId, candidates: Vec<String>) {
         self.add_candidates(id, candidates);
-    }
-
-    fn open_websocket(&self, id: ConnectionId, url: &str) {
-        self.open_websocket(id, url);
     }
 
     fn close_connection(&self, id: ConnectionId) {
@@ -128,6 +135,7 @@ pub struct BrowserViewer {
     host: WorkerHost,
     driver: Driver<WorkerHost>,
     media: MediaOutput,
+    preroll: Preroll,
     playout_delay_ms: u32,
     reports_chunks: bool,
     skip_reason: Option<SkipReason>,
@@ -141,13 +149,15 @@ pub struct BrowserViewer {
 impl BrowserViewer {
     /// Creates a viewer from the JSON of the page's start message.
     #[wasm_bindgen(constructor)]
-    pub fn new(host: WorkerHost, options: &str) -> Result<Self, JsError> {
-        let options: StartOptions = serde_json::from_str(options)?;
+    pub fn new(host: WorkerHost, protocol_version: u32, options: &str) -> Result<Self, JsError> {
+        let options = StartOptions::parse(protocol_version, options)?;
+        let playout_delay_ms = options.listener.manifest.playout_delay_ms;
         Ok(Self {
             driver: Driver::new(host.clone(), &options, read_clock())?,
             host,
             media: MediaOutput::default(),
-            playout_delay_ms: options.listener.manifest.playout_delay_ms,
+            preroll: Preroll::new(Duration::from_millis(playout_delay_ms.into())),
+            playout_delay_ms,
             reports_chunks: options.reports_chunks,
             skip_reason: None,
             has_ended: false,
@@ -156,11 +166,33 @@ impl BrowserViewer {
         })
     }
 
-    /// Handles the JSON of a listener that the host was asked for.
-    #[wasm_bindgen(js_name = addListener)]
-    pub fn add_listener(&mut self, listener: &str) -> Result<(), JsError> {
-        self.driver.add_listener(read_clock(), &serde_json::from_str(listener)?);
+    /// Handles the JSON of a manifest that the host was asked for.
+    #[wasm_bindgen(js_name = addManifest)]
+    pub fn add_manifest(&mut self, manifest: &str) -> Result<(), JsError> {
+        self.driver.add_manifest(read_clock(), &serde_json::from_str(manifest)?);
         Ok(())
+    }
+
+    /// Replaces the listeners that the page names.
+    #[wasm_bindgen(js_name = setOriginUrls)]
+    pub fn set_origin_urls(&mut self, urls: Vec<String>) {
+        self.driver.set_page_urls(read_clock(), urls);
+    }
+
+    /// Replaces the viewer token.
+    #[wasm_bindgen(js_name = setToken)]
+    pub fn set_token(&mut self, token: &str) -> Result<(), JsError> {
+        self.has_input = true;
+        self.driver.peer.set_token(read_clock(), token.parse()?);
+        Ok(())
+    }
+
+    /// Handles the response to the request `id`. A `status` of 0 stands for a failed connection.
+    #[wasm_bindgen(js_name = handleResponse)]
+    pub fn handle_response(&mut self, id: u32, status: u16, body: &[u8]) {
+        self.has_input = true;
+        let response = (status != 0).then_some(ClientResponse { status, body });
+        self.driver.handle_response(read_clock(), id, response);
     }
 
     /// Replaces the preferences with those in the JSON text `preferences`.
@@ -210,7 +242,10 @@ impl BrowserViewer {
     /// Returns when the next timeout is due, on the clock of `performance.now()`.
     #[wasm_bindgen(js_name = pollTimeout)]
     pub fn poll_timeout(&self) -> f64 {
-        let due_at = if self.has_input { Instant::ZERO } else { self.driver.peer.poll_timeout() };
+        let due_at = match self.has_input {
+            true => Instant::ZERO,
+            false => self.driver.peer.poll_timeout().min(self.preroll.poll_timeout()),
+        };
         (due_at.max(self.woke_at + TIMER_TICK) - CLOCK_OFFSET).as_micros() as f64 / 1e3
     }
 
@@ -224,16 +259,25 @@ impl BrowserViewer {
         for url in self.driver.poll_due_listeners(self.woke_at) {
             self.host.request_listener(&url);
         }
+        while let Some(command) = self.driver.poll_request(self.woke_at) {
+            match command {
+                ClientCommand::Send { id, url, authorization } => {
+                    self.host.send_request(id, &url, authorization, MAX_BODY_BYTES)
+                }
+                ClientCommand::Abort { id } => self.host.abort_request(id),
+            }
+        }
         while self.driver.send_datagram(read_clock()) {}
         while let Some(event) = self.driver.peer.poll_event() {
             self.report_event(event);
         }
-        // The page shows this picture for up to a keyframe interval, until playback starts.
-        if !self.media.has_started()
-            && let Some(segment) = self.driver.peer.find_start_segment()
-        {
-            let bytes =
-                self.media.push_chunk(segment.get_chunk(), std::slice::from_ref(segment), 1);
+        // One write lets the player seek to the live position before it shows a picture.
+        let segments = self.preroll.poll_segments(self.woke_at, &self.driver.peer);
+        if !segments.is_empty() {
+            let bytes = segments.iter().flat_map(|segment| {
+                self.media.push_chunk(segment.get_chunk(), std::slice::from_ref(segment), 1)
+            });
+            let bytes = bytes.collect();
             self.write_media(bytes);
         }
         self.driver.cpu_limiter.record_timeout(self.woke_at, read_clock());
@@ -255,21 +299,26 @@ impl BrowserViewer {
     /// Returns the status as JSON.
     #[wasm_bindgen(js_name = getStatus)]
     pub fn get_status(&self) -> Result<String, JsError> {
-        let selector = &self.driver.selector;
+        let (now, connections) = (read_clock(), self.driver.connections.count_connections());
+        let status = self.driver.get_status(now);
+        let has_overlay = connections.open > 0
+            && !(status.stripes.is_empty()
+                && status.played_layer_count > 0
+                && self.driver.is_http_working(now));
         Ok(serde_json::to_string(&StatusBody {
             playout_delay_ms: self.playout_delay_ms,
             ingest_delay_ms: self.media.get_ingest_delay_ms(),
             skip_reason: self.skip_reason,
-            sharing: selector.get_sharing(),
-            transport: if selector.needs_websocket() { "websocket" } else { "webrtc" },
-            connections: self.driver.connections.count_connections(),
+            sharing: self.driver.selector.get_sharing(),
+            transport: if has_overlay { "webrtc" } else { "http" },
+            connections,
             cpu_upload_limit_kbps: self.driver.cpu_limiter.get_max_upload().map(Bitrate::as_kbps),
             nat: match self.driver.connections.nat_test.get_reachability() {
                 Reachability::Open => "open",
                 Reachability::Cone => "cone",
                 Reachability::Symmetric => "symmetric",
             },
-            status: self.driver.peer.get_status(read_clock()),
+            status,
         })?)
     }
 }

@@ -1,4 +1,4 @@
-//! The state of one WebRTC connection or WebSocket.
+//! The state of one WebRTC connection.
 
 use std::collections::VecDeque;
 
@@ -35,7 +35,7 @@ pub struct Connection {
     pub carriers: CarrierSelector,
     /// What the peer has last been told, or `None` while it may describe an earlier connection.
     pub reported_properties: Option<Option<ConnectionProperties>>,
-    /// Whether the data channel or the WebSocket has opened.
+    /// Whether the data channel has opened.
     is_open: bool,
     /// The datagrams sent since `active_at`.
     unanswered_count: u32,

@@ -27,8 +27,6 @@ pub enum Route {
     Origin([u8; 32]),
     /// WebRTC to a viewer, after an exchange of tickets.
     Viewer,
-    /// A WebSocket to this URL.
-    WebSocket(String),
 }
 
 /// The numbers of connections, for the status.
@@ -117,11 +115,6 @@ impl<H: Host> ConnectionTable<H> {
                 let ufrag = format!("{}{}", self.ufrag_prefix, connection.id);
                 let ticket = Ticket::for_origin(ufrag, fingerprint, locator.get_address());
                 connection.set_remote_ticket(&self.host, now, ticket, Duration::ZERO);
-                connection
-            }
-            Route::WebSocket(url) => {
-                let connection = self.create_connection(now, None);
-                self.host.open_websocket(connection.id, &url);
                 connection
             }
         };

@@ -1,11 +1,14 @@
 //! Drives the peer over the browser's connections.
 
 use serde::Deserialize;
-use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE, ParseTokenError, SecretKey};
-use tollbridge_proto::transport::{Carrier, Ticket, TransportId, TransportProperties};
+use tollbridge_proto::http::HttpSource;
+use tollbridge_proto::http_client::{ClientCommand, ClientResponse, HttpClient};
+use tollbridge_proto::session::{ParseTokenError, SecretKey, WIRE_VERSION};
+use tollbridge_proto::stream::MAX_BLOCK_BYTES;
+use tollbridge_proto::transport::{Carrier, Ticket, TransportProperties};
 use tollbridge_proto::{
-    Duration, Instant, Locator, Mechanisms, Peer, PeerConfig, Role, StandardSuite, StreamManifest,
-    ViewerLimits,
+    Duration, Instant, Locator, Mechanisms, Peer, PeerConfig, Role, StandardSuite, Status,
+    StreamManifest, ViewerLimits,
 };
 
 use crate::address_families::select_addresses;
@@ -15,10 +18,12 @@ use crate::host::{ConnectionId, Host};
 use crate::origin_directory::{Listener, OriginDirectory};
 use crate::rtp::RtpSupport;
 use crate::sdp::{iter_mapped_addresses, parse_offer};
-use crate::transport_selector::{Preferences, TransportSelector};
+use crate::sharing_selector::{Preferences, SharingSelector};
 
 /// A Worker reads its clock when a message's task runs, and not when the packet arrives.
 const TIMESTAMP_PRECISION: Duration = Duration::from_millis(2);
+/// HTTP counts as working for this long after the peer has accepted a response.
+const HTTP_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the page passes to a new viewer.
 #[derive(Deserialize)]
@@ -36,11 +41,26 @@ pub struct StartOptions {
     pub ufrag_seed: [u8; 8],
 }
 
+impl StartOptions {
+    /// Checks `protocol_version` first, since the manifest of another may have other fields.
+    pub fn parse(protocol_version: u32, json: &str) -> Result<Self, StartError> {
+        match protocol_version == u32::from(WIRE_VERSION) {
+            true => Ok(serde_json::from_str(json)?),
+            false => Err(StartError::UnsupportedVersion(protocol_version)),
+        }
+    }
+}
+
 /// Why a viewer cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    #[error("stream.json has version {0}, and this page reads version {v}", v = StreamManifest::VERSION)]
+    #[error(
+        "the origin has protocol version {0}, and this copy of the player has version {WIRE_VERSION}; \
+         load the player of the origins' release"
+    )]
     UnsupportedVersion(u32),
+    #[error("stream.json is invalid: {0}")]
+    InvalidManifest(#[from] serde_json::Error),
     #[error(transparent)]
     InvalidToken(#[from] ParseTokenError),
 }
@@ -48,25 +68,24 @@ pub enum StartError {
 pub struct Driver<H> {
     pub peer: Peer<StandardSuite>,
     pub connections: ConnectionTable<H>,
-    pub selector: TransportSelector,
+    pub selector: SharingSelector,
     pub cpu_limiter: CpuLimiter,
     directory: OriginDirectory,
+    http: HttpClient,
+    http_answered_at: Instant,
     /// The selector's results that the peer runs with.
     limits: ViewerLimits,
-    transport: Option<TransportId>,
     buffer: Vec<u8>,
 }
 
 impl<H: Host> Driver<H> {
     pub fn new(host: H, options: &StartOptions, now: Instant) -> Result<Self, StartError> {
-        if options.listener.manifest.version != StreamManifest::VERSION {
-            return Err(StartError::UnsupportedVersion(options.listener.manifest.version));
-        }
+        let manifest = &options.listener.manifest;
         let directory = OriginDirectory::new(now, &options.listener, &options.origin_urls);
-        let selector = TransportSelector::new(options.preferences);
+        let selector = SharingSelector::new(options.preferences);
         let config = PeerConfig {
             role: Role::Viewer,
-            descriptor: directory.build_descriptor(TransportId::WEBRTC),
+            descriptor: directory.build_descriptor(),
             secret_key: SecretKey(options.secret_key),
             token: options.token.as_deref().map(str::parse).transpose()?,
             limits: selector.get_limits(),
@@ -79,24 +98,58 @@ impl<H: Host> Driver<H> {
             selector,
             cpu_limiter: CpuLimiter::new(now),
             directory,
-            transport: None,
+            http: HttpClient::new(manifest.token_key.is_some(), true, options.ufrag_seed[0]),
+            http_answered_at: Instant::ZERO,
             buffer: Vec::new(),
         };
-        driver.apply_selection(now);
+        let transport = TransportProperties {
+            timestamp_precision: TIMESTAMP_PRECISION,
+            ..TransportProperties::WEBRTC
+        };
+        driver.peer.set_transports(&[transport]);
+        driver.apply_directory(now);
         Ok(driver)
     }
 
-    pub fn add_listener(&mut self, now: Instant, listener: &Listener) {
-        self.directory.add_listener(now, listener);
-        self.update_origins(now);
+    pub fn add_manifest(&mut self, now: Instant, manifest: &StreamManifest) {
+        self.directory.add_manifest(manifest);
+        self.apply_directory(now);
     }
 
-    /// Returns the listeners whose manifest is needed.
+    /// Replaces the listeners that the page names.
+    pub fn set_page_urls(&mut self, now: Instant, urls: Vec<String>) {
+        self.directory.set_page_urls(urls);
+        self.apply_directory(now);
+    }
+
+    /// Returns the listeners whose manifest is needed: all, or one while HTTP works.
     pub fn poll_due_listeners(&mut self, now: Instant) -> Vec<String> {
-        match self.peer.is_drained() {
-            true => Vec::new(),
-            false => self.directory.poll_due_listeners(now, self.selector.needs_websocket()),
+        let is_http_working = self.is_http_working(now);
+        if self.peer.is_drained() || !self.directory.poll_refresh(now, is_http_working) {
+            return Vec::new();
         }
+        let urls = self.http.iter_base_urls(HttpSource::Origin);
+        urls.take(if is_http_working { 1 } else { usize::MAX }).cloned().collect()
+    }
+
+    pub fn poll_request(&mut self, now: Instant) -> Option<ClientCommand> {
+        self.http.poll_command(now, &mut self.peer)
+    }
+
+    pub fn handle_response(&mut self, now: Instant, id: u32, response: Option<ClientResponse<'_>>) {
+        if self.http.handle_response(now, &mut self.peer, id, response) {
+            self.http_answered_at = now;
+        }
+    }
+
+    pub fn get_status(&self, now: Instant) -> Status {
+        let mut status = self.peer.get_status(now);
+        self.http.complete_status(&mut status);
+        status
+    }
+
+    pub fn is_http_working(&self, now: Instant) -> bool {
+        now - self.http_answered_at < HTTP_SILENCE_TIMEOUT
     }
 
     /// Handles the local description of `id`, which is reported again with each new candidate.
@@ -113,10 +166,10 @@ impl<H: Host> Driver<H> {
     }
 
     pub fn handle_open(&mut self, now: Instant, id: ConnectionId) {
-        self.handle_arrival(now, id, &[]);
+        self.handle_arrival(now, id);
     }
 
-    /// Handles one message or RTP payload. A WebSocket counts as a [`Carrier::Channel`].
+    /// Handles one message or RTP payload.
     pub fn handle_payload(
         &mut self,
         now: Instant,
@@ -130,10 +183,10 @@ impl<H: Host> Driver<H> {
     }
 
     pub fn handle_datagram(&mut self, now: Instant, id: ConnectionId, datagram: &mut [u8]) {
-        let Some(source) = self.handle_arrival(now, id, datagram) else { return };
-        // It does not show that the origin has the expected key.
-        if *datagram == MTU_ANSWER {
-            return;
+        let Some(source) = self.handle_arrival(now, id) else { return };
+        // A session that is bound to its connection adds no header and no tag to a block.
+        if datagram.len() > MAX_BLOCK_BYTES {
+            self.selector.record_block(now);
         }
         if self.is_origin(source) {
             self.directory.record_datagram();
@@ -141,10 +194,10 @@ impl<H: Host> Driver<H> {
         self.peer.handle_datagram(now, source, datagram);
         if let Some(update) = self.peer.poll_update() {
             self.directory.apply_update(update.get_content());
-            self.update_origins(now);
+            self.apply_directory(now);
         }
         while let Some(signal) = self.peer.poll_signal() {
-            let is_viewer = matches!(self.directory.find_route(signal.source), Some(Route::Viewer));
+            let is_viewer = !self.is_origin(signal.source);
             let ticket = Ticket::decode(&signal.payload).filter(|_| is_viewer);
             let Some(mut ticket) = ticket else { continue };
             if ticket.is_ice_lite && ticket.candidates.is_empty() {
@@ -163,16 +216,9 @@ impl<H: Host> Driver<H> {
 
     /// Runs the timers that are due, and passes the transports' state to the peer.
     pub fn handle_timeout(&mut self, now: Instant) {
-        let newest_chunk = self.peer.get_newest_header().map(|header| header.chunk);
-        self.selector.record_newest_chunk(now, newest_chunk);
-        let is_test_due = self.selector.poll_udp_test(now);
+        self.selector.handle_timeout(now);
         self.apply_selection(now);
         let is_active = !self.peer.is_drained();
-        if is_test_due && is_active {
-            for address in self.directory.list_test_addresses() {
-                self.dial_locator(now, Locator::new(TransportId::WEBRTC, address));
-            }
-        }
         let mut addresses = self.directory.list_stun_addresses();
         if !(is_active && self.selector.needs_stun()) {
             addresses.clear();
@@ -201,25 +247,13 @@ impl<H: Host> Driver<H> {
         true
     }
 
-    /// Records that `id` is open and has delivered `datagram`, and returns its locator.
-    fn handle_arrival(
-        &mut self,
-        now: Instant,
-        id: ConnectionId,
-        datagram: &[u8],
-    ) -> Option<Locator> {
+    /// Records that `id` is open or has delivered a datagram, and returns its locator.
+    fn handle_arrival(&mut self, now: Instant, id: ConnectionId) -> Option<Locator> {
         let locator = self.connections.handle_arrival(now, id)?;
         self.report_connection(locator);
-        let is_webrtc = locator.get_transport() == TransportId::WEBRTC;
-        if is_webrtc {
-            self.selector.mtu_prober.record_datagram(now, datagram);
-        }
         if self.is_origin(locator) {
-            self.selector.record_arrival(now, locator.get_transport());
+            self.selector.record_answer();
             self.directory.record_arrival(locator.get_address());
-            if is_webrtc && self.selector.mtu_prober.poll_probe(now) {
-                self.connections.send_datagram(now, locator, &MTU_PROBE);
-            }
         }
         Some(locator)
     }
@@ -240,19 +274,14 @@ impl<H: Host> Driver<H> {
     }
 
     fn is_origin(&self, locator: Locator) -> bool {
-        locator.get_transport() == TransportId::WEBSOCKET
-            || self.directory.find_origin(locator.get_address()).is_some()
+        self.directory.find_origin(locator.get_address()).is_some()
     }
 
     fn dial_locator(&mut self, now: Instant, locator: Locator) {
-        if self.connections.needs_dial(now, locator)
-            && let Some(route) = self.directory.find_route(locator)
-            && !(matches!(route, Route::WebSocket(_)) && self.directory.is_silent(now))
-        {
+        if self.connections.needs_dial(now, locator) {
+            let route = self.directory.find_route(locator);
             if matches!(route, Route::Origin(_)) {
                 self.selector.record_dial(now);
-            }
-            if !matches!(route, Route::Viewer) {
                 self.directory.record_dial(now);
             }
             let is_relay = self.peer.iter_relay_locators().any(|relay| relay == locator);
@@ -294,27 +323,13 @@ impl<H: Host> Driver<H> {
                 self.end_sessions(now, &closed);
             }
         }
-        let transport = TransportProperties {
-            timestamp_precision: TIMESTAMP_PRECISION,
-            ..self.selector.get_transport()
-        };
-        if self.transport.replace(transport.id) == Some(transport.id) {
-            return;
-        }
-        self.peer.set_transports(&[transport]);
-        self.update_origins(now);
-        let is_obsolete = |locator: Locator| locator.get_transport() != transport.id;
-        self.peer.remove_sessions(now, is_obsolete);
-        // After a timeout, the pending WebRTC connections remain as the first test of UDP.
-        if !self.selector.needs_websocket() {
-            let closed = self.connections.close_connections(|locator, _| is_obsolete(locator));
-            self.end_sessions(now, &closed);
-        }
     }
 
-    fn update_origins(&mut self, now: Instant) {
-        let transport = self.selector.get_transport();
+    fn apply_directory(&mut self, now: Instant) {
         self.peer.restore_update(now, self.directory.get_update_number(), None);
-        self.peer.set_origins(now, self.directory.build_descriptor(transport.id).origins);
+        self.peer.set_origins(now, self.directory.build_descriptor().origins);
+        let listener_urls = self.directory.iter_listener_urls();
+        self.http.set_base_urls(&mut self.peer, HttpSource::Origin, listener_urls);
+        self.http.set_base_urls(&mut self.peer, HttpSource::Cdn, self.directory.get_cdn_urls());
     }
 }

@@ -6,7 +6,7 @@ use tollbridge_proto::transport::Carrier;
 
 use crate::rtp::AudioDirection;
 
-/// Names one WebRTC connection or WebSocket. It is never reused.
+/// Names one WebRTC connection. It is never reused.
 pub type ConnectionId = u32;
 
 /// The browser's connections. Each call returns at once, and its result arrives as an event.
@@ -22,11 +22,10 @@ pub trait Host {
     fn set_answer(&self, id: ConnectionId, sdp: &str);
     /// Adds remote candidates to a WebRTC connection that has its remote description.
     fn add_candidates(&self, id: ConnectionId, candidates: Vec<String>);
-    fn open_websocket(&self, id: ConnectionId, url: &str);
     /// Closes a connection, which then has no further events.
     fn close_connection(&self, id: ConnectionId);
-    /// Sends one message or RTP payload. A WebSocket counts as a [`Carrier::Channel`].
+    /// Sends one message or RTP payload.
     fn send_payload(&self, id: ConnectionId, carrier: Carrier, payload: &[u8]);
-    /// Returns the bytes that wait in a data channel or a WebSocket.
+    /// Returns the bytes that wait in a data channel.
     fn get_buffered_bytes(&self, id: ConnectionId) -> usize;
 }

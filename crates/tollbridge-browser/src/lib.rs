@@ -12,12 +12,12 @@ mod cpu_limiter;
 mod driver;
 mod host;
 mod media_output;
-mod mtu_prober;
 mod origin_directory;
+mod preroll;
 mod rtp;
 mod sdp;
+mod sharing_selector;
 #[cfg(test)]
 mod tests;
-mod transport_selector;
 
 pub use bindings::{BrowserViewer, WorkerHost};

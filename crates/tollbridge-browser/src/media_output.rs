@@ -30,10 +30,6 @@ impl MediaOutput {
         self.is_video
     }
 
-    pub fn has_started(&self) -> bool {
-        self.last_number.is_some()
-    }
-
     /// Returns the ingest delay in the last video chunk.
     pub fn get_ingest_delay_ms(&self) -> Option<u16> {
         self.ingest_delay_ms

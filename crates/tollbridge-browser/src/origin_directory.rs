@@ -1,6 +1,5 @@
-//! The origins, as each transport reaches them.
+//! The origins' addresses and listeners.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::Deserialize;
@@ -16,15 +15,10 @@ use crate::connection_table::Route;
 
 /// The manifests may be out of date if no origin has sent a datagram this long after a dial.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// The interval between requests for the manifests while no origin answers.
+/// The interval between requests for the manifests while no origin answers on any path.
 const UNANSWERED_FETCH_INTERVAL: Duration = Duration::from_secs(3);
-/// The interval between requests for the manifest of a listener that has not answered.
-const UNKNOWN_FETCH_INTERVAL: Duration = Duration::from_secs(10);
-/// The interval between requests for the manifests while only a WebSocket reaches an origin.
-const FALLBACK_FETCH_INTERVAL: Duration = Duration::from_secs(30);
-/// No WebSocket is opened once neither an origin nor a listener has answered for this long. Firefox
-/// delays each attempt after a failure by a time that grows to 60 s, which a request does not add to.
-const MAX_SILENCE: Duration = Duration::from_secs(4);
+/// The same while only HTTP works.
+const HTTP_FETCH_INTERVAL: Duration = Duration::from_secs(30);
 /// For each address family. A second server covers a lost answer and a failed origin, and shows
 /// whether the NAT is symmetric.
 const STUN_SERVER_COUNT: usize = 2;
@@ -38,14 +32,10 @@ pub struct Listener {
 
 pub struct OriginDirectory {
     manifest: StreamManifest,
-    /// The base URL of each listener, with its origin's key once that is known.
-    listeners: BTreeMap<String, Option<[u8; 32]>>,
-    /// The last request for all manifests.
+    /// The listeners that the page names.
+    page_urls: Vec<String>,
+    /// The last request for the manifests.
     refreshed_at: Instant,
-    /// The last request for those of the listeners without a key.
-    fetched_at: Instant,
-    /// The last arrival of a manifest.
-    answered_at: Instant,
     /// The first dial of an origin since the last datagram from one.
     unanswered_since: Option<Instant>,
     /// The origins' addresses, the one that has answered last at the front.
@@ -55,29 +45,44 @@ pub struct OriginDirectory {
 impl OriginDirectory {
     /// `page_urls` are the listeners that the page names.
     pub fn new(now: Instant, listener: &Listener, page_urls: &[String]) -> Self {
-        let manifest = listener.manifest.clone();
-        let urls = page_urls.iter().chain(&manifest.listener_urls);
         let mut directory = Self {
-            listeners: urls.map(|url| (normalize_url(url), None)).collect(),
+            manifest: listener.manifest.clone(),
+            page_urls: [std::slice::from_ref(&listener.url), page_urls].concat(),
             refreshed_at: now,
-            fetched_at: Instant::ZERO,
-            answered_at: now,
             unanswered_since: None,
             addresses: Vec::new(),
-            manifest,
         };
-        directory.add_listener(now, listener);
+        directory.add_manifest(&listener.manifest);
         directory
     }
 
-    /// Records which origin is behind `listener`, and the addresses that it has resolved, unless it
-    /// serves another stream.
-    pub fn add_listener(&mut self, now: Instant, Listener { url, manifest }: &Listener) {
+    pub fn set_page_urls(&mut self, page_urls: Vec<String>) {
+        self.page_urls = page_urls;
+    }
+
+    /// Returns the base URLs of the listeners, the page's first. Some may be repeated.
+    pub fn iter_listener_urls(&self) -> impl Iterator<Item = &String> {
+        self.page_urls.iter().chain(&self.manifest.listener_urls)
+    }
+
+    pub fn get_cdn_urls(&self) -> &[String] {
+        &self.manifest.cdn_urls
+    }
+
+    /// Takes the URLs in `manifest` and the addresses that its origin has resolved, unless it is of
+    /// another stream.
+    pub fn add_manifest(&mut self, manifest: &StreamManifest) {
         if manifest.verifying_key != self.manifest.verifying_key {
             return;
         }
-        self.answered_at = now;
-        self.listeners.insert(normalize_url(url), Some(manifest.websocket_key));
+        for (own_urls, urls) in [
+            (&mut self.manifest.listener_urls, &manifest.listener_urls),
+            (&mut self.manifest.cdn_urls, &manifest.cdn_urls),
+        ] {
+            if !urls.is_empty() {
+                own_urls.clone_from(urls);
+            }
+        }
         let mut resolved = manifest.origins.clone();
         if manifest.update_number > self.manifest.update_number {
             self.manifest.update_number = manifest.update_number;
@@ -86,7 +91,7 @@ impl OriginDirectory {
             resolved.retain(|new| self.manifest.origins.iter().any(|own| own.key == new.key));
         }
         resolved.retain(|origin| !origin.address.ip().is_unspecified());
-        resolved.sort_by_key(|origin| origin.key != manifest.websocket_key);
+        resolved.sort_by_key(|origin| origin.key != manifest.listener_key);
         self.merge_addresses(resolved);
     }
 
@@ -125,27 +130,16 @@ impl OriginDirectory {
         self.addresses.retain(|address| origins.iter().any(|own| own.address == *address));
     }
 
-    /// Returns the listeners whose manifest is to be requested now.
-    pub fn poll_due_listeners(&mut self, now: Instant, is_websocket: bool) -> Vec<String> {
-        let is_unanswered =
-            self.unanswered_since.is_some_and(|since| now - since >= ANSWER_TIMEOUT);
-        let age = now - self.refreshed_at;
-        let is_refresh_due = (is_unanswered && age >= UNANSWERED_FETCH_INTERVAL)
-            || (is_websocket && age >= FALLBACK_FETCH_INTERVAL);
-        // Only the WebSocket depends on the key behind a listener.
-        if is_refresh_due {
+    /// Returns whether to request the manifests now.
+    pub fn poll_refresh(&mut self, now: Instant, is_http_working: bool) -> bool {
+        let interval =
+            if is_http_working { HTTP_FETCH_INTERVAL } else { UNANSWERED_FETCH_INTERVAL };
+        let is_due = self.unanswered_since.is_some_and(|since| now - since >= ANSWER_TIMEOUT)
+            && now - self.refreshed_at >= interval;
+        if is_due {
             self.refreshed_at = now;
-        } else if !is_websocket || now - self.fetched_at < UNKNOWN_FETCH_INTERVAL {
-            return Vec::new();
         }
-        self.fetched_at = now;
-        let due = self.listeners.iter().filter(|(_, key)| is_refresh_due || key.is_none());
-        due.map(|(url, _)| url.clone()).collect()
-    }
-
-    /// Returns whether the origins and their listeners have been silent for [`MAX_SILENCE`].
-    pub fn is_silent(&self, now: Instant) -> bool {
-        self.unanswered_since.is_some_and(|since| now - since.max(self.answered_at) >= MAX_SILENCE)
+        is_due
     }
 
     /// Records that a connection to an origin is being opened.
@@ -162,11 +156,8 @@ impl OriginDirectory {
         self.manifest.origins.iter().find(|origin| origin.address == address)
     }
 
-    /// Returns the descriptor with the origins that `transport` reaches.
-    pub fn build_descriptor(&self, transport: TransportId) -> StreamDescriptor {
-        let mut descriptor = self.manifest.build_descriptor(transport);
-        descriptor.origins.retain(|origin| self.find_route(origin.locator).is_some());
-        descriptor
+    pub fn build_descriptor(&self) -> StreamDescriptor {
+        self.manifest.build_descriptor(TransportId::WEBRTC)
     }
 
     /// Returns the route to a relay server, which has the origins' certificate.
@@ -174,16 +165,9 @@ impl OriginDirectory {
         Route::Origin(self.manifest.fingerprint)
     }
 
-    pub fn find_route(&self, locator: Locator) -> Option<Route> {
+    pub fn find_route(&self, locator: Locator) -> Route {
         let origin = self.find_origin(locator.get_address());
-        if locator.get_transport() == TransportId::WEBRTC {
-            return Some(
-                origin.map_or(Route::Viewer, |_| Route::Origin(self.manifest.fingerprint)),
-            );
-        }
-        let key = Some(origin?.key);
-        let (url, _) = self.listeners.iter().find(|(_, own)| **own == key)?;
-        Some(Route::WebSocket(format!("ws{}ws", url.strip_prefix("http")?)))
+        origin.map_or(Route::Viewer, |_| Route::Origin(self.manifest.fingerprint))
     }
 
     /// Records an arrival from `address`, if that is an origin's.
@@ -193,21 +177,9 @@ impl OriginDirectory {
         }
     }
 
-    /// Returns every address of the origin that has answered last. A WebSocket does not show which
-    /// of them the network can reach.
-    pub fn list_test_addresses(&self) -> Vec<SocketAddr> {
-        let find_key = |address: &SocketAddr| self.find_origin(*address).map(|origin| origin.key);
-        let key = self.addresses.first().and_then(find_key);
-        self.addresses.iter().copied().filter(|address| find_key(address) == key).collect()
-    }
-
     /// Returns the addresses of the origins that have answered last. A browser hides its own
     /// addresses, so it has an IPv6 candidate only from an IPv6 STUN server.
     pub fn list_stun_addresses(&self) -> Vec<SocketAddr> {
         select_addresses(&self.addresses, STUN_SERVER_COUNT)
     }
-}
-
-fn normalize_url(url: &str) -> String {
-    format!("{}/", url.trim_end_matches('/'))
 }

@@ -1,4 +1,4 @@
-//! The connection table on a recording host, and the choice of transport.
+//! The connection table on a recording host, and the choice of sharing.
 
 mod driver;
 mod nat;
@@ -14,12 +14,11 @@ use tollbridge_proto::{Duration, Instant, Locator};
 use crate::connection_table::{ConnectionTable, MAX_CONNECTION_COUNT, Route, SPARE_COUNT};
 use crate::host::{ConnectionId, Host};
 use crate::rtp::{AudioDirection, RtpSupport};
-use crate::transport_selector::{Preferences, Sharing, TransportSelector};
+use crate::sharing_selector::{Preferences, Sharing, SharingSelector};
 
 #[derive(Default)]
 struct RecordingHost {
     unclosed: RefCell<BTreeSet<ConnectionId>>,
-    websocket_ids: RefCell<Vec<ConnectionId>>,
     answers: RefCell<Vec<(ConnectionId, String)>>,
     candidates: RefCell<Vec<(ConnectionId, Vec<String>)>>,
     stun_addresses: RefCell<Vec<SocketAddr>>,
@@ -44,11 +43,6 @@ impl Host for &RecordingHost {
 
     fn add_candidates(&self, id: ConnectionId, candidates: Vec<String>) {
         self.candidates.borrow_mut().push((id, candidates));
-    }
-
-    fn open_websocket(&self, id: ConnectionId, _url: &str) {
-        self.create_peer_connection(id, &[], None);
-        self.websocket_ids.borrow_mut().push(id);
     }
 
     fn close_connection(&self, id: ConnectionId) {
@@ -147,23 +141,25 @@ fn unanswered_connection_to_an_origin_races_a_new_one() {
 }
 
 #[test]
-fn page_that_receives_chunks_stays_on_webrtc_without_an_origin() {
+fn page_that_receives_blocks_relays_without_an_origin() {
     let mut selector =
-        TransportSelector::new(Preferences { is_sharing_enabled: true, ..Preferences::default() });
-    selector.record_arrival(get_time(0), TransportId::WEBRTC);
+        SharingSelector::new(Preferences { is_sharing_enabled: true, ..Preferences::default() });
+    selector.record_answer();
     selector.record_dial(get_time(0));
     for step in 0..200 {
-        let now = get_time(200 * u64::from(step));
-        selector.record_newest_chunk(now, Some(step.min(100)));
-        selector.poll_udp_test(now);
+        let now = get_time(200 * step);
+        if step <= 100 {
+            selector.record_block(now);
+        }
+        selector.handle_timeout(now);
         assert_eq!(selector.get_sharing() == Sharing::On, step < 125, "{step}");
     }
 }
 
 #[test]
-fn unanswered_dial_selects_the_websocket_sooner_if_udp_has_never_worked() {
+fn unanswered_dial_stops_sharing_sooner_if_udp_has_never_worked() {
     for (has_udp_worked, timeout_ms) in [(false, 800), (true, 5_000)] {
-        let mut selector = TransportSelector::new(Preferences {
+        let mut selector = SharingSelector::new(Preferences {
             is_sharing_enabled: true,
             ..Preferences::default()
         });
@@ -171,24 +167,20 @@ fn unanswered_dial_selects_the_websocket_sooner_if_udp_has_never_worked() {
             selector.record_stun_answer();
         }
         selector.record_dial(get_time(0));
-        assert!(!selector.poll_udp_test(get_time(timeout_ms - 1)));
+        selector.handle_timeout(get_time(timeout_ms - 1));
         assert_eq!(selector.get_sharing(), Sharing::On);
-        assert!(selector.poll_udp_test(get_time(timeout_ms)));
+        selector.handle_timeout(get_time(timeout_ms));
         assert_eq!(selector.get_sharing(), Sharing::Unavailable);
-        selector.record_arrival(get_time(9_000), TransportId::WEBRTC);
+        selector.record_answer();
         assert_eq!(selector.get_sharing(), Sharing::On);
     }
 }
 
 #[test]
-fn viewer_that_does_not_share_uses_webrtc_unless_udp_is_blocked() {
-    let mut selector = TransportSelector::new(Preferences::default());
+fn viewer_that_does_not_share_talks_only_to_servers() {
+    let mut selector = SharingSelector::new(Preferences::default());
     selector.record_dial(get_time(0));
-    assert_eq!(selector.get_transport().id, TransportId::WEBRTC);
-    assert!(selector.poll_udp_test(get_time(800)));
-    assert_eq!(selector.get_transport().id, TransportId::WEBSOCKET);
-    selector.record_arrival(get_time(900), TransportId::WEBRTC);
-    assert_eq!(selector.get_transport().id, TransportId::WEBRTC);
+    selector.record_answer();
     assert_eq!(selector.get_sharing(), Sharing::Off);
     assert!(selector.get_limits().is_servers_only && !selector.needs_stun());
 }

@@ -23,7 +23,9 @@ mod handle;
 #[cfg(feature = "public")]
 mod hls;
 mod http;
+mod http_fetcher;
 pub mod limits;
+mod listener_url;
 mod monitor;
 mod node;
 mod notifier;
@@ -49,11 +51,12 @@ mod workers;
 pub use clock::{read_clock, read_unix_time, sleep_until};
 pub use handle::{HlsStatus, NodeHandle, NodeStopped, PublicKeys};
 pub use http::ControlCredential;
+pub use listener_url::ListenerUrl;
 pub use monitor::ServerNames;
 pub use node::{Node, READ_INTERVAL};
 pub use playout::{ChunkReader, ChunkReport};
 #[cfg(feature = "public")]
-pub use public::{ListenerUrl, ProxyNetwork, PublicClient, PublicConfig, PublicListener, TlsFiles};
+pub use public::{CdnConfig, ProxyNetwork, PublicClient, PublicConfig, PublicListener, TlsFiles};
 pub use resolver::OriginResolver;
 pub use service::{Service, ServiceConfig};
 pub use socket::{DatagramBatch, DatagramSocket, SendThreads, UdpSocket};

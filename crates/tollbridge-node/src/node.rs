@@ -22,6 +22,7 @@ use crate::clock::{read_clock, read_unix_time};
 use crate::end_writer::EndWriter;
 use crate::files::{EndStore, FileError};
 use crate::handle::{Command, NodeHandle};
+use crate::http_fetcher::HttpFetcher;
 use crate::playout::PlayoutLog;
 use crate::revocations::RevocationStore;
 use crate::socket::{DatagramBatch, DatagramSocket, SocketBuffer, UdpSocket};
@@ -52,6 +53,7 @@ pub struct Node<S = UdpSocket> {
     peer: Peer<StandardSuite>,
     socket: S,
     transports: Transports,
+    http: HttpFetcher,
     inbox: Inbox,
     /// Only an origin has them. Any other node has few connections, and serves them itself.
     threads: Option<Box<ServerThreads>>,
@@ -93,6 +95,8 @@ impl<S: DatagramSocket> Node<S> {
         }
         let threads =
             config.role.is_open_server().then(|| ServerThreads::start(&mut socket)).transpose()?;
+        let has_tokens = config.descriptor.token_key.is_some();
+        let http = HttpFetcher::new(has_tokens, crate::generate_random_bytes()?[0]);
         let mut peer = Peer::new(config, seed, now);
         peer.set_worker_count(threads.as_ref().map_or(0, |own| own.workers.get_thread_count()));
         let transports = Transports::new(&handle, &mut socket, &mut peer, threads.as_deref())?;
@@ -100,6 +104,7 @@ impl<S: DatagramSocket> Node<S> {
             peer,
             socket,
             transports,
+            http,
             inbox: Inbox::new(INBOX_CAPACITY),
             threads,
             batcher: Batcher::default(),
@@ -165,8 +170,14 @@ impl<S: DatagramSocket> Node<S> {
     }
 
     #[cfg(feature = "public")]
-    pub(crate) fn add_transport(&mut self, transport: impl crate::transport::Transport + 'static) {
-        self.transports.add_transport(transport, &mut self.peer);
+    pub(crate) fn get_peer_mut(&mut self) -> &mut Peer<StandardSuite> {
+        &mut self.peer
+    }
+
+    /// Gives a viewer the base URLs of a CDN or of public listeners, before those that its origin
+    /// names. With one, it plays even where UDP is blocked.
+    pub fn set_cdn_urls(&mut self, urls: Vec<crate::ListenerUrl>) {
+        self.http.set_own_urls(&mut self.peer, urls);
     }
 
     /// Runs until a drain is complete or, at a viewer, until the broadcast ends.
@@ -191,6 +202,7 @@ impl<S: DatagramSocket> Node<S> {
         while let Ok(command) = self.commands.try_recv() {
             self.handle_command(command);
         }
+        self.http.exchange_requests(self.now, &mut self.peer, &self.handle);
         self.save_end();
         self.follow_updates();
         self.transports.update_connections(&mut self.socket, self.now, &mut self.peer);
@@ -209,7 +221,9 @@ impl<S: DatagramSocket> Node<S> {
 
     /// Returns a snapshot of the peer.
     pub fn get_status(&self) -> Status {
-        Status { load: self.get_load(), ..self.peer.get_status(self.now) }
+        let mut status = Status { load: self.get_load(), ..self.peer.get_status(self.now) };
+        self.http.complete_status(&mut status);
+        status
     }
 
     /// Starts to hand children over. The node finishes within 3 s.

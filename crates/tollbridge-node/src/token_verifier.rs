@@ -17,6 +17,15 @@ impl TokenVerifier {
         Some(Self { token_key: descriptor.token_key?, stream_key: descriptor.verifying_key })
     }
 
+    /// Returns the token of `proof` and its expiry, if it was issued for this stream.
+    #[cfg(feature = "public")]
+    pub(crate) fn verify_proof(
+        &self,
+        proof: &tollbridge_proto::tokens::AccessProof,
+    ) -> Option<(tollbridge_proto::session::TokenId, tollbridge_proto::Duration)> {
+        proof.verify_token::<StandardSuite>(&self.token_key, &self.stream_key)
+    }
+
     /// Returns the token in `text` if it was issued for this stream, even if it has expired. An
     /// error does not quote `text`.
     pub(crate) fn parse_token(&self, text: &str) -> Result<ViewerToken, String> {

@@ -13,6 +13,7 @@ mod delivery;
 mod event;
 mod feed;
 pub mod http;
+pub mod http_client;
 pub mod inbox;
 pub mod link;
 mod manifest;
@@ -44,7 +45,7 @@ pub use feed::{
 };
 pub use manifest::{ManifestOrigin, RtpPlatform, StreamManifest};
 pub use parameters::EPOCH_TIMEOUT;
-pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, Peer, UpdateClient};
+pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, MediaAllowance, Peer, UpdateClient};
 pub use status::{
     Counters, FeedSummary, Load, Phase, RelayStatus, Status, StripeStatus, TrafficBytes,
 };

@@ -15,6 +15,8 @@ use crate::{Duration, StreamDescriptor};
 pub struct StreamManifest {
     /// The format version, [`Self::VERSION`].
     pub version: u32,
+    /// The origin's [`WIRE_VERSION`](crate::session::WIRE_VERSION), which a page must have too.
+    pub protocol_version: u8,
     /// Verifies chunk signatures, and identifies the stream.
     pub verifying_key: [u8; 32],
     /// The publisher's public session key.
@@ -30,10 +32,12 @@ pub struct StreamManifest {
     pub update_number: u64,
     /// The SHA-256 digest of the DTLS certificate, which all origins of a stream share.
     pub fingerprint: [u8; 32],
-    /// The key of the origin behind the WebSocket of the listener that served this manifest.
-    pub websocket_key: [u8; 32],
+    /// The key of the origin that served this manifest.
+    pub listener_key: [u8; 32],
     /// The base URLs of the origins' public listeners, as far as the operator has listed them.
     pub listener_urls: Vec<String>,
+    /// The base URLs of the CDN, if the stream has one.
+    pub cdn_urls: Vec<String>,
     /// The platforms on which pages use RTP, besides desktop Chromium and Firefox.
     #[serde(default)]
     pub rtp_platforms: Vec<RtpPlatform>,
@@ -76,7 +80,7 @@ pub struct ManifestOrigin {
 
 impl StreamManifest {
     /// The format version that this library reads and writes.
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 
     /// Returns the descriptor of a peer that reaches every origin over `transport`.
     pub fn build_descriptor(&self, transport: TransportId) -> StreamDescriptor {

@@ -5,8 +5,11 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
 use tollbridge_node::files::HostPort;
-use tollbridge_node::{ListenerUrl, Node, ProxyNetwork, PublicConfig, PublicListener, TlsFiles};
-use tollbridge_proto::RtpPlatform;
+use tollbridge_node::quantity::parse_rate_setting;
+use tollbridge_node::{
+    CdnConfig, ListenerUrl, Node, ProxyNetwork, PublicConfig, PublicListener, TlsFiles,
+};
+use tollbridge_proto::{Bitrate, LAYER_COUNT, RtpPlatform};
 
 use crate::output::print_line_with_timeout;
 
@@ -25,6 +28,19 @@ pub struct PublicOptions {
     /// The URL of each origin's public listener, for pages that lose this one
     #[arg(long, env = "TOLLBRIDGE_PUBLIC_URL", value_name = "URL", value_delimiter = ',')]
     public_url: Vec<ListenerUrl>,
+    /// A CDN or cache in front of the public listeners, which supplies what the overlay cannot in time
+    #[arg(long, env = "TOLLBRIDGE_CDN_URL", value_name = "URL", value_delimiter = ',')]
+    cdn_url: Vec<ListenerUrl>,
+    /// The paid quality: the layers that the CDN may supply, where 1 is the base layer alone
+    #[arg(long, env = "TOLLBRIDGE_CDN_LAYERS", value_name = "COUNT")]
+    #[arg(default_value_t = LAYER_COUNT as u8)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=LAYER_COUNT as i64))]
+    cdn_layers: u8,
+    /// The highest mean rate that one viewer may take from the CDN beyond the base layer, such as
+    /// 1Mbit [default: no limit]
+    #[arg(long, env = "TOLLBRIDGE_CDN_BUDGET", value_name = "RATE")]
+    #[arg(value_parser = parse_rate_setting)]
+    cdn_budget: Option<Bitrate>,
     /// Let pages use RTP on these platforms too, once /device-test has passed on them: android, ios, safari
     #[arg(long, env = "TOLLBRIDGE_RTP_PLATFORMS", value_name = "PLATFORM", value_delimiter = ',')]
     rtp_platforms: Vec<RtpPlatform>,
@@ -54,13 +70,27 @@ impl PublicOptions {
         };
         let Some(public) = self.public else {
             anyhow::ensure!(tls_files.is_none(), "--tls-certificate needs --public");
+            anyhow::ensure!(self.cdn_url.is_empty(), "--cdn-url needs --public");
             return Ok(None);
         };
+        let cdn =
+            CdnConfig { urls: self.cdn_url, layer_count: self.cdn_layers, budget: self.cdn_budget };
+        let (url_bytes, max_bytes) = (cdn.join_urls().len(), CdnConfig::MAX_URL_BYTES);
+        anyhow::ensure!(
+            url_bytes <= max_bytes,
+            "--cdn-url: the URLs have {url_bytes} bytes in all, and may have {max_bytes}"
+        );
+        let has_limit = cdn.budget.is_some() || usize::from(cdn.layer_count) < LAYER_COUNT;
+        anyhow::ensure!(
+            url_bytes > 0 || !has_limit,
+            "--cdn-layers and --cdn-budget need --cdn-url"
+        );
         let address = (public.find_local_address())
             .with_context(|| format!("--public: cannot listen on {public}"))?;
         Ok(Some(PublicConfig {
             tls_files,
             listener_urls: self.public_url,
+            cdn: (url_bytes > 0).then_some(cdn),
             rtp_platforms: self.rtp_platforms,
             proxies: self.public_proxy,
             max_connection_count: self.public_connections as usize,

@@ -9,6 +9,7 @@ import { Broadcast, killNode } from "../../player/test/broadcast.js";
 import { assertMovingPictures, openBrowserPage, waitForState } from "../../player/test/browser.js";
 import {
   assertPlaying,
+  blockUdp,
   recordChunks,
   startPublicOrigin,
   TEST_OPTIONS,
@@ -22,7 +23,7 @@ const STUN_HEADER_BYTES = 20;
 const [USERNAME, USE_CANDIDATE] = [0x06, 0x25];
 
 test(
-  "without UDP, a page uses WebSockets, changes origins, and returns to WebRTC",
+  "without UDP, a page uses HTTP, changes origins, and returns to WebRTC",
   TEST_OPTIONS,
   async (context) => {
     const broadcast = await Broadcast.create(context, 2);
@@ -30,24 +31,13 @@ test(
     const first = await startPublicOrigin(broadcast, 0, ["--public-url", second.publicUrl]);
     await broadcast.startPublisher("synthetic");
     const { page } = await openBrowserPage(context);
-    // Without a TURN server, the policy "relay" sends no UDP.
-    await page.addInitScript(`
-    window.iceTransportPolicy = "relay";
-    window.RTCPeerConnection = class extends RTCPeerConnection {
-      constructor(options) { super({ ...options, iceTransportPolicy }); }
-    };`);
+    await blockUdp(page);
     const lines = await recordChunks(page);
     await page.goto(`${first.publicUrl}watch?chunks`);
-    assert.equal((await waitForTransport(page, "websocket")).sharing, "unavailable");
-    const fetchMetrics = async (/** @type {{ url: string }} */ { url }) =>
-      await (await fetch(`${url}metrics`)).text();
-    await waitUntil(
-      () => fetchMetrics(first),
-      (text) => /^tollbridge_audience_clients\{.*"websocket"\} 1$/m.test(text),
-    );
+    await waitForTransport(page, "http");
+    await waitForStatus(page, (status) => status.sharing === "unavailable");
     await killNode(first);
-    await waitForStatus(page, (status) => status.connections.open === 1);
-    await waitForTransport(page, "websocket");
+    await waitForTransport(page, "http");
     await page.evaluate(`window.iceTransportPolicy = "all"`);
     await waitForTransport(page, "webrtc");
     await assertPlaying(lines);

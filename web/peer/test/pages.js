@@ -100,10 +100,28 @@ export async function assertPlaying(lines) {
  * @param {string} transport
  */
 export async function waitForTransport(page, transport) {
-  const { counters } = await waitForStatus(page, (status) => status.transport === transport);
-  const minBytes = counters.received_bytes + 100_000;
+  /** @param {any} status */
+  const countBytes = ({ counters }) =>
+    transport === "http"
+      ? counters.http.origin_bytes + counters.http.cdn_bytes
+      : counters.received_bytes;
+  const minBytes =
+    countBytes(await waitForStatus(page, (status) => status.transport === transport)) + 100_000;
   return waitForStatus(
     page,
-    (status) => status.transport === transport && status.counters.received_bytes > minBytes,
+    (status) => status.transport === transport && countBytes(status) > minBytes,
   );
+}
+
+/**
+ * Stops the UDP of later documents, until they set `window.iceTransportPolicy` to "all".
+ * @param {Page} page
+ */
+export function blockUdp(page) {
+  // Without a TURN server, the policy "relay" sends no UDP.
+  return page.addInitScript(`
+    window.iceTransportPolicy = "relay";
+    window.RTCPeerConnection = class extends RTCPeerConnection {
+      constructor(options) { super({ ...options, iceTransportPolicy }); }
+    };`);
 }

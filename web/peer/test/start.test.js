@@ -191,7 +191,7 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
     const site = await startReportingSite(context, publicUrl, header.replaceAll("\n", " "));
     await page.addInitScript("delete window.RTCPeerConnection");
     await page.goto(site.url);
-    assert.equal((await waitForLiveStatus(page)).transport, "websocket");
+    assert.equal((await waitForLiveStatus(page)).transport, "http");
   });
 
   await runPageTest("the end tells how to watch the next broadcast", async (page) => {

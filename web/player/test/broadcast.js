@@ -18,6 +18,7 @@ const ANY_PORT_OPTIONS = ["--listen", "127.0.0.1:0"];
 const VIDEO_OPTIONS = ["--max-height", "360", "--max-cores", "2"];
 
 /** @typedef {{ child: import("node:child_process").ChildProcess, url: string }} Node */
+/** @typedef {{ descriptorPath?: string, environment?: Record<string, string> }} ProcessOptions */
 
 export class Broadcast {
   directory = mkdtempSync(join(tmpdir(), "tollbridge-player-"));
@@ -96,9 +97,11 @@ export class Broadcast {
   /**
    * @param {string[]} options
    * @param {string} [url] The URL of an earlier viewer, to serve the same one.
+   * @param {ProcessOptions} [processOptions]
    */
-  startViewer(options = [], url) {
-    return this.#startNode("view", this.directory, [...ANY_PORT_OPTIONS, ...options], url);
+  startViewer(options = [], url, processOptions) {
+    const allOptions = [...ANY_PORT_OPTIONS, ...options];
+    return this.#startNode("view", this.directory, allOptions, url, processOptions);
   }
 
   /** @param {string[]} extraOptions */
@@ -114,9 +117,32 @@ export class Broadcast {
 
   /** @param {Node} publisher */
   requestEnd(publisher) {
-    const line = execFileSync(PROGRAM, ["credential", join(this.directory, "feed.key")]);
+    return fetch(`${publisher.url}end`, {
+      method: "POST",
+      headers: this.#buildCredentialHeader("feed.key"),
+    });
+  }
+
+  issueToken() {
+    return execFileSync(PROGRAM, ["token", join(this.directory, "stream.toml")])
+      .toString()
+      .trim();
+  }
+
+  /**
+   * @param {Node} origin The first origin.
+   * @param {string} token
+   */
+  revokeToken(origin, token) {
+    const headers = this.#buildCredentialHeader("origin-0.key");
+    return fetch(`${origin.url}tokens/revoke`, { method: "POST", headers, body: token });
+  }
+
+  /** @param {string} keyName */
+  #buildCredentialHeader(keyName) {
+    const line = execFileSync(PROGRAM, ["credential", join(this.directory, keyName)]);
     const [name, value] = line.toString().trim().split(": ");
-    return fetch(`${publisher.url}end`, { method: "POST", headers: { [name]: value } });
+    return { [name]: value };
   }
 
   /**
@@ -125,14 +151,21 @@ export class Broadcast {
    * @param {string} directory Holds the stream's files.
    * @param {string[]} options
    * @param {string} [url]
+   * @param {ProcessOptions} processOptions
    * @returns {Promise<Node>}
    */
-  async #startNode(command, directory, options, url) {
+  async #startNode(command, directory, options, url, processOptions = {}) {
+    const { descriptorPath = join(directory, "stream.toml"), environment } = processOptions;
     url ??= `http://127.0.0.1:${await reservePort()}/`;
     const common = ["--http", new URL(url).host, "--log-level", "error"];
-    const child = spawn(PROGRAM, [command, join(directory, "stream.toml"), ...common, ...options], {
+    const child = spawn(PROGRAM, [command, descriptorPath, ...common, ...options], {
       stdio: ["ignore", "ignore", "inherit"],
-      env: { ...process.env, XDG_STATE_HOME: this.directory },
+      env: {
+        ...process.env,
+        XDG_STATE_HOME: this.directory,
+        NO_PROXY: "127.0.0.1",
+        ...environment,
+      },
     });
     this.#children.push(child);
     while (!(await fetch(`${url}status`).catch(() => null))) {

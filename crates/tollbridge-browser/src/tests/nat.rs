@@ -23,7 +23,7 @@ fn two_mapped_ports_show_a_symmetric_nat() {
         ("198.51.100.7 5001 typ host", Reachability::Cone),
     ] {
         let host = RecordingHost::default();
-        let mut driver = create_driver(&host, create_listener(&ORIGINS), true);
+        let mut driver = create_driver(&host, create_listener(&ORIGINS));
         driver.handle_offer(
             get_time(0),
             1,
@@ -38,7 +38,7 @@ fn candidate_pair_shows_an_open_filter_only_while_the_candidates_are_withheld() 
     let duration_ms = IceNatTest::FILTER_TEST_DURATION.as_millis();
     for (pair_ms, expected) in [(1, Reachability::Open), (duration_ms, Reachability::Cone)] {
         let host = RecordingHost::default();
-        let mut driver = create_driver(&host, create_listener(&ORIGINS), true);
+        let mut driver = create_driver(&host, create_listener(&ORIGINS));
         driver.connections.handle_remote_ticket(get_time(0), get_locator(1), create_ticket("aaaa"));
         driver.handle_offer(get_time(0), 1, &format_offer(&["198.51.100.7 5000 typ srflx"]));
         assert_eq!(host.candidates.take().len(), 1, "a test needs the public address");
@@ -59,7 +59,7 @@ fn candidate_pair_shows_an_open_filter_only_while_the_candidates_are_withheld() 
 fn stun_servers_and_tickets_have_both_address_families() {
     let (host, now) = (RecordingHost::default(), get_time(0));
     let origins = [ORIGINS[0], ORIGINS[1], (3, "192.0.2.3:7400"), (3, "[2001:db8::3]:7400")];
-    let mut driver = create_driver(&host, create_listener(&origins), true);
+    let mut driver = create_driver(&host, create_listener(&origins));
     driver.handle_timeout(now);
     let expected: [SocketAddr; 3] = [3, 0, 1].map(|index| origins[index].1.parse().unwrap());
     assert_eq!(host.stun_addresses.take()[..3], expected);

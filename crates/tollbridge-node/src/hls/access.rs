@@ -7,17 +7,16 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use tollbridge_proto::StandardSuite;
 use tollbridge_proto::session::{TokenId, ViewerToken};
-use tollbridge_proto::tokens::{Claim, DeviceId, Refusal, TokenLedger};
+use tollbridge_proto::tokens::{Claim, DeviceId, Refusal};
 
 use super::Hls;
 use super::clients::claim_for_client;
-use super::routes::Rejection;
+use crate::public::{Rejection, access_ledger, check_revocation};
 use crate::{NodeHandle, generate_random_bytes, read_unix_time};
 
 /// Another origin's clock may be this far ahead. The ledger would count a later claim as a new one
 /// whenever it has no record of the device.
 const MAX_CLAIM_LEAD_MS: u64 = 30_000;
-const QUERY_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
 
 /// The query of a playlist's URL. A stream without tokens ignores it.
 #[derive(Deserialize)]
@@ -92,28 +91,6 @@ pub(super) async fn claim_token(
         Ok(()) => try_claim(true).await.map(drop),
         Err(_) => Err(Rejection::new(StatusCode::CONFLICT, Refusal::Displaced)),
     }
-}
-
-/// Waits for the other servers' answer if this origin lacks part of their revocations.
-async fn check_revocation(node: &NodeHandle, id: TokenId) -> Result<(), Rejection> {
-    let query_token = || node.access_peer(move |peer, now| peer.query_token(now, id));
-    while query_token().await.map_err(Rejection::from_unavailable)? {
-        tokio::time::sleep(QUERY_POLL_INTERVAL).await;
-    }
-    access_ledger(node, move |ledger| ledger.check_revocation(id)).await
-}
-
-async fn access_ledger<T: Default + Send + 'static>(
-    node: &NodeHandle,
-    access: impl FnOnce(&mut TokenLedger) -> Result<T, Refusal> + Send + 'static,
-) -> Result<T, Rejection> {
-    let result =
-        node.access_peer(|peer, _| peer.get_token_ledger_mut().map_or(Ok(T::default()), access));
-    let result = result.await.map_err(Rejection::from_unavailable)?;
-    result.map_err(|refusal| match refusal {
-        Refusal::Displaced => Rejection::new(StatusCode::CONFLICT, refusal),
-        Refusal::Revoked => Rejection::new(StatusCode::FORBIDDEN, refusal),
-    })
 }
 
 fn parse_claim(text: &str) -> Result<Claim, Rejection> {

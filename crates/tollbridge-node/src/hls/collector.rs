@@ -35,22 +35,24 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
         polls.tick().await;
         let next_chunk = hls.lock_state().window.get_next_chunk();
         let hls_egress = hls.lock_state().pacer.measure_egress(read_clock());
-        let egress = hls.file_pacer.add_egress(read_clock(), hls_egress);
+        let media_egress = hls.media_pacer.add_egress(read_clock(), hls_egress);
+        let egress = hls.file_pacer.add_egress(read_clock(), media_egress);
         // No other origin must yield to a playlist that this one has no uplink to serve.
         let is_available = hls.lock_state().pacer.is_available();
         let playlist = hls.lock_state().window.build_report().filter(|_| is_available);
-        let (allowance, file_allowance, mesh, snapshot) = (hls.node)
+        let (allowances, mesh, snapshot) = (hls.node)
             .access_peer(move |peer, now| {
                 let mesh = peer.exchange_playlist_report(now, playlist);
-                let file_allowance = peer.get_file_allowance(hls_egress.current_rate);
-                (
+                let allowances = (
                     peer.update_egress(egress),
-                    file_allowance,
-                    mesh,
-                    read_chunks(peer, now, next_chunk),
-                )
+                    peer.get_media_allowance(hls_egress.current_rate),
+                    peer.get_file_allowance(media_egress.current_rate),
+                );
+                (allowances, mesh, read_chunks(peer, now, next_chunk))
             })
             .await?;
+        let (allowance, media_allowance, file_allowance) = allowances;
+        hls.media_pacer.set_allowance(media_allowance);
         hls.file_pacer.set_allowance(file_allowance);
         hls.client_changes.retain_recent();
         // One lock covers both updates, so that no request sees a gap that was not yet compared.

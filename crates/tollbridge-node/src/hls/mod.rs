@@ -21,7 +21,7 @@ pub(crate) use pacer::{SMOOTHING_TIME, add_packet_headers};
 use tollbridge_media::transcode_protocol::VideoFormat;
 
 use crate::NodeHandle;
-use crate::public::FilePacer;
+use crate::public::{FilePacer, MediaPacer};
 
 /// One variant stream.
 struct Rendition {
@@ -50,7 +50,8 @@ struct Hls {
     node: NodeHandle,
     transcoder: transcoder::Transcoder,
     client_changes: clients::ChangeLimiter,
-    /// The listener's files get what HLS leaves of the upload limit.
+    /// The segments over HTTP, and then the listener's files, get what HLS leaves of the uplink.
+    media_pacer: Arc<MediaPacer>,
     file_pacer: Arc<FilePacer>,
     state: Mutex<HlsState>,
 }
@@ -70,11 +71,21 @@ impl Hls {
 }
 
 /// Returns the routes under `/hls/`, and starts to collect chunks in the current runtime.
-pub(crate) fn build_router(node: NodeHandle, file_pacer: Arc<FilePacer>) -> Router {
+pub(crate) fn build_router(
+    node: NodeHandle,
+    media_pacer: Arc<MediaPacer>,
+    file_pacer: Arc<FilePacer>,
+) -> Router {
     let transcoder = transcoder::Transcoder::new();
     let client_changes = clients::create_change_limiter();
-    let hls =
-        Arc::new(Hls { node, transcoder, client_changes, file_pacer, state: Mutex::default() });
+    let hls = Arc::new(Hls {
+        node,
+        transcoder,
+        client_changes,
+        media_pacer,
+        file_pacer,
+        state: Mutex::default(),
+    });
     tokio::spawn(collector::collect_chunks(hls.clone()));
     Router::new()
         .route("/hls/live.m3u8", get(routes::get_multivariant_playlist))

@@ -18,7 +18,7 @@ use super::pacer::MAX_PRIORITY_DELAY;
 use super::playlist::{format_media_playlist, format_multivariant_playlist, format_playlist_state};
 use super::window::{MediaSegment, START_SEGMENT_COUNT};
 use super::{Hls, HlsState, RENDITIONS};
-use crate::public::PublicClient;
+use crate::public::{PublicClient, Rejection};
 use crate::read_clock;
 
 const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
@@ -28,26 +28,6 @@ const PRIVATE_CACHING: &str = "private, no-store";
 const PART_BYTES: usize = 16 << 10;
 /// A part may leave this early, which covers the resolution of the timer.
 const MAX_BURST: Duration = Duration::from_millis(2);
-
-/// An error response, which no cache stores.
-pub(super) struct Rejection(StatusCode, String);
-
-impl Rejection {
-    pub fn new(status: StatusCode, cause: impl ToString) -> Self {
-        Self(status, cause.to_string())
-    }
-
-    pub fn from_unavailable(cause: impl ToString) -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, cause)
-    }
-}
-
-impl IntoResponse for Rejection {
-    fn into_response(self) -> Response {
-        let retry_header = self.0.is_server_error().then_some([(header::RETRY_AFTER, "2")]);
-        (self.0, retry_header, self.1 + "\n").into_response()
-    }
-}
 
 pub(super) async fn get_multivariant_playlist(
     State(hls): State<Arc<Hls>>,

@@ -13,7 +13,6 @@ use ipnet::IpNet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollbridge_proto::transport::get_client_network;
 
-pub(super) const MAX_CLIENT_WEBSOCKET_COUNT: usize = 256;
 /// The connections of one browser. An address gets more only while it holds fewer than are free.
 const MIN_CLIENT_CONNECTION_COUNT: usize = 6;
 /// The requests per second that every client address gets.
@@ -41,8 +40,6 @@ impl FromStr for ProxyNetwork {
 pub(super) struct Admission {
     proxies: Vec<ProxyNetwork>,
     connections: Arc<SlotPool>,
-    /// Counts them by the forwarded address too, which a connection does not have yet.
-    websockets: Arc<SlotPool>,
     requests: DefaultKeyedRateLimiter<IpAddr>,
     shared_requests: DefaultDirectRateLimiter,
 }
@@ -53,8 +50,7 @@ impl Admission {
         let quota = Quota::per_second(CLIENT_REQUEST_RATE).allow_burst(CLIENT_REQUEST_BURST);
         let admission = Arc::new(Self {
             proxies,
-            connections: SlotPool::new(max_connection_count, usize::MAX),
-            websockets: SlotPool::new(max_connection_count, MAX_CLIENT_WEBSOCKET_COUNT),
+            connections: SlotPool::new(max_connection_count),
             requests: DefaultKeyedRateLimiter::keyed(quota),
             shared_requests: DefaultDirectRateLimiter::direct(Quota::per_second(
                 SHARED_REQUEST_RATE,
@@ -83,10 +79,6 @@ impl Admission {
         self.connections.take_slot(self.get_client_key(ip))
     }
 
-    pub fn admit_websocket(&self, ip: IpAddr) -> Option<Slot> {
-        self.websockets.take_slot(self.get_client_key(ip))
-    }
-
     /// Admits a request within the rate of its client, or with `may_share` within the shared rate.
     pub fn admit_request(&self, ip: IpAddr, may_share: bool) -> bool {
         self.get_client_key(ip).is_none_or(|key| self.requests.check_key(&key).is_ok())
@@ -99,7 +91,6 @@ impl Admission {
 #[derive(Debug)]
 pub(super) struct SlotPool {
     free_slots: Arc<Semaphore>,
-    client_limit: usize,
     client_counts: Mutex<HashMap<IpAddr, usize>>,
 }
 
@@ -112,9 +103,9 @@ pub(super) struct Slot {
 }
 
 impl SlotPool {
-    pub fn new(total_limit: usize, client_limit: usize) -> Arc<Self> {
+    pub fn new(total_limit: usize) -> Arc<Self> {
         let free_slots = Arc::new(Semaphore::new(total_limit));
-        Arc::new(Self { free_slots, client_limit, client_counts: Mutex::default() })
+        Arc::new(Self { free_slots, client_counts: Mutex::default() })
     }
 
     pub fn take_slot(self: &Arc<Self>, client_key: Option<IpAddr>) -> Option<Slot> {
@@ -123,7 +114,7 @@ impl SlotPool {
             let mut counts = self.lock_counts();
             let count = counts.entry(key).or_default();
             let free_count = self.free_slots.available_permits();
-            if *count >= free_count.max(MIN_CLIENT_CONNECTION_COUNT).min(self.client_limit) {
+            if *count >= free_count.max(MIN_CLIENT_CONNECTION_COUNT) {
                 return None;
             }
             *count += 1;
@@ -159,10 +150,12 @@ mod tests {
 
     #[test]
     fn pool_limits_each_client_and_the_total_until_slots_are_dropped() {
-        let pool = SlotPool::new(3, 2);
+        let pool = SlotPool::new(7);
         let [first, second] = ["192.0.2.1", "192.0.2.2"].map(|text| Some(parse_ip(text)));
-        let slots = [first, first, first, second, second, None].map(|key| pool.take_slot(key));
-        assert_eq!(slots.each_ref().map(Option::is_some), [true, true, false, true, false, false]);
+        let keys = [[first; 7].as_slice(), &[second, second, None]].concat();
+        let slots: Vec<_> = keys.into_iter().map(|key| pool.take_slot(key)).collect();
+        let is_admitted: Vec<_> = slots.iter().map(Option::is_some).collect();
+        assert_eq!(is_admitted, [[true; 6].as_slice(), &[false, true, false, false]].concat());
         drop(slots);
         assert!(pool.lock_counts().is_empty());
         assert!(pool.take_slot(first).is_some());
@@ -170,7 +163,7 @@ mod tests {
 
     #[test]
     fn one_address_takes_half_of_the_pool_and_forty_leave_room_for_another() {
-        let pool = SlotPool::new(8_192, usize::MAX);
+        let pool = SlotPool::new(8_192);
         let take_slot = |host: u8| pool.take_slot(Some(IpAddr::from([192, 0, 2, host])));
         let slots: Vec<_> = std::iter::from_fn(|| take_slot(0)).collect();
         assert_eq!(slots.len(), 4_096);

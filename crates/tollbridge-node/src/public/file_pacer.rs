@@ -12,6 +12,8 @@ use tollbridge_proto::{Bitrate, Duration, Egress, FileAllowance, Instant};
 use crate::hls::{SMOOTHING_TIME, add_packet_headers};
 use crate::read_clock;
 
+/// The size of a response's head, with the acknowledgements of its request.
+pub(crate) const HEAD_BYTES: usize = 800;
 /// A part takes about this time, within `PART_BYTES`.
 const PART_DURATION: Duration = Duration::from_millis(10);
 const PART_BYTES: [usize; 2] = [1_400, 16 << 10];
@@ -66,6 +68,14 @@ impl FilePacer {
         if let Some(allowance) = state.allowance {
             *paid_at = paid_at.max(read_clock()) + allowance.rate.get_transfer_time(wire_bytes);
             state.unmeasured_bytes += wire_bytes;
+        }
+    }
+
+    /// Counts `byte_count` bytes that leave without a turn.
+    pub fn count_bytes(&self, byte_count: usize) {
+        let mut state = self.lock_state();
+        if state.allowance.is_some() {
+            state.unmeasured_bytes += add_packet_headers(byte_count as u64);
         }
     }
 

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
-use super::admission::{Admission, CLIENT_REQUEST_RATE, Slot};
+use super::admission::{Admission, CLIENT_REQUEST_RATE};
 
 /// A route may override them. Any site may embed the stream: no route reads a cookie.
 const RESPONSE_HEADERS: [(&str, &str); 4] = [
@@ -29,8 +29,6 @@ const SHARED_RATE_PATHS: [&str; 5] = ["/watch", "/player/", "/peer/", "/media/",
 pub struct PublicClient {
     /// The client's address, as the nearest untrusted entry of a proxy's `X-Forwarded-For`.
     pub ip: IpAddr,
-    /// A clone keeps the connection counted, as a WebSocket must after the upgrade.
-    pub(super) _slot: Arc<Slot>,
 }
 
 /// Names the client, refuses requests beyond the limits, and adds the common headers.

@@ -1,14 +1,13 @@
 //! `GET /stream.json`.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
-use std::str::FromStr;
 use std::sync::Once;
 
 use axum::extract::State;
-use axum::http::{StatusCode, Uri};
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use tollbridge_proto::session::Contact;
+use tollbridge_proto::session::{Contact, WIRE_VERSION};
 use tollbridge_proto::transport::is_in_scope;
 use tollbridge_proto::{ManifestOrigin, StreamManifest};
 
@@ -16,26 +15,11 @@ use super::{PublicClient, PublicConfig};
 use crate::NodeHandle;
 use crate::transport::Certificate;
 
-/// The base URL of a public listener, as fans reach it. It ends with a slash.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct ListenerUrl(String);
-
-impl FromStr for ListenerUrl {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        (text.trim().parse::<Uri>().ok())
-            .filter(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
-            .filter(|uri| uri.query().is_none())
-            .map(|uri| Self(format!("{}/", uri.to_string().trim_end_matches('/'))))
-            .ok_or("expected an HTTP or HTTPS URL without a query, such as https://a.example/")
-    }
-}
-
 pub(super) fn build_router(node: NodeHandle, config: &PublicConfig) -> Router {
     let keys = node.get_public_keys();
     let manifest = StreamManifest {
         version: StreamManifest::VERSION,
+        protocol_version: WIRE_VERSION,
         verifying_key: keys.verifying_key.0,
         feed_key: keys.feed_key.0,
         token_key: keys.token_key.map(|key| key.0),
@@ -47,8 +31,14 @@ pub(super) fn build_router(node: NodeHandle, config: &PublicConfig) -> Router {
             .collect(),
         update_number: 0,
         fingerprint: Certificate::derive(keys.verifying_key).get_fingerprint(),
-        websocket_key: keys.session_key.0,
-        listener_urls: config.listener_urls.iter().map(|url| url.0.clone()).collect(),
+        listener_key: keys.session_key.0,
+        listener_urls: config.listener_urls.iter().map(|url| url.as_str().into()).collect(),
+        cdn_urls: config
+            .cdn
+            .iter()
+            .flat_map(|cdn| &cdn.urls)
+            .map(|url| url.as_str().into())
+            .collect(),
         rtp_platforms: config.rtp_platforms.clone(),
     };
     Router::new().route("/stream.json", get(get_manifest)).with_state((node, manifest))
@@ -84,7 +74,7 @@ fn replace_local_addresses(
 ) {
     static WARNING: Once = Once::new();
     let is_local = |origin: &ManifestOrigin| !is_in_scope(origin.address.ip(), client_ip);
-    let own_origins = manifest.origins.iter_mut().filter(|own| own.key == manifest.websocket_key);
+    let own_origins = manifest.origins.iter_mut().filter(|own| own.key == manifest.listener_key);
     let mut own_origins: Vec<_> = own_origins.collect();
     own_origins.retain(|origin| !origin.address.ip().is_unspecified());
     if !own_origins.iter().all(|origin| is_local(origin)) {
@@ -103,7 +93,7 @@ fn replace_local_addresses(
                 tracing::warn!(
                     %resolved_ip, %client_ip,
                     "this host resolves the origin to a local address, so browsers reach it only \
-                     over the WebSocket; make it resolve to the public address"
+                     over HTTP; make it resolve to the public address"
                 );
             });
         }
@@ -130,14 +120,16 @@ mod tests {
         let mut manifest = StreamManifest {
             update_number: 0,
             version: StreamManifest::VERSION,
+            protocol_version: WIRE_VERSION,
             verifying_key: [7; 32],
             feed_key: [8; 32],
             token_key: None,
             playout_delay_ms: 3_000,
             origins: [1, 2].map(|key| ManifestOrigin { key: [key; 32], address }).into(),
             fingerprint: [9; 32],
-            websocket_key: [2; 32],
+            listener_key: [2; 32],
             listener_urls: Vec::new(),
+            cdn_urls: Vec::new(),
             rtp_platforms: Vec::new(),
         };
         let client_ip = client_ip.parse().unwrap();

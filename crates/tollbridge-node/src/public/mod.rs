@@ -1,14 +1,16 @@
 //! An origin's listener for fans. It shares no route, socket or thread with the dashboard.
 
 mod admission;
+mod cdn;
 mod file_pacer;
 mod guard;
 mod health;
 mod manifest;
+mod media;
+mod rejection;
 mod server;
 mod tls;
 mod watch;
-mod websocket;
 
 use std::io;
 use std::net::SocketAddr;
@@ -16,15 +18,17 @@ use std::sync::Arc;
 
 pub use admission::ProxyNetwork;
 use axum::{Router, middleware};
-pub(crate) use file_pacer::FilePacer;
+pub use cdn::CdnConfig;
+pub(crate) use file_pacer::{FilePacer, HEAD_BYTES};
 pub use guard::PublicClient;
 pub(crate) use guard::parse_forwarded_ip;
-pub use manifest::ListenerUrl;
+pub(crate) use media::MediaPacer;
+pub(crate) use rejection::{Rejection, access_ledger, check_revocation};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use tls::TlsFiles;
-use tollbridge_proto::RtpPlatform;
+use tollbridge_proto::{Role, RtpPlatform};
 
-use crate::{DatagramSocket, Node};
+use crate::{DatagramSocket, ListenerUrl, Node};
 use admission::Admission;
 
 /// The descriptors that public connections leave to the HTTP interface's 128 connections, the state
@@ -40,6 +44,8 @@ pub struct PublicConfig {
     pub tls_files: Option<TlsFiles>,
     /// The public listeners of the stream's origins, to which a page turns when this one fails.
     pub listener_urls: Vec<ListenerUrl>,
+    /// The cache from which viewers fetch what the overlay does not supply in time.
+    pub cdn: Option<CdnConfig>,
     /// The platforms on which pages use RTP, besides desktop Chromium and Firefox.
     pub rtp_platforms: Vec<RtpPlatform>,
     /// The reverse proxies whose `X-Forwarded-For` names the client, besides those on loopback.
@@ -64,6 +70,7 @@ impl PublicConfig {
             address,
             tls_files: None,
             listener_urls: Vec::new(),
+            cdn: None,
             rtp_platforms: Vec::new(),
             proxies: Vec::new(),
             max_connection_count: Self::DEFAULT_CONNECTION_COUNT,
@@ -85,6 +92,9 @@ impl PublicListener {
     /// Binds the listener for the origin `node` and starts the thread. It raises the process's soft
     /// limit on open files to the hard limit, which also bounds the number of connections.
     pub fn start<S: DatagramSocket>(node: &mut Node<S>, config: PublicConfig) -> io::Result<Self> {
+        if node.get_handle().get_role() != Role::Origin {
+            return Err(io::Error::other("only an origin has a public listener"));
+        }
         let file_limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -131,12 +141,12 @@ fn build_router<S: DatagramSocket>(
     config: PublicConfig,
     admission: Arc<Admission>,
 ) -> Router {
-    let file_pacer = Arc::<FilePacer>::default();
+    let (media_pacer, file_pacer) = (Arc::<MediaPacer>::default(), Arc::<FilePacer>::default());
     Router::new()
         .merge(manifest::build_router(node.get_handle(), &config))
         .merge(health::build_router(node.get_handle()))
-        .merge(websocket::build_router(node, admission.clone()))
-        .merge(crate::hls::build_router(node.get_handle(), file_pacer.clone()))
+        .merge(media::build_router(node, config.cdn.as_ref(), media_pacer.clone()))
+        .merge(crate::hls::build_router(node.get_handle(), media_pacer, file_pacer.clone()))
         .merge(config.routes)
         .merge(watch::build_router(config.has_sharing_consent).with_state(file_pacer))
         .layer(middleware::from_fn_with_state(admission, guard::guard_request))

@@ -28,7 +28,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel closes a connection whose client has accepted no data for this long.
 #[cfg(target_os = "linux")]
 const SEND_TIMEOUT: Duration = Duration::from_secs(20);
-/// The unsent bytes in the kernel. A WebSocket's further backlog stays where the peer can see it.
+/// The unsent bytes in the kernel, which would otherwise leave in a burst after the pacer.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 16 << 10;
 const REFUSAL: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\nretry-after: 2\r\n\
@@ -68,13 +68,14 @@ pub(super) async fn accept_connections(
             }
             continue;
         };
-        let client = PublicClient { ip, _slot: Arc::new(slot) };
+        let client = PublicClient { ip };
         let acceptor = tls.as_ref().map(|acceptor| acceptor.borrow().clone());
         let serving = serve_connection(stream, acceptor, client, router.clone());
         tokio::spawn(async move {
             if let Err(error) = serving.await {
                 tracing::debug!(%error, %address, "public connection failed");
             }
+            drop(slot);
         });
     }
 }
@@ -109,5 +110,5 @@ async fn serve_requests(
         .header_read_timeout(REQUEST_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), service);
-    serving.with_upgrades().await.map_err(io::Error::other)
+    serving.await.map_err(io::Error::other)
 }

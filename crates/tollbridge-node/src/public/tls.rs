@@ -29,7 +29,7 @@ pub(super) fn watch_files(files: TlsFiles) -> io::Result<watch::Receiver<TlsAcce
     tokio::spawn(async move {
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
-            // This thread carries the media of WebSockets and HLS.
+            // This thread carries the segments and HLS.
             let files = files.clone();
             let task = tokio::task::spawn_blocking(move || load_acceptor(&files));
             match task.await.unwrap_or_else(|error| Err(error.into())) {

@@ -13,7 +13,7 @@ use brotli::CompressorReader;
 use libdeflater::{CompressionLvl, Compressor};
 use rust_embed::{Embed, EmbeddedFile};
 
-use super::FilePacer;
+use super::{FilePacer, HEAD_BYTES};
 use crate::http::PlayerPage;
 
 const MODULE_PATH: &str = "generated/viewer_bg.wasm";
@@ -21,11 +21,8 @@ const MISSING_MODULE_TEXT: &str = "this origin was built without the browser pee
     module; build it with `make build` to serve /watch\n";
 /// The page connects to the other origins' listeners too.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; \
-    worker-src 'self' blob:; connect-src * ws: wss:; media-src 'self' blob:; \
+    worker-src 'self' blob:; connect-src *; media-src 'self' blob:; \
     img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'none'";
-
-/// The size of a response's head, with the acknowledgements of its request.
-const HEAD_BYTES: usize = 800;
 
 /// The module is 9 % smaller than with gzip. Quality 11 saves as much again, but would block the
 /// listener's thread for 3 s.

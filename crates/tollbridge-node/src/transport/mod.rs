@@ -9,8 +9,6 @@ mod test_client;
 mod tests;
 #[cfg(feature = "webrtc")]
 mod webrtc;
-#[cfg(feature = "public")]
-mod websocket;
 
 use std::io;
 use std::net::SocketAddr;
@@ -23,8 +21,6 @@ use tollbridge_proto::{Instant, Locator, Peer, StandardSuite};
 pub(crate) use tollbridge_webrtc::Certificate;
 #[cfg(feature = "webrtc")]
 pub use webrtc::RtpSupport;
-#[cfg(feature = "public")]
-pub(crate) use websocket::{WebSocketEvent, WebSocketQueue, WebSocketTransport};
 
 use crate::threads::{ServerThreads, ShardLoad};
 use crate::{DatagramSocket, NodeHandle};
@@ -156,7 +152,7 @@ impl Transports {
 
     /// Adds `transport`, and tells `peer` of it.
     #[cfg(feature = "webrtc")]
-    pub fn add_transport(
+    fn add_transport(
         &mut self,
         transport: impl Transport + 'static,
         peer: &mut Peer<StandardSuite>,

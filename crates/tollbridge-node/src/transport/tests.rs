@@ -12,7 +12,7 @@ use tollbridge_webrtc::stun::{self, Password};
 use super::test_client::TestClient;
 use super::*;
 use crate::test_config::{ORIGIN_KEY, build_config};
-use crate::{Node, PublicConfig, PublicListener, UdpSocket, read_clock};
+use crate::{Node, UdpSocket, read_clock};
 
 fn create_origin() -> (Node, SocketAddr) {
     create_limited_origin(None)
@@ -115,38 +115,6 @@ fn connection_uses_the_channel_while_rtp_is_lost() {
         client.loses_rtp = expected == Carrier::Channel;
         wait_for_carrier(&mut origin, &mut client, expected);
     }
-}
-
-#[test]
-fn viewer_joins_over_a_websocket() {
-    let (mut origin, address) = create_origin();
-    let config = PublicConfig::new("127.0.0.1:0".parse().unwrap());
-    let public_address = PublicListener::start(&mut origin, config).unwrap().get_address();
-    let stream = std::net::TcpStream::connect(public_address).unwrap();
-    let (mut socket, response) =
-        tungstenite::client(format!("ws://{public_address}/ws"), stream).unwrap();
-    assert_eq!(response.headers()["access-control-allow-origin"], "*");
-    socket.get_ref().set_nonblocking(true).unwrap();
-    assert_viewer_joins((origin, address), TransportProperties::WEBSOCKET, |datagrams| {
-        datagrams.into_iter().for_each(|datagram| socket.send(datagram.into()).unwrap());
-        std::iter::from_fn(|| Some(socket.read().ok()?.into_data().to_vec())).collect()
-    });
-}
-
-#[test]
-fn websockets_are_limited_by_the_address_that_a_proxy_forwards() {
-    let (mut origin, _) = create_origin();
-    let config = PublicConfig::new("127.0.0.1:0".parse().unwrap());
-    let address = PublicListener::start(&mut origin, config).unwrap().get_address();
-    let open_socket = |client_ip: &str| {
-        let request =
-            tungstenite::ClientRequestBuilder::new(format!("ws://{address}/ws").parse().unwrap())
-                .with_header("x-forwarded-for", client_ip);
-        tungstenite::client(request, std::net::TcpStream::connect(address).unwrap()).ok()
-    };
-    let sockets: Vec<_> = (0..300).map_while(|_| open_socket("192.0.2.1")).collect();
-    assert_eq!(sockets.len(), 256);
-    assert!(open_socket("192.0.2.2").is_some());
 }
 
 #[test]

@@ -13,6 +13,10 @@ const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const CONGESTION_MEMORY: Duration = Duration::from_secs(60);
 /// The inverse of the share of the user's limit that admission leaves to no child.
 const FILE_RESERVE_DIVISOR: u64 = 64;
+/// The inverse of the share of the uplink for which enhancements over HTTP displace the overlay's.
+const MEDIA_SHARE_DIVISOR: u64 = 8;
+/// The copies of the stream that a CDN may need of one origin, since viewers request several ranges.
+const CDN_COPY_COUNT: u64 = 4;
 
 /// The traffic that an origin sends outside the overlay.
 #[derive(Debug, Clone, Copy, Default)]
@@ -34,11 +38,24 @@ pub struct FileAllowance {
     pub reserved_rate: Bitrate,
 }
 
+/// The rates at which an origin may send segments over HTTP.
+#[derive(Debug, Clone, Copy)]
+pub struct MediaAllowance {
+    /// The whole rate.
+    pub rate: Bitrate,
+    /// While all responses together exceed this rate, only the base layer is sent.
+    pub enhancement_rate: Bitrate,
+    /// The stream's current layout.
+    pub layout: Layout,
+}
+
 /// Whether an origin's link has recently carried less than was sent.
 #[derive(Debug, Default)]
 pub struct CongestionHistory {
     peak_capacity: Bitrate,
     expires_at: Instant,
+    /// The user's limit, or the measured uplink while that is more than a lower bound.
+    known_capacity: Option<Bitrate>,
 }
 
 impl CongestionHistory {
@@ -46,7 +63,7 @@ impl CongestionHistory {
     fn update_state(&mut self, now: Instant, has_queue: bool, capacity: Bitrate) -> bool {
         self.peak_capacity = self.peak_capacity.max(capacity);
         if has_queue || capacity < self.peak_capacity * 2 / 3 {
-            *self = Self { peak_capacity: capacity, expires_at: now + CONGESTION_MEMORY };
+            (self.peak_capacity, self.expires_at) = (capacity, now + CONGESTION_MEMORY);
         }
         now < self.expires_at
     }
@@ -81,6 +98,10 @@ impl<S: Suite> Peer<S> {
         pong.other_feeds.iter().any(|other| other.has_feed)
     }
 
+    pub(crate) fn get_http_counters(&self) -> crate::http::HttpCounters {
+        self.endpoint.get_counters().http
+    }
+
     /// Returns whether a drain has started.
     pub fn is_draining(&self) -> bool {
         self.drain_deadline.is_some()
@@ -109,11 +130,11 @@ impl<S: Suite> Peer<S> {
     /// At an origin, records `egress`, and returns the rate that it may have from now on.
     pub fn update_egress(&mut self, egress: Egress) -> Bitrate {
         let RoleState::Origin(origin) = &mut self.role else { return Bitrate::ZERO };
-        let previous = std::mem::replace(&mut origin.egress, egress);
+        let previous_rate = std::mem::replace(&mut origin.egress, egress).rate;
         self.endpoint.set_external_rate(egress.current_rate);
-        let budget = self.endpoint.get_uplink_budget().admission_limit;
         let link = self.endpoint.get_link();
         let has_queue = link.get_uplink_queue_delay() >= MAX_IDLE_QUEUE_DELAY;
+        let budget = self.endpoint.get_uplink_budget().admission_limit;
         let was_congested =
             origin.congestion.update_state(self.ticked_at, has_queue, link.get_uplink_capacity());
         // The overlay measures little more than it sends, so a budget is a lower bound while it is
@@ -121,16 +142,31 @@ impl<S: Suite> Peer<S> {
         let is_lower_bound = !was_congested || (!has_queue && origin.get_granted() * 2 < budget);
         let capacity = match self.endpoint.get_max_upload() {
             Some(limit) if is_lower_bound => limit,
-            limit => (budget + previous.rate).min(limit.unwrap_or(Bitrate::MAX)),
+            limit => (budget + previous_rate).min(limit.unwrap_or(Bitrate::MAX)),
         };
+        origin.congestion.known_capacity =
+            (!is_lower_bound || self.endpoint.get_max_upload().is_some()).then_some(capacity);
         compute_allowance(capacity, &self.stream.get_layout(), origin.count_base_children())
     }
 
-    /// At an origin with an upload limit, returns what its pages' files get beside `hls_rate`.
-    pub fn get_file_allowance(&self, hls_rate: Bitrate) -> Option<FileAllowance> {
+    /// At an origin, returns what the segments over HTTP get beside `hls_rate`, as of the last
+    /// [update](Self::update_egress). They have no limit until the user or congestion shows one.
+    pub fn get_media_allowance(&self, hls_rate: Bitrate) -> Option<MediaAllowance> {
+        let RoleState::Origin(origin) = &self.role else { return None };
+        Some(compute_media_allowance(
+            origin.congestion.known_capacity? - hls_rate,
+            self.stream.get_layout(),
+            (origin.count_base_children(), origin.get_granted()),
+            origin.http_terms.cdn_layer_count > 0,
+        ))
+    }
+
+    /// At an origin with an upload limit, returns what its pages' files get beside `media_rate`, which
+    /// is that of HLS and of the segments over HTTP.
+    pub fn get_file_allowance(&self, media_rate: Bitrate) -> Option<FileAllowance> {
         let RoleState::Origin(origin) = &self.role else { return None };
         let limit = self.endpoint.get_max_upload()?;
-        let (remaining, layout) = (limit - hls_rate, self.stream.get_layout());
+        let (remaining, layout) = (limit - media_rate, self.stream.get_layout());
         let spare_rate = compute_allowance(remaining, &layout, origin.count_base_children())
             .max((remaining - origin.get_granted()) / 2);
         let reserved_rate = limit / FILE_RESERVE_DIVISOR;
@@ -145,9 +181,48 @@ fn compute_allowance(capacity: Bitrate, layout: &Layout, base_child_count: u32) 
     (capacity - base_rate - get_layers_wire_rate(layout, LAYER_COUNT)) / 2
 }
 
+/// The base layer ranks like HLS. Enhancements take what the overlay leaves idle, or a small share.
+/// A CDN multiplies each byte more than a relay does, and supplies the children that it displaces, so
+/// with one, even a full origin has a reserve.
+fn compute_media_allowance(
+    capacity: Bitrate,
+    layout: Layout,
+    (base_child_count, granted): (u32, Bitrate),
+    has_cdn: bool,
+) -> MediaAllowance {
+    let spare_rate = compute_allowance(capacity, &layout, base_child_count);
+    let share = capacity / MEDIA_SHARE_DIVISOR;
+    let cdn_rate = share.max(get_layers_wire_rate(&layout, LAYER_COUNT) * CDN_COPY_COUNT);
+    let reserved_rate = if has_cdn { cdn_rate.min(capacity / 2) } else { Bitrate::ZERO };
+    // New bids find room in the last quarter.
+    let min_rate = reserved_rate.max((capacity - granted) * 3 / 4);
+    MediaAllowance {
+        rate: spare_rate.max(min_rate),
+        enhancement_rate: spare_rate.min(share).max(min_rate),
+        layout,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn http_displaces_a_base_child_only_for_a_cdn_and_leaves_half_to_the_seeds() {
+        let (capacity, layout) = (Bitrate::from_kbps(1_000_000), Layout::default());
+        let full_count = (capacity.as_bps() / get_layers_wire_rate(&layout, 1).as_bps()) as u32;
+        for (children, has_cdn, expected_mbps) in [
+            ((0, Bitrate::ZERO), false, (750, 750)),
+            ((0, capacity), false, (497, 125)),
+            ((full_count, capacity), false, (0, 0)),
+            ((full_count, capacity), true, (125, 125)),
+        ] {
+            let allowance = compute_media_allowance(capacity, layout, children, has_cdn);
+            let [rate, enhancement_rate] =
+                [allowance.rate, allowance.enhancement_rate].map(|rate| rate.as_kbps() / 1_000);
+            assert_eq!((rate, enhancement_rate), expected_mbps, "{children:?}, {has_cdn}");
+        }
+    }
 
     #[test]
     fn queue_or_falling_capacity_counts_as_congestion_for_a_minute() {

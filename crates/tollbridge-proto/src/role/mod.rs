@@ -17,7 +17,7 @@ mod viewer;
 
 use std::sync::Arc;
 
-pub use self::egress::{Egress, FileAllowance};
+pub use self::egress::{Egress, FileAllowance, MediaAllowance};
 pub use self::monitoring::MAX_SERVER_REPORTS_BYTES;
 use self::monitoring::ServerReportQueue;
 use self::origin::Origin;

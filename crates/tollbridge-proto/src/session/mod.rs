@@ -57,3 +57,4 @@ pub const HEADER_BYTES: usize = 8;
 pub const TAG_BYTES: usize = 16;
 /// Bytes that a session adds to each datagram.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+pub use version::WIRE_VERSION;

@@ -17,7 +17,7 @@ use super::{
 use crate::{Duration, Instant, Locator, Suite};
 
 /// The version of every format that travels between peers.
-pub(super) const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 5;
 /// The last version without probes.
 const PREVIOUS_VERSION: u8 = 2;
 const FIRST_VERSION: u8 = 1;

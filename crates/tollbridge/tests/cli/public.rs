@@ -1,6 +1,7 @@
 //! An origin's public listener.
 
 use std::io::BufRead;
+use std::time::{Duration, Instant};
 
 use tollbridge_proto::Phase;
 
@@ -20,8 +21,8 @@ impl PublicOrigin {
         Self { node, url: line.trim().replace("watch", "") }
     }
 
-    fn get_status_code(&self, path: &str, headers: &[(&str, &str)]) -> u16 {
-        send_request("GET", &(self.url.clone() + path), headers, "").status().as_u16()
+    fn fetch_path(&self, path: &str) -> ureq::http::Response<ureq::Body> {
+        send_request("GET", &(self.url.clone() + path), &[], "")
     }
 }
 
@@ -29,7 +30,8 @@ impl PublicOrigin {
 fn health_fails_only_at_an_origin_that_lacks_the_feed_of_another() {
     let stream = Stream::create(&["127.0.0.1"; 2], "");
     let origins = [0, 1].map(|index| PublicOrigin::start(&stream, index, ""));
-    let get_health = || origins.each_ref().map(|origin| origin.get_status_code("health", &[]));
+    let get_health =
+        || origins.each_ref().map(|origin| origin.fetch_path("health").status().as_u16());
     assert_eq!(get_health(), [200, 200], "the page must load before the broadcast");
 
     // This publisher knows only the first origin.
@@ -53,5 +55,95 @@ fn sixty_fans_behind_one_address_load_the_player() {
         let request = agent.get(format!("{}player/events.js", origin.url));
         let mut response = request.header("x-forwarded-for", "192.0.2.1").call().unwrap();
         response.body_mut().read_to_vec().unwrap();
+    }
+}
+
+/// Returns the epoch and the newest chunk, from the body of `start`.
+fn find_live_edge(origin: &PublicOrigin) -> (u64, u32) {
+    let mut body = Vec::new();
+    wait_until("the origin has a keyframe", || {
+        body = origin.fetch_path("media/start").into_body().read_to_vec().unwrap();
+        body.len() > 1_000
+    });
+    let (mut record, mut chunk) = (&body[..], 0);
+    while let Some(head) = record.first_chunk::<9>() {
+        chunk = u32::from_le_bytes(head[..4].try_into().unwrap());
+        record = &record[9 + u32::from_le_bytes(head[5..].try_into().unwrap()) as usize..];
+    }
+    (u64::from_le_bytes(body[9 + 16..9 + 24].try_into().unwrap()), chunk)
+}
+
+#[test]
+fn real_time_every_origin_waits_for_the_next_segment_and_refuses_a_far_one() {
+    let stream = Stream::create(&["127.0.0.1"; 2], "");
+    let origins = [0, 1].map(|index| PublicOrigin::start(&stream, index, ""));
+    let _publisher = stream.start_publisher("");
+    find_live_edge(&origins[1]);
+    let (epoch, newest_chunk) = find_live_edge(&origins[0]);
+    let format_path =
+        |epoch: u64, lead| format!("media/segments/{epoch:016x}/{}-1/l0-4", newest_chunk + lead);
+    let bodies = origins.each_ref().map(|origin| {
+        let response = origin.fetch_path(&format_path(epoch, 6));
+        assert_eq!(response.status(), 200);
+        assert_eq!(response.headers()["cache-control"], "public, max-age=30, immutable");
+        assert_eq!(response.headers()["access-control-allow-origin"], "*");
+        response.into_body().read_to_vec().unwrap()
+    });
+    assert!(bodies[0].len() > 50_000 && bodies[0] == bodies[1]);
+    // A wait for the first would take an hour.
+    for path in [format_path(epoch, 18_000), format_path(epoch ^ 1, 6), "media/other".into()] {
+        let response = origins[0].fetch_path(&path);
+        assert_eq!(response.status(), 404, "{path}");
+        assert_eq!(response.headers()["cache-control"], "no-store");
+        assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    }
+}
+
+#[test]
+fn real_time_greedy_clients_stay_within_the_upload_limit_and_leave_a_viewer_its_picture() {
+    const MAX_BYTES_PER_SECOND: f64 = 8e6 / 8.0;
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = PublicOrigin::start(&stream, 0, "--max-upload 8Mbit");
+    let _publisher = stream.start_publisher("");
+    let viewer = stream.start_viewer("--max-layer 1");
+    viewer.wait_for_status("the viewer plays", |status| status.counters.played_chunk_count > 0);
+    let started_at = Instant::now();
+    let overlay_bytes = origin.node.get_status().counters.sent.get_total();
+    let download = || {
+        let mut byte_count = 0;
+        while started_at.elapsed() < Duration::from_secs(5) {
+            let response = origin.fetch_path("media/start");
+            assert!([200, 503].contains(&response.status().as_u16()));
+            byte_count += response.into_body().read_to_vec().unwrap().len() as u64;
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        byte_count
+    };
+    let http_bytes: u64 = std::thread::scope(|scope| {
+        [(); 6].map(|()| scope.spawn(download)).map(|thread| thread.join().unwrap()).iter().sum()
+    });
+    let sent_bytes =
+        http_bytes + origin.node.get_status().counters.sent.get_total() - overlay_bytes;
+    let max_bytes = MAX_BYTES_PER_SECOND * started_at.elapsed().as_secs_f64();
+    assert!(
+        http_bytes > 1_000_000 && (sent_bytes as f64) < max_bytes,
+        "{http_bytes} of {sent_bytes}"
+    );
+    assert_eq!(viewer.get_status().counters.skipped_chunk_count, 0);
+}
+
+#[test]
+fn cdn_flags_without_their_prerequisite_are_refused() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let long_url = format!("https://a.example/{}", "a".repeat(500));
+    for (flags, expected) in [
+        ("--cdn-url https://a.example".to_owned(), "--cdn-url needs --public"),
+        ("--public 127.0.0.1:0 --cdn-layers 2".into(), "need --cdn-url"),
+        ("--public 127.0.0.1:0 --cdn-url a.example".into(), "expected an HTTP or HTTPS URL"),
+        (format!("--public 127.0.0.1:0 --cdn-url {long_url}"), "may have 512"),
+    ] {
+        let output = stream.run_command(&format!("origin stream.toml --key origin-0.key {flags}"));
+        let text = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && text.contains(expected), "{flags}: {text}");
     }
 }

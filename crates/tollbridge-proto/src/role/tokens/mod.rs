@@ -133,6 +133,11 @@ impl<S: Suite> Peer<S> {
         }
     }
 
+    /// Returns whether this viewer is displaced or revoked.
+    pub(crate) fn is_token_refused_for_good(&self) -> bool {
+        matches!(&self.tokens, Tokens::Viewer(tokens) if tokens.get_refusal().is_some())
+    }
+
     /// Returns whether this viewer is displaced or revoked, or has no origin that accepts its token.
     pub fn is_token_refused(&self) -> bool {
         let (Tokens::Viewer(tokens), RoleState::Viewer(viewer)) = (&self.tokens, &self.role) else {

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use clap::builder::ArgPredicate;
-use tollbridge_node::ServiceConfig;
 use tollbridge_node::files::{normalize_pasted_text, read_text_file};
+use tollbridge_node::{ListenerUrl, ServiceConfig};
 use tollbridge_proto::session::ViewerToken;
 use tollbridge_proto::{PeerConfig, Role};
 
@@ -41,6 +41,9 @@ pub struct Arguments {
     /// A file that holds the viewer token
     #[arg(long, env = "TOLLBRIDGE_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// The stream's CDN or an origin's public listener, to play where UDP is blocked [default: the CDN that an origin names]
+    #[arg(long, env = "TOLLBRIDGE_CDN_URL", value_name = "URL", value_delimiter = ',')]
+    cdn_url: Vec<ListenerUrl>,
 }
 
 /// Runs the viewer until the broadcast ends or the viewer is drained.
@@ -57,11 +60,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let resolver = start_resolver(&descriptor);
     let defaults = tollbridge_node::create_viewer_config(resolver.get_stream_descriptor())?;
     let config = PeerConfig { token, limits, ..defaults };
-    let (node, service) = arguments.node.start_node_with_service(
+    let (mut node, service) = arguments.node.start_node_with_service(
         config,
         0,
         ServiceConfig { limits_store: Some(store), ..Default::default() },
     )?;
+    node.set_cdn_urls(arguments.cdn_url);
     run_node(node, service, resolver)?;
     Ok(ExitCode::SUCCESS)
 }
