@@ -225,8 +225,11 @@ impl<H: Host> Driver<H> {
         }
         self.connections.set_stun_addresses(addresses);
         self.peer.set_reachability(self.connections.nat_test.get_reachability());
-        let idle = self.connections.handle_timeout(now);
-        self.end_sessions(now, &idle);
+        let mut closed = self.connections.handle_timeout(now);
+        while let Some(obsolete) = self.peer.poll_obsolete_connection() {
+            closed.extend(self.connections.close_connections(|locator, _| locator == obsolete));
+        }
+        self.end_sessions(now, &closed);
         for (locator, buffered_bytes) in self.connections.poll_buffered_bytes() {
             self.peer.set_buffered_bytes(locator, buffered_bytes);
         }

@@ -45,7 +45,9 @@ pub use feed::{
 };
 pub use manifest::{ManifestOrigin, RtpPlatform, StreamManifest};
 pub use parameters::EPOCH_TIMEOUT;
-pub use role::{Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, MediaAllowance, Peer, UpdateClient};
+pub use role::{
+    Egress, FileAllowance, MAX_SERVER_REPORTS_BYTES, MediaAllowance, Peer, UpdateClient,
+};
 pub use status::{
     Counters, FeedSummary, Load, Phase, RelayStatus, Status, StripeStatus, TrafficBytes,
 };
