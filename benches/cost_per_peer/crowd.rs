@@ -25,7 +25,7 @@ pub struct ChunkCounts {
 /// Runs `viewer_count` viewers, which join over [`JOIN_DURATION`], until `measure` returns.
 pub fn run_crowd(
     descriptor: &StreamDescriptor,
-    client: Client,
+    select_client: impl Fn(u32) -> Client + Sync,
     viewer_count: u32,
     measure: impl FnOnce(&ChunkCounts) + Send,
 ) {
@@ -39,7 +39,7 @@ pub fn run_crowd(
             let is_due = |index: &u32| started_at + JOIN_DURATION * *index / viewer_count <= now;
             while let Some(index) = indices.next_if(is_due) {
                 let ip = Ipv4Addr::from_bits(FIRST_IP.to_bits() + index);
-                nodes.push((create_polled_viewer(descriptor, client, ip), (0, 0)));
+                nodes.push((create_polled_viewer(descriptor, select_client(index), ip), (0, 0)));
             }
             nodes.iter_mut().for_each(|(node, _)| assert!(node.run_once().unwrap()));
             if now - tallied_at >= TALLY_INTERVAL {

@@ -1,21 +1,25 @@
 //! CPU and memory of real node processes on loopback:
 //! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]
-//! [rush-rtp] [rush-channel] [--scale=FACTOR]`. The factor multiplies a rush's viewers and joins, for a
-//! machine with fewer cores.
+//! [rush-rtp] [rush-channel] [share] [--scale=FACTOR] [--no-media]`. The factor multiplies a rush's viewers and joins, for a
+//! machine with fewer cores. `--no-media` omits the children of `share`.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
 #![allow(clippy::unwrap_used)]
 
+mod audience;
+mod control_client;
 mod crowd;
 #[allow(dead_code)]
 #[path = "../../crates/tollbridge/tests/cli/harness.rs"]
 mod harness;
 mod joins;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use crowd::ChunkCounts;
 use harness::{NodeProcess, Stream};
 use joins::Client;
 use tollbridge_node::RtpSupport;
@@ -24,12 +28,15 @@ use tollbridge_proto::StreamDescriptor;
 
 const WARM_UP_TIME: Duration = Duration::from_secs(30);
 const MEASUREMENT_TIME: Duration = Duration::from_secs(20);
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 const JOINS_PER_SECOND: u32 = 1_000;
 const RUSH_VIEWER_COUNT: u32 = 4_000;
 const RUSH_JOINS_PER_SECOND: u32 = 2_000;
 /// A browser's connection outlasts its join by 10 s, so these and the viewers are 32,000 at once.
 const BROWSER_JOINS_PER_SECOND: u32 = 4_000;
 const BROWSER_JOIN_TIME: Duration = Duration::from_secs(7);
+/// With [`RUSH_VIEWER_COUNT`], one of ten origins' share of 1,000,000 viewers.
+const CONTROL_CLIENT_COUNT: u32 = 96_000;
 
 /// The totals of one process at one moment.
 struct Sample {
@@ -65,7 +72,7 @@ fn main() {
     println!(
         "case                    nodes  in Mbit/s out Mbit/s  CPU %  wait %  wakes/s  peak MiB  anon MiB  skips"
     );
-    let cases: [(&str, fn()); 8] = [
+    let cases: [(&str, fn()); 9] = [
         ("viewer", measure_viewers),
         ("relay", measure_relay),
         ("origin", || measure_origin(205, false)),
@@ -76,6 +83,7 @@ fn main() {
         ("rush", || measure_rush(Client::Native, RUSH_JOINS_PER_SECOND, MEASUREMENT_TIME)),
         ("rush-rtp", || measure_browser_rush(RtpSupport::BOTH)),
         ("rush-channel", || measure_browser_rush(RtpSupport::NONE)),
+        ("share", measure_share),
     ];
     for (name, measure_case) in cases {
         if names.is_empty() || names.iter().any(|selected| selected == name) {
@@ -139,35 +147,94 @@ fn measure_origin(viewer_count: u8, has_joins: bool) {
 /// One origin sends 1 Gbit/s to 4,000 viewers, first alone and then while more come and go. It
 /// needs about 8 cores and 16,000 file descriptors.
 fn measure_rush(client: Client, join_rate: u32, join_time: Duration) {
-    let scale =
-        std::env::args().find_map(|own| Some(own.strip_prefix("--scale=")?.parse().unwrap()));
-    let [viewer_count, join_rate] =
-        [RUSH_VIEWER_COUNT, join_rate].map(|own| (f64::from(own) * scale.unwrap_or(1.0)) as u32);
-    let stream = Stream::create(&["127.0.0.1"], "");
-    let origin = stream.start_origin(0, "");
-    let _publisher = stream.start_publisher("--layer-kbps 225,700,1400,2600,4500");
+    let (viewer_count, join_rate) = (scale_count(RUSH_VIEWER_COUNT), scale_count(join_rate));
+    let (stream, origin, _publisher) = start_base_layer_broadcast();
     let descriptor = load_descriptor(&stream);
-    crowd::run_crowd(&descriptor, client, viewer_count, |counts| {
-        let measure_origin = |name: &str, run_load: &dyn Fn()| {
-            let first_threads = read_threads(&origin);
-            counts.played_count.store(0, Ordering::Relaxed);
-            counts.skipped_count.store(0, Ordering::Relaxed);
-            let started_at = Instant::now();
-            print_mean(name, &measure_nodes(std::slice::from_ref(&origin), run_load));
-            for ((name, first), (_, last)) in first_threads.iter().zip(read_threads(&origin)) {
-                let percent =
-                    (last[0] - first[0]) as f64 / 1e7 / started_at.elapsed().as_secs_f64();
-                print!("{name} {percent:.1} %, ");
-            }
-            println!("{:?} chunks played, {:?} skipped", counts.played_count, counts.skipped_count);
-        };
-        std::thread::sleep(WARM_UP_TIME);
-        measure_origin(&format!("origin of {viewer_count}"), &wait_for_measurement);
-        measure_origin("the same during joins", &|| {
-            let join_times = joins::run_joins(&descriptor, client, join_rate, join_time);
-            print_joins(join_times, join_rate, join_time);
+    crowd::run_crowd(
+        &descriptor,
+        |_| client,
+        viewer_count,
+        |counts| {
+            std::thread::sleep(WARM_UP_TIME);
+            measure_threads(
+                &format!("origin of {viewer_count}"),
+                &origin,
+                counts,
+                wait_for_measurement,
+            );
+            measure_threads("the same during joins", &origin, counts, || {
+                let join_times = joins::run_joins(&descriptor, client, join_rate, join_time);
+                print_joins(join_times, join_rate, join_time);
+            });
+        },
+    );
+}
+
+/// One origin sends 1 Gbit/s to 4,000 viewers of a web audience, while 96,000 more join at 4,000 a
+/// second and stay. These get no media from it. It needs about 16 cores and 10 GB.
+fn measure_share() {
+    let [viewer_count, client_count, join_rate] =
+        [RUSH_VIEWER_COUNT, CONTROL_CLIENT_COUNT, BROWSER_JOINS_PER_SECOND].map(scale_count);
+    let join_time = Duration::from_secs((client_count / join_rate).into());
+    let (stream, origin, _publisher) = start_base_layer_broadcast();
+    let descriptor = load_descriptor(&stream);
+    let crowd_count =
+        if std::env::args().any(|own| own == "--no-media") { 0 } else { viewer_count };
+    crowd::run_crowd(&descriptor, audience::select_web_client, crowd_count, |counts| {
+        std::thread::sleep(if crowd_count > 0 { WARM_UP_TIME } else { SETTLING_TIME });
+        audience::run_audience(&descriptor, (client_count, join_rate), |log| {
+            let take_log = || std::mem::take(&mut *log.lock().unwrap());
+            measure_threads("origin during joins", &origin, counts, || {
+                std::thread::sleep(join_time)
+            });
+            std::thread::sleep(SETTLING_TIME);
+            print_joins(take_log().join_times, join_rate, join_time);
+            let name = format!("origin of {}", origin.get_status().neighbour_count);
+            measure_threads(&name, &origin, counts, wait_for_measurement);
+            let log = take_log();
+            let answered_count = log.round_trips.len();
+            let percentiles = format_percentiles(log.round_trips);
+            println!("{answered_count} of {} pings answered: {percentiles}", log.ping_count);
         });
     });
+}
+
+/// Prints the use of each kind of thread of `origin` during `run_load`, and the crowd's chunks.
+fn measure_threads(
+    name: &str,
+    origin: &NodeProcess,
+    counts: &ChunkCounts,
+    run_load: impl FnOnce(),
+) {
+    let first_threads = read_threads(origin);
+    counts.played_count.store(0, Ordering::Relaxed);
+    counts.skipped_count.store(0, Ordering::Relaxed);
+    let started_at = Instant::now();
+    print_mean(name, &measure_nodes(std::slice::from_ref(origin), run_load));
+    let mut percentages = BTreeMap::<_, Vec<_>>::new();
+    for ((name, first), (_, last)) in first_threads.iter().zip(read_threads(origin)) {
+        let percent = (last[0] - first[0]) as f64 / 1e7 / started_at.elapsed().as_secs_f64();
+        if percent >= 0.5 {
+            percentages.entry(name).or_default().push(format!("{percent:.0}"));
+        }
+    }
+    percentages.iter().for_each(|(name, values)| print!("{name} {} %, ", values.join(" ")));
+    println!("{:?} chunks played, {:?} skipped", counts.played_count, counts.skipped_count);
+}
+
+/// Applies `--scale`.
+fn scale_count(count: u32) -> u32 {
+    let scale =
+        std::env::args().find_map(|own| Some(own.strip_prefix("--scale=")?.parse().unwrap()));
+    (f64::from(count) * scale.unwrap_or(1.0)) as u32
+}
+
+/// The base layer takes 250 kbit/s on the wire.
+fn start_base_layer_broadcast() -> (Stream, NodeProcess, NodeProcess) {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = stream.start_origin(0, "");
+    let publisher = stream.start_publisher("--layer-kbps 225,700,1400,2600,4500");
+    (stream, origin, publisher)
 }
 
 /// The same with real ICE, DTLS, SRTP and SCTP.
@@ -180,16 +247,18 @@ fn load_descriptor(stream: &Stream) -> StreamDescriptor {
     descriptor.resolve_origins().unwrap()
 }
 
-fn print_joins(mut join_times: Vec<Duration>, rate: u32, duration: Duration) {
-    join_times.sort();
-    let offered_count = rate * duration.as_secs() as u32;
-    let get_percentile = |percent| join_times.get(join_times.len() * percent / 100);
+fn print_joins(join_times: Vec<Duration>, rate: u32, duration: Duration) {
+    let (admitted_count, offered_count) = (join_times.len(), rate * duration.as_secs() as u32);
+    let percentiles = format_percentiles(join_times);
     println!(
-        "{} of {offered_count} joins admitted, at {rate} a second: p50 {:.0?}, p99 {:.0?}",
-        join_times.len(),
-        get_percentile(50).unwrap_or(&Duration::MAX),
-        get_percentile(99).unwrap_or(&Duration::MAX),
+        "{admitted_count} of {offered_count} joins admitted, at {rate} a second: {percentiles}"
     );
+}
+
+fn format_percentiles(mut times: Vec<Duration>) -> String {
+    times.sort();
+    let get_percentile = |percent| times.get(times.len() * percent / 100).unwrap_or(&Duration::MAX);
+    format!("p50 {:.0?}, p99 {:.0?}", get_percentile(50), get_percentile(99))
 }
 
 fn start_broadcast(origin_flags: &str) -> (Stream, NodeProcess, NodeProcess) {
