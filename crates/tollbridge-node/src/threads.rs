@@ -11,6 +11,8 @@ use crate::workers::Workers;
 
 /// The event loop cannot keep more send threads busy.
 const MAX_SEND_THREAD_COUNT: usize = 2;
+/// A shard works about four times as long for a browser as the event loop does.
+const MAX_SHARD_COUNT: usize = 8;
 
 /// The handshake workers, and the state of the other threads that the event loop keeps.
 pub(crate) struct ServerThreads {
@@ -39,12 +41,12 @@ impl ServerThreads {
     /// Starts the workers and the send threads of `socket`, for the cores that the process may use.
     pub fn start(socket: &mut impl DatagramSocket) -> io::Result<Box<Self>> {
         let core_count = std::thread::available_parallelism()?.get();
-        let shard_count = (core_count / 2).min(MAX_WORKER_COUNT as usize);
+        let shard_count = (core_count / 2).min(MAX_SHARD_COUNT);
         if shard_count > 0 {
             socket.start_send_threads(shard_count.min(MAX_SEND_THREAD_COUNT))?;
         }
         Ok(Box::new(Self {
-            workers: Workers::start(shard_count.max(1) as u32)?,
+            workers: Workers::start((shard_count as u32).clamp(1, MAX_WORKER_COUNT))?,
             shard_count,
             socket_dropped_count: 0,
             busiest_thread: BusiestThread::default(),

@@ -83,9 +83,13 @@ impl ConnectionSet {
         locator: Locator,
         message: &Message<'_>,
     ) -> bool {
-        let handle = |own: &mut Connection| own.handle_stun(now, source, message, &mut self.outlet);
-        let is_authentic = self.table.update_connection(locator, handle) == Some(true);
-        if is_authentic {
+        let handle_message = |own: &mut Connection| {
+            let is_listed = own.is_open() && own.ice.get_remote_address() == Some(source);
+            (own.handle_stun(now, source, message, &mut self.outlet), is_listed)
+        };
+        let (is_authentic, is_listed) =
+            self.table.update_connection(locator, handle_message).unwrap_or_default();
+        if is_authentic && !is_listed {
             self.directory.lock().add_address(locator, source);
         }
         is_authentic
