@@ -255,7 +255,8 @@ pub struct OriginLoadRow {
     pub peer: u32,
     /// Busy time of the event loop's thread over the interval, from 0 to 1.
     pub loop_cpu_share: f32,
-    /// The same for the mean of the send threads. Only the simulator measures it.
+    /// The same for the mean send thread, the mean shard or the receive thread, whichever is
+    /// busiest. A swarm measures only the shards.
     pub sender_cpu_share: f32,
     /// The same for the mean of the handshake workers.
     pub worker_cpu_share: f32,

@@ -11,21 +11,30 @@ const MIN_TRANSPORT_BYTE: u8 = 0x80;
 /// and how the defaults were measured.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct CpuCosts {
-    /// Reading one datagram from the socket.
+    /// Reading one datagram from the socket: on the receive thread, or the feed's on the event loop.
     pub read_us: f64,
+    /// Taking any other from a queue, on the event loop.
+    pub dequeue_us: f64,
     /// Authenticating and decoding it, or refusing its handshake.
     pub receive_us: f64,
-    /// One system call that sends a run of datagrams to one destination, on a send thread.
+    /// One system call that sends a run of datagrams to one destination, on a send thread or a shard.
     pub send_call_us: f64,
     /// Added to that call for each of its datagrams.
     pub send_datagram_us: f64,
     /// Building, sealing and queueing one datagram.
     pub seal_us: f64,
-    /// Added on the event loop, and on a send thread, for each datagram that is sent as RTP. It
-    /// includes the packets that return.
+    /// Added on the event loop for each datagram that is sent to a browser.
+    pub webrtc_send_us: f64,
+    /// Added on the receive thread, and on a shard, for each datagram that is sent as RTP.
     pub rtp_us: [f64; 2],
-    /// The same for the data channel, whose acknowledgements take most of it.
+    /// The same for the data channel, with the acknowledgements that return.
     pub data_channel_us: [f64; 2],
+    /// The same for a datagram from a browser, with its acknowledgement.
+    pub webrtc_receive_us: [f64; 2],
+    /// The same for each second of each connection, whose browser repeats its connectivity check.
+    pub consent_us: [f64; 2],
+    /// The same for the packets that open a connection.
+    pub webrtc_setup_us: [f64; 2],
     /// The DTLS handshake of one connection: on the event loop, and on a worker.
     pub dtls_handshake_us: [f64; 2],
     /// The public-key operations of one handshake, on a worker.
@@ -50,13 +59,18 @@ impl Default for CpuCosts {
     fn default() -> Self {
         Self {
             read_us: 2.0,
+            dequeue_us: 0.3,
             receive_us: 2.0,
             send_call_us: 6.0,
             send_datagram_us: 1.9,
             seal_us: 1.0,
-            rtp_us: [0.7, 2.1],
-            data_channel_us: [4.3, 3.7],
-            dtls_handshake_us: [110.0, 295.0],
+            webrtc_send_us: 0.3,
+            rtp_us: [0.0, 2.1],
+            data_channel_us: [1.0, 5.5],
+            webrtc_receive_us: [0.7, 12.0],
+            consent_us: [1.1, 5.6],
+            webrtc_setup_us: [25.0, 150.0],
+            dtls_handshake_us: [15.0, 295.0],
             key_exchange_us: 295.0,
             handshake_us: 40.0,
             message_us: 0.7,

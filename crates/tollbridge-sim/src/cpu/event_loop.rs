@@ -7,15 +7,17 @@ use std::net::SocketAddr;
 
 use tollbridge_netem::records::OriginLoadRow;
 use tollbridge_proto::inbox::{
-    INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, MAX_READ_COUNT, QueuedInput, get_send_slice,
+    BusiestThread, INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, MAX_READ_COUNT, QueuedInput,
+    get_send_slice,
 };
 use tollbridge_proto::link::Link;
 use tollbridge_proto::session::MAX_INITIATION_AGE;
-use tollbridge_proto::transport::Carrier;
+use tollbridge_proto::transport::{Carrier, TransportId};
 use tollbridge_proto::{Duration, Instant, Locator, PacketBuffer, Peer, Transmit};
 
 use super::OriginCpu;
 use super::costs::{CpuCosts, OriginSize};
+use super::shards::Shards;
 use super::socket::SocketBuffer;
 use super::thread::Thread;
 use super::workers::{JOBS_PER_HANDSHAKE, Workers};
@@ -47,6 +49,11 @@ pub struct EventLoop {
     workers: Workers,
     /// The send threads, as one thread with the speed of all. The loop waits while they are behind.
     senders: Thread,
+    shards: Shards,
+    busiest_thread: BusiestThread,
+    /// The viewers' datagrams so far: over WebRTC, and in all.
+    viewer_datagram_counts: [f64; 2],
+    /// The datagrams that wait for the loop, whichever thread has read them.
     socket: SocketBuffer,
     /// The publishers that have a receive buffer of their own.
     feed_sources: Vec<Locator>,
@@ -54,9 +61,10 @@ pub struct EventLoop {
     stage: Stage,
     /// The work of this iteration so far.
     elapsed_us: f64,
-    /// The part of it that was sending, and the time for which the loop has waited for the send threads.
+    /// The part of it that was sending, and the time for which the loop has waited for other threads.
     send_us: f64,
     send_wait_us: f64,
+    send_wait_end: Instant,
     /// The destination of the run of datagrams that one system call sends.
     destination: Option<SocketAddr>,
     /// The latest time passed to the peer, on its own clock.
@@ -79,6 +87,9 @@ impl EventLoop {
             thread: Thread::new(cpu.factor),
             workers: Workers::new(&cpu),
             senders: Thread::new(cpu.factor),
+            shards: Shards::new(&cpu),
+            busiest_thread: BusiestThread::default(),
+            viewer_datagram_counts: [0.0; 2],
             socket: SocketBuffer::default(),
             feed_sources: Vec::new(),
             inbox: Inbox::new((INBOX_CAPACITY as f64 * cpu.factor) as usize),
@@ -86,6 +97,7 @@ impl EventLoop {
             elapsed_us: 0.0,
             send_us: 0.0,
             send_wait_us: 0.0,
+            send_wait_end: now,
             destination: None,
             peer_time: clock.convert_to_local(now),
             peer_timeout: Instant::NEVER,
@@ -101,8 +113,9 @@ impl EventLoop {
         let arrival = self.clock.convert_to_local(now);
         let input = QueuedInput { arrival, source, datagram: datagram.to_vec() };
         let weight = self.cpu.get_weight(source.get_address());
-        let is_queued =
-            self.socket.push_datagram(input, weight, self.feed_sources.contains(&source));
+        let is_feed = self.feed_sources.contains(&source);
+        let is_queued = (is_feed || self.receive_datagram(now, source, weight))
+            && self.socket.push_datagram(input, weight, is_feed);
         self.load.datagram_count += 1;
         self.load.socket_drop_count += u64::from(!is_queued);
     }
@@ -124,11 +137,14 @@ impl EventLoop {
         while self.get_resume_time() <= now {
             self.stage = match self.stage {
                 Stage::Wake => {
-                    let [busy_time, send_time] = [self.elapsed_us, self.send_us]
+                    let loop_times = [self.elapsed_us, self.send_us]
                         .map(|work_us| Duration::from_micros((work_us + self.send_wait_us) as u64));
+                    let [busy_time, send_time] =
+                        self.busiest_thread.record_times(loop_times, self.shards.get_totals(now));
                     peer.record_busy_time(busy_time, send_time);
                     (self.elapsed_us, self.send_us, self.send_wait_us) = (0.0, 0.0, 0.0);
-                    peer.set_overloaded(self.inbox.is_overloaded(self.clock.convert_to_local(now)));
+                    let is_behind = self.inbox.is_overloaded(self.clock.convert_to_local(now));
+                    peer.set_overloaded(is_behind || self.shards.is_behind(now));
                     Stage::ReadSocket { read_count: 0.0, is_in_order: self.inbox.is_empty() }
                 }
                 Stage::ReadSocket { read_count, is_in_order } => {
@@ -158,13 +174,15 @@ impl EventLoop {
             Carrier::Rtp => self.cpu.costs.rtp_us,
             Carrier::Channel => self.cpu.costs.data_channel_us,
         };
-        self.charge_datagram(now, costs_us, 1.0 / self.cpu.factor);
+        self.shards.charge_output(now, self.scale_costs(costs_us));
+        self.charge_sending(now, self.cpu.costs.webrtc_send_us / self.cpu.factor);
     }
 
     /// Charges the DTLS handshake of a new connection. It delays other work, but not that connection.
     pub fn charge_dtls_handshake(&mut self, now: Instant) {
         let [loop_us, worker_us] = self.cpu.costs.dtls_handshake_us;
         self.workers.charge_work(now, worker_us);
+        self.shards.charge_input(now, self.scale_costs(self.cpu.costs.webrtc_setup_us));
         self.charge_work(now, loop_us / self.cpu.factor);
     }
 
@@ -187,7 +205,9 @@ impl EventLoop {
         Some(OriginLoadRow {
             peer: peer_number,
             loop_cpu_share: get_share(self.thread.take_busy_time(now)),
-            sender_cpu_share: get_share(self.senders.take_busy_time(now)),
+            sender_cpu_share: get_share(
+                self.senders.take_busy_time(now).max(self.shards.take_busy_time(now)),
+            ),
             worker_cpu_share: get_share(worker_time),
             inbox_drop_count: self.inbox.get_dropped_count() - start_drop_count,
             handshake_count,
@@ -196,7 +216,24 @@ impl EventLoop {
     }
 
     fn get_resume_time(&self) -> Instant {
-        self.thread.get_resume_time().max(self.senders.get_resume_time())
+        self.thread.get_resume_time().max(self.send_wait_end)
+    }
+
+    fn scale_costs(&self, costs_us: [f64; 2]) -> [f64; 2] {
+        costs_us.map(|cost_us| cost_us / self.cpu.factor)
+    }
+
+    /// Returns whether the receive thread, and for a browser its shard, pass a datagram on.
+    fn receive_datagram(&mut self, now: Instant, source: Locator, weight: f64) -> bool {
+        let is_webrtc = source.get_transport() == TransportId::WEBRTC;
+        self.viewer_datagram_counts[0] += f64::from(is_webrtc);
+        self.viewer_datagram_counts[1] += 1.0;
+        let is_passed = self.shards.read_datagram(now, self.cpu.costs.read_us * weight)
+            && !(is_webrtc && self.shards.is_behind(now));
+        if is_passed && is_webrtc {
+            self.shards.charge_input(now, self.scale_costs(self.cpu.costs.webrtc_receive_us));
+        }
+        is_passed
     }
 
     fn get_elapsed(&self) -> Duration {
@@ -219,10 +256,9 @@ impl EventLoop {
         let Some((input, weight)) = next else {
             return Stage::HandleInbox { end: self.get_elapsed() + INPUT_SLICE };
         };
-        self.charge_work(
-            now,
-            self.cpu.costs.read_us * self.cpu.get_weight(input.source.get_address()),
-        );
+        let CpuCosts { read_us, dequeue_us, .. } = self.cpu.costs;
+        let cost_us = if self.feed_sources.contains(&input.source) { read_us } else { dequeue_us };
+        self.charge_work(now, cost_us * self.cpu.get_weight(input.source.get_address()));
         let local_time = self.clock.convert_to_local(now);
         let is_stale = local_time - input.arrival > MAX_INITIATION_AGE;
         match peer.classify_datagram(input.source, &input.datagram) {
@@ -283,26 +319,45 @@ impl EventLoop {
         self.next_tick = now + Link::UPDATE_INTERVAL;
         self.feed_sources = peer.iter_publisher_locators().collect();
         let status = peer.get_status(self.clock.convert_to_local(now));
-        let scale_count = |count: usize| count as f64 / self.cpu.factor;
+        let factor = self.cpu.factor;
+        let scale_count = |count: usize| count as f64 / factor;
         self.size = OriginSize {
             child_count: scale_count(status.child_count),
             backlog_mb: scale_count(status.backlog_bytes as usize) / 1e6,
         };
         let entry_count = scale_count(status.neighbour_count + status.child_count);
         self.charge_work(now, self.cpu.costs.tick_per_entry_us * entry_count);
+        // The browsers have about the same share of the sessions as of the datagrams.
+        let [webrtc_count, datagram_count] = self.viewer_datagram_counts;
+        let connection_count =
+            scale_count(status.neighbour_count) * webrtc_count / datagram_count.max(1.0);
+        let connection_s = connection_count * Link::UPDATE_INTERVAL.as_secs_f64();
+        if !self.shards.is_behind(now) {
+            let costs_us = self.cpu.costs.consent_us.map(|cost_us| cost_us * connection_s);
+            self.shards.charge_input(now, costs_us);
+        }
     }
 
     fn charge_transmit(&mut self, now: Instant, locator: Locator) {
         let CpuCosts { send_call_us, send_datagram_us, seal_us, .. } = self.cpu.costs;
         let destination = locator.get_address();
         let is_new_call = self.destination.replace(destination) != Some(destination);
-        let cost_us = send_datagram_us + send_call_us * f64::from(is_new_call);
-        self.charge_datagram(now, [seal_us, cost_us], self.cpu.get_weight(destination));
+        let weight = self.cpu.get_weight(destination);
+        let cost_us = (send_datagram_us + send_call_us * f64::from(is_new_call)) * weight;
+        let resume_time = if locator.get_transport() == TransportId::WEBRTC {
+            self.shards.charge_output(now, [0.0, cost_us])
+        } else {
+            let sender_count = f64::from(self.cpu.worker_count.min(MAX_SEND_THREAD_COUNT));
+            self.senders.charge_work(now, cost_us / sender_count);
+            self.senders.get_resume_time()
+        };
+        self.charge_sending(now, seal_us * weight);
+        self.send_wait_us += (resume_time - self.get_resume_time().max(now)).as_micros() as f64;
+        self.send_wait_end = resume_time;
     }
 
-    fn charge_datagram(&mut self, now: Instant, [loop_us, sender_us]: [f64; 2], weight: f64) {
-        let sender_count = f64::from(self.cpu.worker_count.min(MAX_SEND_THREAD_COUNT));
-        self.senders.charge_work(now, sender_us * weight / sender_count);
-        self.charge_work(now, loop_us * weight);
+    fn charge_sending(&mut self, now: Instant, cost_us: f64) {
+        self.charge_work(now, cost_us);
+        self.send_us += cost_us;
     }
 }

@@ -6,6 +6,7 @@
 
 mod costs;
 mod event_loop;
+mod shards;
 mod socket;
 mod thread;
 mod workers;
@@ -22,7 +23,7 @@ pub struct OriginCpu {
     pub costs: CpuCosts,
     /// The scenario's `origins.cpu_factor`.
     pub factor: f64,
-    /// The scenario's `origins.handshake_workers`.
+    /// The scenario's `origins.handshake_workers`. It has as many shards.
     pub worker_count: u32,
 }
 

@@ -32,6 +32,10 @@ impl Thread {
         self.unreported_us += cost_us;
     }
 
+    pub fn get_max_unpaid_time(&self) -> Duration {
+        self.max_unpaid_time
+    }
+
     /// Returns from when the thread may perform its next operation.
     pub fn get_resume_time(&self) -> Instant {
         Instant::from_micros(self.idle_at_us.ceil() as u64) - self.max_unpaid_time
