@@ -332,3 +332,20 @@ fn delay_of_a_held_packet_is_no_evidence_of_an_uplink_queue() {
         );
     }
 }
+
+#[test]
+fn wait_inside_the_receiver_is_no_delay_of_the_path() {
+    let (start, wait) = (Instant::from_micros(5_000_000), Duration::from_millis(8));
+    let (mut sender, mut receiver) = (Link::new(start), Link::new(start));
+    let (mut to_receiver, mut to_sender) = (LinkPath::default(), LinkPath::default());
+    let mut now = start;
+    let mut measure_delay = |wait, input_delay| {
+        now += Duration::from_millis(100);
+        let stamp = sender.stamp_packet(now, &mut to_receiver, 100, PacketKind::Control);
+        receiver.set_input_delay(input_delay);
+        receiver.handle_packet(now + wait, &mut to_sender, stamp, 100, false)
+    };
+    (0..10).for_each(|_| _ = measure_delay(Duration::ZERO, Duration::ZERO));
+    assert_eq!(measure_delay(wait, wait), Duration::ZERO);
+    assert!(measure_delay(wait, Duration::ZERO) > wait / 2);
+}

@@ -3,6 +3,9 @@
 mod router;
 mod shard;
 mod shard_set;
+#[cfg(test)]
+#[cfg(feature = "public")]
+mod shard_tests;
 mod shard_thread;
 mod signalling;
 #[cfg(test)]
