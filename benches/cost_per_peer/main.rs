@@ -1,7 +1,8 @@
 //! CPU and memory of real node processes on loopback:
 //! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]
-//! [rush-rtp] [rush-channel] [share] [--scale=FACTOR] [--no-media]`. The factor multiplies a rush's viewers and joins, for a
-//! machine with fewer cores. `--no-media` omits the children of `share`.
+//! [rush-rtp] [rush-channel] [share] [--scale=FACTOR] [--origin-cores=COUNT] [--no-media]`. The factor
+//! multiplies the viewers and joins of the last four cases, for a machine with fewer cores.
+//! `--no-media` omits the children of `share`.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
 #![allow(clippy::unwrap_used)]
@@ -15,13 +16,17 @@ mod harness;
 mod joins;
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::fs;
+use std::str::FromStr;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use crowd::ChunkCounts;
 use harness::{NodeProcess, Stream};
 use joins::Client;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tollbridge_node::RtpSupport;
 use tollbridge_node::files::Descriptor;
 use tollbridge_proto::StreamDescriptor;
@@ -224,15 +229,27 @@ fn measure_threads(
 
 /// Applies `--scale`.
 fn scale_count(count: u32) -> u32 {
-    let scale =
-        std::env::args().find_map(|own| Some(own.strip_prefix("--scale=")?.parse().unwrap()));
-    (f64::from(count) * scale.unwrap_or(1.0)) as u32
+    (f64::from(count) * parse_flag("--scale=").unwrap_or(1.0)) as u32
 }
 
-/// The base layer takes 250 kbit/s on the wire.
+fn parse_flag<T: FromStr<Err: Debug>>(prefix: &str) -> Option<T> {
+    std::env::args().find_map(|own| Some(own.strip_prefix(prefix)?.parse().unwrap()))
+}
+
+/// The base layer takes 250 kbit/s on the wire. With `--origin-cores`, the origin has that many
+/// cores to itself.
 fn start_base_layer_broadcast() -> (Stream, NodeProcess, NodeProcess) {
+    static ALL_CORES: LazyLock<CpuSet> = LazyLock::new(|| sched_getaffinity(None).unwrap());
+    let (mut origin_cores, mut other_cores) = (*ALL_CORES, *ALL_CORES);
+    if let Some(origin_count) = parse_flag::<usize>("--origin-cores=") {
+        for (rank, core) in (0..CpuSet::MAX_CPU).filter(|&own| ALL_CORES.is_set(own)).enumerate() {
+            if rank < origin_count { &mut other_cores } else { &mut origin_cores }.unset(core);
+        }
+    }
     let stream = Stream::create(&["127.0.0.1"], "");
+    sched_setaffinity(None, &origin_cores).unwrap();
     let origin = stream.start_origin(0, "");
+    sched_setaffinity(None, &other_cores).unwrap();
     let publisher = stream.start_publisher("--layer-kbps 225,700,1400,2600,4500");
     (stream, origin, publisher)
 }
