@@ -47,6 +47,10 @@ impl HttpFetcher {
         peer: &mut Peer<StandardSuite>,
         node: &NodeHandle,
     ) {
+        if peer.get_cdn_urls() != self.announced_urls.as_deref() {
+            self.announced_urls = peer.get_cdn_urls().map(String::from);
+            self.apply_urls(peer);
+        }
         for (id, result) in self.thread.iter().flat_map(|(_, outcomes)| outcomes.try_iter()) {
             let response =
                 result.as_ref().map(|(status, body)| ClientResponse { status: *status, body });

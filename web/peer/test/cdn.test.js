@@ -161,6 +161,30 @@ test("a page follows a takeover, and outlasts its cache", TEST_OPTIONS, async (c
   await assertPlaying(lines);
 });
 
+test("full origins leave no viewer without a picture", TEST_OPTIONS, async (context) => {
+  const broadcast = await Broadcast.create(context, 3);
+  await startCachedOrigins(context, broadcast, ["--max-upload", "1Mbit", "--cdn-layers", "1"]);
+  await broadcast.startPublisher("synthetic");
+  /** @type {{ url: string }[]} */
+  const viewers = [];
+  for (let index = 0; index < 10; index++)
+    viewers.push(await broadcast.startViewer(["--no-relay"]));
+  // The origins have uplink for six base layers at most, so the others come from the cache.
+  const waitForAll = (/** @type {(counters: any, index: number) => unknown} */ predicate) =>
+    Promise.all(
+      viewers.map(async (viewer, index) => {
+        return (await waitForNode(viewer, (own) => predicate(own.counters, index))).counters;
+      }),
+    );
+  const first = await waitForAll((own) => own.played_chunk_count > 0);
+  const last = await waitForAll(
+    (own, i) => own.played_chunk_count >= first[i].played_chunk_count + 50,
+  );
+  const skipCounts = last.map((own, i) => own.skipped_chunk_count - first[i].skipped_chunk_count);
+  assert.ok(Math.max(...skipCounts) <= MAX_SKIP_COUNT, `${skipCounts}`);
+  assert.ok(last.filter((own) => own.http.cdn_bytes > 100_000).length >= 4);
+});
+
 test(
   "a cache shares a restricted stream only with ticket holders",
   TEST_OPTIONS,

@@ -1,5 +1,6 @@
 //! The peer state machine: three roles, which own their components and wire them together.
 
+mod cdn_urls;
 mod egress;
 mod http;
 mod load;
@@ -55,6 +56,7 @@ pub struct Peer<S: Suite> {
     drain_deadline: Option<Instant>,
     ticked_at: Instant,
     server_reports: ServerReportQueue,
+    cdn_urls: cdn_urls::CdnUrls,
 }
 
 enum RoleState {
@@ -116,6 +118,7 @@ impl<S: Suite> Peer<S> {
             drain_deadline: None,
             ticked_at: now - Link::UPDATE_INTERVAL,
             server_reports: ServerReportQueue::default(),
+            cdn_urls: cdn_urls::CdnUrls::default(),
         }
     }
 
@@ -162,6 +165,7 @@ impl<S: Suite> Peer<S> {
             {
                 continue;
             }
+            self.exchange_cdn_urls(now, packet.id, &message);
             dispatch!(&mut self.role, role => role.handle_message(&mut self.endpoint, &mut self.stream,  now, packet.id, message));
         }
         self.announce_update(now, packet.id);
@@ -394,6 +398,7 @@ impl<S: Suite> Peer<S> {
         while let Some(event) = self.endpoint.poll_event() {
             if let ConnectionEvent::Removed { id, .. } = event {
                 self.stream.remove_source(id);
+                self.cdn_urls.remove_session(id);
                 self.updates.exchange.remove_session(id);
             }
             self.tokens.handle_connection_event(&mut self.endpoint, now, event);

@@ -57,6 +57,9 @@ pub(super) fn build_router<S: DatagramSocket>(
     let no_cdn_terms = HttpTerms { cdn_layer_count: 0, ..HttpTerms::default() };
     let terms = cdn.map_or(no_cdn_terms, CdnConfig::build_terms);
     node.get_peer_mut().set_http_terms(terms);
+    if let Some(cdn) = cdn {
+        node.get_peer_mut().set_cdn_urls(&cdn.join_urls());
+    }
     tokio::spawn(update_catalog(media.clone(), terms));
     Router::new()
         .route(&format!("/{MEDIA_PATH}{ACCESS_PATH}{{device}}"), get(access::get_grant))

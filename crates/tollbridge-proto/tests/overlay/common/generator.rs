@@ -18,7 +18,7 @@ use tollbridge_proto::wire::{
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 29;
+pub const MESSAGE_CODE_COUNT: u8 = 30;
 pub const CLOSE_CODE: u8 = 19;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
@@ -114,6 +114,7 @@ impl<'a> Generator<'a, '_> {
             })),
             27 => Message::RelayAnswer { is_admitted: flag },
             28 => Message::Update(self.generate_update_message(flag)?),
+            29 => Message::CdnUrls(self.input.choose(&["", "https://cdn.example/"])?),
             _ => Message::StreamTime(self.generate_duration()?),
         })
     }
