@@ -1,7 +1,10 @@
 //! The stream clock, estimated from round trips to an origin or the publisher.
 
+mod relayed;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::relayed::RelayedReading;
 use crate::parameters::EPOCH_TIMEOUT;
 use crate::stream::Timeline;
 use crate::{Duration, Instant};
@@ -36,6 +39,8 @@ const REWIND_DELAY: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub struct StreamClock {
     bounds: Option<OffsetBounds>,
+    /// The part of `bounds` that other viewers' readings have left since the last sample.
+    relayed_bounds: Option<OffsetBounds>,
     timeline: Option<Timeline>,
     /// An instant, and the age of the newest known chunk at that instant.
     feed_age: Option<(Instant, Duration)>,
@@ -105,6 +110,43 @@ struct OffsetBounds {
     min_micros: i64,
     max_micros: i64,
     measured_at: Instant,
+}
+
+impl OffsetBounds {
+    /// Returns the bounds of a clock that read from `min_time` to `max_time` between `sent_at` and `now`.
+    fn from_sample(now: Instant, sent_at: Instant, [min_time, max_time]: [Duration; 2]) -> Self {
+        let get_offset = |time: Duration, local: Instant| {
+            time.as_micros().wrapping_sub(local.as_micros()) as i64
+        };
+        Self {
+            min_micros: get_offset(min_time, now),
+            max_micros: get_offset(max_time, sent_at),
+            measured_at: now,
+        }
+    }
+
+    /// Returns the bounds after the drift until `now`.
+    fn widen_until(self, now: Instant) -> Self {
+        let drift = (now - self.measured_at).scale_by(DRIFT_BOUND).as_micros() as i64;
+        Self {
+            min_micros: self.min_micros.saturating_sub(drift),
+            max_micros: self.max_micros.saturating_add(drift),
+            measured_at: now,
+        }
+    }
+
+    /// Returns the intersection with the `earlier` bounds, unless it is empty.
+    fn intersect_with(self, earlier: Self) -> Option<Self> {
+        let earlier = earlier.widen_until(self.measured_at);
+        let min_micros = self.min_micros.max(earlier.min_micros);
+        let max_micros = self.max_micros.min(earlier.max_micros);
+        (min_micros <= max_micros).then_some(Self { min_micros, max_micros, ..self })
+    }
+
+    fn estimate_time(self, now: Instant) -> Duration {
+        let offset = self.min_micros.midpoint(self.max_micros);
+        Duration::from_micros(now.as_micros().saturating_add_signed(offset))
+    }
 }
 
 impl StreamClock {
@@ -281,30 +323,15 @@ impl StreamClock {
 
     /// Returns the stream time at `now`, once a ping has been answered.
     pub fn get_time(&self, now: Instant) -> Option<Duration> {
-        let bounds = self.bounds?;
-        let offset = bounds.min_micros.midpoint(bounds.max_micros);
-        Some(Duration::from_micros(now.as_micros().saturating_add_signed(offset)))
+        Some(self.relayed_bounds.or(self.bounds)?.estimate_time(now))
     }
 
     /// Records that the stream clock read `stream_time` between `sent_at` and `now`.
     pub fn record_sample(&mut self, now: Instant, sent_at: Instant, stream_time: Duration) {
-        let get_offset =
-            |local: Instant| stream_time.as_micros().wrapping_sub(local.as_micros()) as i64;
-        let mut bounds = OffsetBounds {
-            min_micros: get_offset(now),
-            max_micros: get_offset(sent_at),
-            measured_at: now,
-        };
-        if let Some(previous) = self.bounds {
-            let drift = (now - previous.measured_at).scale_by(DRIFT_BOUND).as_micros() as i64;
-            let min_micros = bounds.min_micros.max(previous.min_micros.saturating_sub(drift));
-            let max_micros = bounds.max_micros.min(previous.max_micros.saturating_add(drift));
-            // Disjoint intervals mean that one clock jumped, so the new sample stands alone.
-            if min_micros <= max_micros {
-                bounds = OffsetBounds { min_micros, max_micros, measured_at: now };
-            }
-        }
-        self.bounds = Some(bounds);
+        let sample = OffsetBounds::from_sample(now, sent_at, [stream_time; 2]);
+        // Disjoint intervals mean that one clock jumped, so the new sample stands alone.
+        let bounds = self.bounds.and_then(|previous| sample.intersect_with(previous));
+        (self.bounds, self.relayed_bounds) = (Some(bounds.unwrap_or(sample)), None);
     }
 }
 

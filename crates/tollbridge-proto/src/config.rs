@@ -121,11 +121,13 @@ pub struct Mechanisms {
     pub window: bool,
     /// Leaves move chunks of a stripe to secondary parents. Without it, only whole stripes are granted.
     pub masks: bool,
+    /// In a large audience, viewers that need no origin end their session with it.
+    pub detachment: bool,
 }
 
 impl Default for Mechanisms {
     fn default() -> Self {
-        Self { prices: true, push: true, pull: true, window: true, masks: true }
+        Self { prices: true, push: true, pull: true, window: true, masks: true, detachment: true }
     }
 }
 

@@ -54,6 +54,9 @@ pub struct Status {
     pub publisher_count: usize,
     /// At an origin, the factor by which its load lengthens its viewers' intervals between queries.
     pub throttle_factor: Option<f32>,
+    /// Whether a viewer of a large audience does without an origin, because it needs none.
+    #[serde(default)]
+    pub is_detached: bool,
     /// The bytes that count against [`upload_quota_bytes`](crate::ViewerLimits::upload_quota_bytes).
     pub quota_used_bytes: u64,
     /// At a publisher, its own feed. At an origin, that of the publisher which it followed last.

@@ -13,7 +13,7 @@ use tollbridge_proto::session::{HEADER_BYTES, TAG_BYTES};
 use tollbridge_proto::wire::{
     Advertisement, Block, ChunkMask, Message, Query, StripeSet, TreePath,
 };
-use tollbridge_proto::{Bitrate, CHUNK_DURATION, MAX_DATAGRAM_BYTES};
+use tollbridge_proto::{Bitrate, CHUNK_DURATION, Duration, MAX_DATAGRAM_BYTES};
 
 pub use self::hook::PlaintextHook;
 use self::replay::BlockHistory;
@@ -23,6 +23,8 @@ const MAX_PLAINTEXT_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - TAG_BYTES
 const FALSE_BUDGET_KBPS: u32 = 100_000;
 /// The largest delay in a false report: 1 s in ticks of 250 µs.
 const MAX_FALSE_DELAY_TICKS: u16 = 4_000;
+/// The largest error of a false reading of the stream clock.
+const MAX_FALSE_CLOCK_ERROR: Duration = Duration::from_secs(5);
 /// The size of the send time, with which a stamp starts.
 const SEND_TIME_BYTES: usize = 2;
 
@@ -41,7 +43,7 @@ pub enum Fault {
     FalseSubtree,
     /// Reports false arrival times to its parents.
     FalseFeedback,
-    /// Puts false send times on its packets.
+    /// Puts false send times on its packets, and claims to have an origin and an exact clock, which is false.
     FalseClock,
 }
 
@@ -114,6 +116,14 @@ impl Injector {
             (Fault::FalseCapacity, &mut Message::Revoke { stripe, is_draining: false }) => {
                 message =
                     Message::Grant { stripe, path: TreePath::default(), chunks: ChunkMask::ALL };
+            }
+            (Fault::FalseClock, Message::OriginSummary(summary)) => summary.distance = 0,
+            (Fault::FalseClock, Message::RelayedPong { reading, .. }) => {
+                // Most errors are small enough to be believed.
+                let error = MAX_FALSE_CLOCK_ERROR.scale_by(self.random.f64().powi(6));
+                let time = reading.min_time + reading.uncertainty / 2;
+                reading.min_time = if self.random.bool() { time + error } else { time - error };
+                reading.uncertainty = Duration::ZERO;
             }
             (Fault::FalseSubtree, message) => falsify_demand(message),
             (Fault::FalseFeedback, Message::Report(report)) => {

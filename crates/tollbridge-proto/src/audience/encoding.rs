@@ -9,7 +9,7 @@ use crate::LAYER_COUNT;
 
 const FIRST_BUCKET_INDEX: usize = LAYER_COUNT + 1;
 const FIRST_TOTAL_INDEX: usize = FIRST_BUCKET_INDEX + RATE_BUCKET_COUNT;
-const FIELD_COUNT: usize = FIRST_TOTAL_INDEX + 10;
+const FIELD_COUNT: usize = FIRST_TOTAL_INDEX + 11;
 
 /// The index and the value of each non-zero field.
 type SparseFields = SmallVec<[(u8, u64); FIELD_COUNT]>;
@@ -31,6 +31,7 @@ impl AudienceSummary {
             self.origin_sent_kbps,
             self.origin_count.into(),
             self.missing_origin_count.into(),
+            self.sampling_interval.into(),
         ]);
         fields
     }
@@ -51,6 +52,7 @@ impl AudienceSummary {
             origin_sent_kbps: fields[FIRST_TOTAL_INDEX + 7],
             origin_count: get_count(FIRST_TOTAL_INDEX + 8),
             missing_origin_count: get_count(FIRST_TOTAL_INDEX + 9),
+            sampling_interval: get_count(FIRST_TOTAL_INDEX + 10),
         }
     }
 }

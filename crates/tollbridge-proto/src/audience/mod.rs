@@ -3,6 +3,7 @@
 pub mod aggregation;
 mod encoding;
 mod layer_rates;
+mod sampling;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 pub use layer_rates::LayerRateController;
+pub use sampling::{DEFAULT_SAMPLE_SIZE, SamplingInterval, SamplingRank};
 
 use crate::LAYER_COUNT;
 
@@ -55,6 +57,9 @@ pub struct AudienceSummary {
     pub origin_count: u32,
     /// Origins of the stream that the sum does not cover. Unless it is 0, the sum is partial.
     pub missing_origin_count: u32,
+    /// If it exceeds 1, the viewers' figures are estimates from one viewer in this many.
+    #[serde(default)]
+    pub sampling_interval: u32,
 }
 
 /// The viewers whose primary origin is one origin.
@@ -77,18 +82,18 @@ impl AudienceSummary {
     }
 }
 
-/// Saturates in every field.
+/// Saturates in every field, and keeps the greater `sampling_interval`.
 impl AddAssign<&Self> for AudienceSummary {
     fn add_assign(&mut self, other: &Self) {
         let mut fields = self.to_fields();
         for (field, other_field) in fields.iter_mut().zip(other.to_fields()) {
             *field = field.saturating_add(other_field);
         }
-        *self = Self::from_fields(fields);
+        let sampling_interval = self.sampling_interval.max(other.sampling_interval);
+        *self = Self { sampling_interval, ..Self::from_fields(fields) };
     }
 }
 
-/// Saturates in every field.
 impl AddAssign for AudienceSummary {
     fn add_assign(&mut self, other: Self) {
         *self += &other;

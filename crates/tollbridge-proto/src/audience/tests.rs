@@ -35,7 +35,7 @@ fn run_controller(
 fn wire_encoding_holds_only_the_non_zero_fields() {
     let summary = summarize_viewers(&[10_000], 9_000);
     assert_eq!(postcard::to_stdvec(&summary).unwrap(), [3, 1, 1, 37, 1, 39, 0xa8, 0x46]);
-    assert!(postcard::from_bytes::<AudienceSummary>(&[1, 48, 1]).is_err());
+    assert!(postcard::from_bytes::<AudienceSummary>(&[1, 49, 1]).is_err());
 }
 
 #[test]

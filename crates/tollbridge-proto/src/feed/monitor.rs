@@ -61,6 +61,11 @@ impl FeedMonitor {
         self.stalled_at = (pong.is_feed_stalled && !is_complete).then_some(now).or(self.stalled_at);
     }
 
+    /// Records that the viewer needs no origin, and that its neighbours reach one.
+    pub fn record_relayed_contact(&mut self, now: Instant) {
+        self.contacted_at = now;
+    }
+
     /// Records that an origin has no capacity for the viewer's session.
     pub fn record_refusal(&mut self, refusal: &OriginRefusal) {
         self.retry_at = self.retry_at.max(Some(refusal.retry_at));
@@ -119,6 +124,7 @@ mod tests {
         newest_chunk: 0,
         keyframe_mask: 0,
         throttle: Throttle::NONE,
+        sampling_interval: None,
     };
 
     #[test]

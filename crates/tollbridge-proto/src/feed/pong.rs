@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{EndReport, PlaylistReport, SignerRank};
 use crate::Duration;
+use crate::audience::SamplingInterval;
 use crate::clock::ClockReport;
 use crate::session::PublicKey;
 use crate::throttle::Throttle;
@@ -35,6 +36,9 @@ pub struct Pong {
     pub keyframe_mask: u32,
     /// For a viewer, how much less often it is to address origins.
     pub throttle: Throttle,
+    /// For a viewer, which viewers keep a session with an origin without needing one. Absent
+    /// until the origin has had a count of the audience.
+    pub sampling_interval: Option<SamplingInterval>,
 }
 
 /// Whether one origin has the feed. It only orders a viewer's probes.

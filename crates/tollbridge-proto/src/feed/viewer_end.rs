@@ -67,6 +67,11 @@ impl ViewerEnd {
         self.unix_time = Some((now, unix_time));
     }
 
+    /// Returns whether an origin has announced an end that came after the viewer's start.
+    pub fn has_end(&self) -> bool {
+        !self.applicable_numbers.is_empty()
+    }
+
     /// Records by how much the next chunk to report is overdue.
     pub fn record_lateness(&mut self, now: Instant, lateness: Duration) {
         self.resumed_at = (lateness >= MIN_SUSPENSION).then(|| self.resumed_at.unwrap_or(now));
@@ -201,6 +206,7 @@ mod tests {
                 newest_chunk: 0,
                 keyframe_mask: 0,
                 throttle: Throttle::NONE,
+                sampling_interval: None,
             };
             viewer_end.handle_pong(now, &pong, clock).last_chunk
         };

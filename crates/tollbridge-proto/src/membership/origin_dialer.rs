@@ -1,7 +1,7 @@
 //! Bounds what a viewer's search for an origin costs the origins.
 //!
 //! A probe costs an origin two MACs, and a handshake a key exchange. A viewer therefore dials only
-//! at its join and after an origin has answered a probe.
+//! at its join, at its return, and after an origin has answered a probe.
 
 use smallvec::SmallVec;
 
@@ -58,7 +58,8 @@ pub enum Attempt {
 #[derive(Debug)]
 pub struct OriginDialer {
     next_index: usize,
-    has_dialled: bool,
+    /// The origins that the next attempts dial without a probe.
+    direct_dial_count: usize,
     /// Until then, the transport is opening the join's connections.
     setup_ends_at: Instant,
     /// Whether a probe costs a connection of the transport.
@@ -90,7 +91,7 @@ impl OriginDialer {
     pub fn new(first_index: usize) -> Self {
         Self {
             next_index: first_index,
-            has_dialled: false,
+            direct_dial_count: PARALLEL_DIAL_COUNT,
             setup_ends_at: Instant::ZERO,
             has_setup: false,
             turns: TokenBucket::new(PROBE_INTERVAL / 2),
@@ -111,6 +112,11 @@ impl OriginDialer {
         self.throttle = Some(throttle);
     }
 
+    /// Makes the next attempt a dial, for a viewer that returns to origins which are known to answer.
+    pub fn prepare_return(&mut self) {
+        self.direct_dial_count = 1;
+    }
+
     /// Returns the attempts to make now. An urgent search may first probe every origin twice. A
     /// search for the feed spends the turns of `skipped_indices` without a probe.
     pub fn poll_attempts(
@@ -125,9 +131,9 @@ impl OriginDialer {
         if now < self.setup_ends_at || now - self.attempted_at < backoff {
             return SmallVec::new();
         }
-        let is_join = origin_count > 0 && !std::mem::replace(&mut self.has_dialled, true);
+        let is_join = origin_count > 0 && self.direct_dial_count > 0;
         let (max_count, burst) = match search {
-            _ if is_join => (PARALLEL_DIAL_COUNT, PARALLEL_DIAL_COUNT),
+            _ if is_join => (std::mem::take(&mut self.direct_dial_count), PARALLEL_DIAL_COUNT),
             // A join's own dials get their time before the search widens. The second round
             // replaces a lost probe, which would wait for all other origins' turns.
             OriginSearch::Urgent if self.pending_dials.has_token(now, 1) => {

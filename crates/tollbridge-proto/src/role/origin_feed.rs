@@ -194,6 +194,7 @@ impl OriginFeed {
                 .filter(is_keyframe)
                 .fold(0, |mask, age| mask | (1 << age)),
             throttle: Throttle::NONE,
+            sampling_interval: None,
         }
     }
 

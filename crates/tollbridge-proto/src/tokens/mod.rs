@@ -3,17 +3,21 @@
 //! Each device claims its token at the origins, and the latest claim holds it. Origins exchange
 //! claims and revocations with each other and with the publishers.
 //! A relay asks its primary origin about its neighbours, and passes on the claims that it lacks.
+//! A detached relay asks through its neighbours, and visits an origin before it refuses anybody.
 //! Only a known later claim, a revocation or a withheld claim refuses a device, so no outage does.
 
+mod check_forwarder;
 mod http_access;
 mod ledger;
 mod neighbour_checker;
 mod replicator;
 mod signed_claim;
+mod suspects;
 mod synchronization;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use check_forwarder::CheckForwarder;
 pub use http_access::{AccessGrant, AccessKey, AccessProof, AccessSecret};
 pub use ledger::{Admission, TokenLedger, TokenStatus};
 pub(crate) use neighbour_checker::{NeighbourChecker, UnclaimedAction};
@@ -22,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use signed_claim::ClaimVerifier;
 pub use signed_claim::SignedClaim;
 use smallvec::SmallVec;
+pub(crate) use suspects::Suspects;
 pub(crate) use synchronization::Synchronization;
 
 use crate::session::{CREDENTIAL_BYTES, PublicKey, TokenId};
@@ -100,9 +105,10 @@ pub enum TokenMessage {
     },
     /// From an origin, which then closes the session.
     Refusal(Refusal),
-    /// Asks an origin about neighbours of the sender.
+    /// Asks an origin, or a viewer that is nearer to one, about the devices of other viewers.
     Check(Vec<TokenUse>),
-    /// Those of a [`Self::Check`] that the origin does not admit, if there are any.
+    /// Those of a [`Self::Check`] that the origin does not admit, if there are any. From a viewer it
+    /// is only a hint.
     CheckAnswer {
         /// The displaced and revoked ones.
         refused: Vec<TokenUse>,

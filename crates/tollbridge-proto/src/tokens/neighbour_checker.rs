@@ -6,7 +6,7 @@ use super::{MAX_CHECKED_COUNT, TokenUse};
 use crate::{Duration, Instant};
 
 /// The interval between two checks of one neighbour.
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REFUSED_COUNT: usize = 256;
 /// Twice a viewer's sessions.
 const MAX_UNCLAIMED_COUNT: usize = 2_048;
@@ -32,6 +32,8 @@ pub struct NeighbourChecker {
     checked_at: Instant,
     /// The least time between two batches, while the origin throttles its viewers.
     min_interval: Duration,
+    /// The time that a detached viewer adds to [`CHECK_INTERVAL`].
+    round_extension: Duration,
     refused: VecDeque<TokenUse>,
     /// The answers without a claim since the neighbour last sent one, and the time of the last.
     unclaimed: BTreeMap<TokenUse, (u8, Instant)>,
@@ -46,7 +48,13 @@ impl NeighbourChecker {
     }
 
     pub fn set_min_interval(&mut self, min_interval: Duration) {
-        self.min_interval = min_interval;
+        (self.min_interval, self.round_extension) = (min_interval, Duration::ZERO);
+    }
+
+    /// Spaces the rounds so that `factor` detached viewers check as often as one other.
+    pub fn set_round_factor(&mut self, factor: u32) {
+        self.min_interval = Duration::ZERO;
+        self.round_extension = CHECK_INTERVAL * factor.into() - CHECK_INTERVAL;
     }
 
     /// Returns those of `neighbours` to ask about in this tick.
@@ -58,7 +66,8 @@ impl NeighbourChecker {
         if now < self.checked_at + self.min_interval {
             return None;
         }
-        let is_due = self.listed_at.is_none_or(|listed_at| now - listed_at >= CHECK_INTERVAL);
+        let interval = CHECK_INTERVAL + self.round_extension;
+        let is_due = self.listed_at.is_none_or(|listed_at| now - listed_at >= interval);
         if is_due && self.pending.len() < MAX_CHECKED_COUNT {
             self.pending.splice(..0, neighbours);
             self.listed_at = Some(now);
@@ -74,7 +83,12 @@ impl NeighbourChecker {
 
     /// Records the origin's answer that it has no claim of `neighbour`.
     pub fn record_unclaimed(&mut self, now: Instant, neighbour: TokenUse) -> UnclaimedAction {
-        let previous_count = self.unclaimed.get(&neighbour).map_or(0, |&(count, _)| count);
+        let previous = self.unclaimed.get(&neighbour);
+        // The checks that the viewer forwards for others must not shorten the time for a claim.
+        if previous.is_some_and(|&(_, time)| now - time < CHECK_INTERVAL / 2) {
+            return UnclaimedAction::Wait;
+        }
+        let previous_count = previous.map_or(0, |&(count, _)| count);
         self.unclaimed.insert(neighbour, (previous_count.saturating_add(1), now));
         if self.unclaimed.len() > MAX_UNCLAIMED_COUNT
             && let Some((&oldest, _)) = self.unclaimed.iter().min_by_key(|(_, (_, time))| *time)

@@ -6,6 +6,7 @@ use proptest::prelude::*;
 use super::ledger::MAX_RECORD_COUNT;
 use super::replicator::MAX_UPDATE_BYTES;
 use super::*;
+use crate::session::SessionId;
 use crate::{Duration, Instant};
 
 const UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
@@ -303,5 +304,36 @@ fn checker_asks_about_each_neighbour_once_per_interval_while_new_ones_connect() 
     }
     for neighbour in neighbours {
         assert_eq!(checked.iter().filter(|other| **other == neighbour).count(), 2);
+    }
+}
+
+#[test]
+fn forwarder_serves_its_askers_in_turn_and_answers_each_about_its_own_entries() {
+    let (mut forwarder, now) = (CheckForwarder::default(), Instant::from_test_millis(1_000));
+    let [flooding_id, other_id] = [0, 1].map(SessionId::from_index);
+    let flood: Vec<_> = (0..MAX_CHECKED_COUNT as u64).map(|token| create_use(token, 0)).collect();
+    (0..100).for_each(|_| forwarder.add_check(flooding_id, &flood));
+    let own = create_use(99, 1);
+    forwarder.add_check(other_id, &[own, flood[0]]);
+    let batches: Vec<_> = std::iter::from_fn(|| forwarder.poll_check(now)).collect();
+    assert!(batches.len() <= 2 && batches[0].contains(&own), "{batches:?}");
+    assert!(batches.iter().all(|batch| TokenMessage::Check(batch.clone()).is_valid()));
+    let answers: Vec<_> = forwarder.split_answer(&[own], &flood[..1]).collect();
+    let create_answer = |refused| TokenMessage::CheckAnswer { refused, unclaimed: vec![flood[0]] };
+    assert_eq!(
+        answers,
+        [(flooding_id, create_answer(vec![])), (other_id, create_answer(vec![own]))]
+    );
+    assert_eq!(forwarder.split_answer(&[own], &flood[..1]).count(), 0);
+}
+
+#[test]
+fn missing_claim_needs_an_origin_only_if_answers_name_it_throughout_the_grace_period() {
+    for (interval_s, expected_s) in [(2, Some(16)), (9, None)] {
+        let mut suspects = Suspects::default();
+        let time_s = (0..60).step_by(interval_s).find(|time_s| {
+            suspects.record_answer(Instant::from_test_millis(1_000 * time_s), create_use(1, 0))
+        });
+        assert_eq!(time_s, expected_s);
     }
 }

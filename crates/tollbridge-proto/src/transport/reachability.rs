@@ -52,6 +52,8 @@ pub struct ReachabilityTester {
     test_interval: Duration,
     /// The factor by which a busy origin has lengthened that interval.
     interval_factor: Option<f64>,
+    /// The time by which an open result lasts longer, because the peer seldom has an origin to test it.
+    lifetime_extension: Duration,
     failed_connection_count: u32,
     /// Whether a neighbour has seen this peer over a transport other than UDP.
     has_signalled_observer: bool,
@@ -86,7 +88,8 @@ impl ReachabilityTester {
             0 | 1 => self.failed_connection_count % 4 >= 2,
             _ => ports().all(is_unique),
         };
-        match (now < *open_until, is_symmetric) {
+        let is_open = *open_until > Instant::ZERO && now < *open_until + self.lifetime_extension;
+        match (is_open, is_symmetric) {
             (true, _) => Reachability::Open,
             (false, true) => Reachability::Symmetric,
             (false, false) => Reachability::Cone,
@@ -143,6 +146,11 @@ impl ReachabilityTester {
     /// Lengthens the intervals between tests by `factor`, up to the longest one.
     pub fn set_interval_factor(&mut self, factor: f64) {
         self.interval_factor = Some(factor);
+    }
+
+    /// Keeps an open result for two more tests, if up to `gap` passes between them.
+    pub fn allow_test_gap(&mut self, gap: Duration) {
+        self.lifetime_extension = gap * 2;
     }
 
     /// Returns whether to ask for a dial-back now. The caller must then record each of its open

@@ -120,6 +120,8 @@ pub struct LoggedPeer<const MAX_LAYER_COUNT: usize> {
     pub log: PlayerLog,
     pub blocked_sources: Cell<BlockedSources>,
     pub ingress: RefCell<Option<Ingress>>,
+    /// An origin's next timeout applies it.
+    pub sample_size: Cell<Option<u32>>,
     /// While it is set, the peer's bids for new subscriptions are lost, so it keeps its parents.
     pub is_parent_pinned: Arc<AtomicBool>,
 }
@@ -137,7 +139,18 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
         });
         let (log, blocked_sources) = (PlayerLog::default(), Cell::new(BlockedSources::None));
         let ingress = RefCell::default();
-        Self { peer, hook, started_at: now, now, log, blocked_sources, ingress, is_parent_pinned }
+        let sample_size = Cell::default();
+        Self {
+            peer,
+            hook,
+            started_at: now,
+            now,
+            log,
+            blocked_sources,
+            ingress,
+            sample_size,
+            is_parent_pinned,
+        }
     }
 
     fn handle_datagram(&mut self, now: Instant, source: Locator, datagram: &mut [u8]) {
@@ -169,6 +182,9 @@ impl<const MAX_LAYER_COUNT: usize> SimulatedPeer for LoggedPeer<MAX_LAYER_COUNT>
 
     fn handle_timeout(&mut self, now: Instant) {
         self.now = now;
+        if let Some(sample_size) = self.sample_size.take() {
+            self.peer.set_sample_size(sample_size);
+        }
         while let Some(ingress) = self.ingress.get_mut()
             && let Some((source, mut datagram)) = ingress.poll_datagram(now)
         {

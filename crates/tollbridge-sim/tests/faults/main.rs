@@ -5,6 +5,8 @@ mod added_relay;
 mod broadcast;
 mod collapse;
 mod cross_traffic;
+mod detached_tokens;
+mod detachment;
 mod false_capacity;
 mod feed_loss;
 mod handover;

@@ -39,6 +39,7 @@ enum Mechanism {
     Pull,
     Window,
     Masks,
+    Detachment,
 }
 
 impl ProtocolArguments {
@@ -53,6 +54,7 @@ impl ProtocolArguments {
                 pull: is_enabled(Mechanism::Pull),
                 window: is_enabled(Mechanism::Window),
                 masks: is_enabled(Mechanism::Masks),
+                detachment: is_enabled(Mechanism::Detachment),
             },
             adapt_layer_rates: self.adapt_layer_rates,
             origin_costs: (!self.unlimited_origin_cpu).then(CpuCosts::default),

@@ -6,6 +6,8 @@
 //! 3. Each origin answers with its share: itself and the viewers that report to it. All shares
 //!    therefore date from the same moment, and a viewer that has moved is in exactly one.
 //!
+//! In a large audience, the origins count only a [sample](super::SamplingInterval).
+//!
 //! Every message is an [`AudienceSummary`](super::AudienceSummary); an empty one is a withdrawal.
 //! Any message may be lost: reports are repeated, and expire.
 

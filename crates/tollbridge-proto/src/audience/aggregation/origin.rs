@@ -5,7 +5,8 @@ use super::counter_history::{CounterHistory, RATE_WINDOW};
 use super::summary_table::SummaryTable;
 use super::viewer_report::ViewerReport;
 use super::viewer_table::ViewerTable;
-use crate::audience::AudienceSummary;
+use crate::audience::sampling::SamplingController;
+use crate::audience::{AudienceSummary, SamplingInterval, SamplingRank};
 use crate::session::SessionId;
 use crate::{Counters, Duration, Instant};
 
@@ -20,6 +21,7 @@ pub struct OriginAggregator {
     viewers: ViewerTable,
     /// The uplink of the relay servers that this origin counts.
     pub relay_uplinks: AudienceSummary,
+    sampling: SamplingController,
     /// By publisher, because a standby publisher sums the audience too.
     totals: SummaryTable,
     summary: AudienceSummary,
@@ -27,17 +29,33 @@ pub struct OriginAggregator {
 }
 
 impl OriginAggregator {
-    /// Records the report of the viewer `id`, which counts for one viewer at most.
-    pub fn handle_report(&mut self, now: Instant, id: SessionId, summary: &AudienceSummary) {
+    /// Sets the number of sampled viewers that the origin has at most.
+    pub fn set_sample_size(&mut self, sample_size: u32) {
+        self.sampling.set_sample_size(sample_size);
+    }
+
+    /// Returns the interval that tells viewers whether to stay.
+    pub fn get_sampling_interval(&self) -> Option<SamplingInterval> {
+        self.sampling.get_announced_interval()
+    }
+
+    /// Records the report of the viewer `id`, which describes one viewer at most.
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        id: SessionId,
+        rank: SamplingRank,
+        summary: &AudienceSummary,
+    ) {
         match ViewerReport::from_summary(summary) {
-            Some(report) => self.viewers.set_report(id, report, now + REPORT_LIFETIME),
+            Some(report) => self.viewers.set_report(id, (rank, report), now + REPORT_LIFETIME),
             None => self.viewers.remove_report(id),
         }
     }
 
-    /// Returns whether this origin counts the viewer `id`.
-    pub fn has_report(&self, id: SessionId) -> bool {
-        self.viewers.has_report(id)
+    /// Returns the number of viewers for which this origin counts the viewer `id`.
+    pub fn get_weight(&self, id: SessionId) -> u32 {
+        self.viewers.get_weight(id)
     }
 
     /// Removes the report or the total of the session `id`, which has ended.
@@ -80,6 +98,11 @@ impl OriginAggregator {
             missing_origin_count: origin_count.saturating_sub(1),
             ..self.sum_share()
         });
+        // Origins that followed their own shares would diverge, so without a total the interval stays.
+        if origin_count == 1 || self.totals.iter_summaries().any(|total| total.origin_count > 0) {
+            self.sampling.update_intervals(now, &self.summary);
+            self.viewers.set_interval(self.sampling.get_counted_interval());
+        }
     }
 
     /// Returns the publisher's total or, with an `origin_count` of 1, this origin's own share.
@@ -101,6 +124,7 @@ impl OriginAggregator {
             origin_media_kbps: increase.get_media_rate().as_kbps(),
             origin_sent_kbps: increase.get_send_rate().as_kbps(),
             origin_count: 1,
+            sampling_interval: self.sampling.get_proposed_interval().get_factor(),
             ..self.viewers.sum_reports()
         };
         share += &self.relay_uplinks;

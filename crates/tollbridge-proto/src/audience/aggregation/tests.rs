@@ -5,8 +5,8 @@ use super::viewer::MAX_REPORT_INTERVAL;
 use super::viewer_report::{MAX_SKIP_COUNT, MAX_UPLINK_KBPS};
 use super::*;
 use crate::audience::tests::generate_summary;
-use crate::audience::{AudienceSummary, get_bucket};
-use crate::session::SessionId;
+use crate::audience::{AudienceSummary, SamplingRank, get_bucket};
+use crate::session::{PublicKey, SessionId};
 use crate::{Counters, Instant};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(200);
@@ -17,6 +17,7 @@ struct Viewer {
     reporter: ViewerReporter,
     sample: ViewerSample,
     counters: Counters,
+    rank: SamplingRank,
     /// An index into [`Overlay::origins`], or `None` for a viewer that is cut off.
     primary_origin: Option<u16>,
 }
@@ -59,7 +60,7 @@ impl Overlay {
             let Some(primary) = viewer.primary_origin.map(SessionId::from_index) else { continue };
             for (id, report) in viewer.reporter.poll_reports(now, primary, false) {
                 let origin = &mut self.origins[id.get_index()];
-                origin.handle_report(now, SessionId::from_index(index), &report);
+                origin.handle_report(now, SessionId::from_index(index), viewer.rank, &report);
             }
         }
         let uplink =
@@ -279,7 +280,7 @@ proptest! {
     #[test]
     fn any_report_counts_for_one_viewer_at_most(report in generate_summary()) {
         let mut origin = OriginAggregator::default();
-        origin.handle_report(Instant::ZERO, SessionId::from_index(0), &report);
+        origin.handle_report(Instant::ZERO, SessionId::from_index(0), SamplingRank::default(), &report);
         let share = origin.handle_total(Instant::ZERO, PUBLISHER_ID, &AudienceSummary::default());
         prop_assert!(share.get_viewer_count() <= 1);
         prop_assert_eq!(u64::from(share.downlink_counts.iter().sum::<u32>()), share.get_viewer_count());
@@ -301,4 +302,54 @@ fn viewers_of_a_dead_origin_count_once() {
         let viewer_count = overlay.publisher.get_summary().get_viewer_count();
         assert!(viewer_count <= 20, "the total counts viewers twice: {viewer_count} of 20");
     }
+}
+
+/// Returns three origins with samples of 100, whose 3,000 viewers have evenly spread ranks.
+fn create_sampled_overlay() -> Overlay {
+    let mut overlay = Overlay::new(3, &[1; 3_000]);
+    overlay.origins.iter_mut().for_each(|origin| origin.set_sample_size(100));
+    for (index, viewer) in (0_u16..).zip(&mut overlay.viewers) {
+        let mut key = PublicKey([0; 32]);
+        key.0[8..10].copy_from_slice(&index.wrapping_mul(40_503).to_le_bytes());
+        viewer.rank = SamplingRank::from(&key);
+    }
+    overlay
+}
+
+/// Runs for `duration`, in which only the sampled viewers have an origin. Returns the counts.
+fn run_sampled_overlay(overlay: &mut Overlay, duration_s: u64) -> Vec<u64> {
+    let run_second = |_| {
+        overlay.run_for(Duration::from_secs(1));
+        let interval = overlay.origins[0].get_sampling_interval().unwrap_or_default();
+        for (index, viewer) in (0..).zip(&mut overlay.viewers) {
+            viewer.primary_origin = interval.contains(viewer.rank).then_some(index % 3);
+        }
+        overlay.publisher.get_summary().get_viewer_count()
+    };
+    (0..duration_s).map(run_second).collect()
+}
+
+#[test]
+fn sample_estimates_the_audience_while_it_shrinks_and_becomes_exact() {
+    let mut overlay = create_sampled_overlay();
+    for (viewer_count, expected_intervals) in [(3_000, 10..=11), (900, 3..=5), (200, 1..=1)] {
+        overlay.viewers.truncate(viewer_count);
+        let counts = run_sampled_overlay(&mut overlay, 50);
+        let (min_count, last_count) = (*counts[2..].iter().min().unwrap(), counts[49]);
+        assert!(min_count as usize > viewer_count * 9 / 10, "{viewer_count}: {counts:?}");
+        assert!(last_count.abs_diff(viewer_count as u64) < last_count / 30, "{counts:?}");
+        let interval = overlay.publisher.get_summary().sampling_interval;
+        assert!(expected_intervals.contains(&interval), "{viewer_count}: {interval}");
+    }
+}
+
+#[test]
+fn origins_keep_their_common_sampling_interval_without_a_publisher() {
+    let mut overlay = create_sampled_overlay();
+    run_sampled_overlay(&mut overlay, 10);
+    let expected = overlay.origins[0].get_sampling_interval();
+    overlay.reachable_origin_count = 0;
+    overlay.viewers.iter_mut().for_each(|viewer| viewer.primary_origin = Some(0));
+    overlay.run_for(Duration::from_secs(30));
+    assert!(overlay.origins.iter().all(|origin| origin.get_sampling_interval() == expected));
 }

@@ -33,23 +33,30 @@ impl ViewerReport {
         })
     }
 
-    /// No field can overflow, because a peer has at most 65,536 sessions.
-    pub fn add_to(&self, sum: &mut AudienceSummary) {
-        sum.layer_counts[usize::from(self.layer_count)] += 1;
-        sum.downlink_counts[usize::from(self.downlink_bucket)] += 1;
-        sum.recent_skip_count += u32::from(self.skip_count);
-        sum.viewer_budget_kbps += u64::from(self.budget_kbps);
-        sum.viewer_granted_kbps += u64::from(self.granted_kbps);
-        sum.viewer_media_kbps += u64::from(self.media_kbps);
+    /// Adds the report `weight` times. The counts wrap, so that [`Self::subtract_from`] reverts it.
+    pub fn add_to(&self, sum: &mut AudienceSummary, weight: u32) {
+        self.apply_to(sum, weight.into());
     }
 
     /// Reverts [`add_to`](Self::add_to).
-    pub fn subtract_from(&self, sum: &mut AudienceSummary) {
-        sum.layer_counts[usize::from(self.layer_count)] -= 1;
-        sum.downlink_counts[usize::from(self.downlink_bucket)] -= 1;
-        sum.recent_skip_count -= u32::from(self.skip_count);
-        sum.viewer_budget_kbps -= u64::from(self.budget_kbps);
-        sum.viewer_granted_kbps -= u64::from(self.granted_kbps);
-        sum.viewer_media_kbps -= u64::from(self.media_kbps);
+    pub fn subtract_from(&self, sum: &mut AudienceSummary, weight: u32) {
+        self.apply_to(sum, -i64::from(weight));
+    }
+
+    fn apply_to(&self, sum: &mut AudienceSummary, weight: i64) {
+        for (count, value) in [
+            (&mut sum.layer_counts[usize::from(self.layer_count)], 1),
+            (&mut sum.downlink_counts[usize::from(self.downlink_bucket)], 1),
+            (&mut sum.recent_skip_count, self.skip_count),
+        ] {
+            *count = count.wrapping_add_signed((weight * i64::from(value)) as i32);
+        }
+        for (total_kbps, kbps) in [
+            (&mut sum.viewer_budget_kbps, self.budget_kbps),
+            (&mut sum.viewer_granted_kbps, self.granted_kbps),
+            (&mut sum.viewer_media_kbps, self.media_kbps),
+        ] {
+            *total_kbps = total_kbps.wrapping_add_signed(weight * i64::from(kbps));
+        }
     }
 }

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 
 use super::viewer_report::ViewerReport;
 use crate::Instant;
-use crate::audience::AudienceSummary;
+use crate::audience::{AudienceSummary, SamplingInterval, SamplingRank};
 use crate::session::SessionId;
 
 /// Sums the reports that arrive between two calls of `remove_expired_reports` in one batch, which
-/// expires as a whole. The cost of no operation depends on the number of viewers.
+/// expires as a whole. Only a change of the sampling interval visits every viewer.
 #[derive(Debug, Default)]
 pub(super) struct ViewerTable {
     /// The newest report and the number of its batch, by session index. The batch may have expired.
-    reports: Vec<Option<(u64, ViewerReport)>>,
+    reports: Vec<Option<(u64, SamplingRank, ViewerReport)>>,
+    interval: SamplingInterval,
     /// Oldest first.
     batches: VecDeque<Batch>,
     first_batch_number: u64,
@@ -27,31 +28,55 @@ struct Batch {
 
 impl ViewerTable {
     /// Replaces the report of `id`. `expires_at` must not decrease from call to call.
-    pub fn set_report(&mut self, id: SessionId, report: ViewerReport, expires_at: Instant) {
+    pub fn set_report(
+        &mut self,
+        id: SessionId,
+        (rank, report): (SamplingRank, ViewerReport),
+        expires_at: Instant,
+    ) {
         self.remove_report(id);
         if !std::mem::replace(&mut self.is_last_batch_open, true) {
             self.batches.push_back(Batch::default());
         }
         let batch_index = self.batches.len() - 1;
         let batch = &mut self.batches[batch_index];
-        report.add_to(&mut batch.sum);
+        report.add_to(&mut batch.sum, self.interval.get_weight(rank));
         batch.expires_at = expires_at;
         self.reports.resize(self.reports.len().max(id.get_index() + 1), None);
-        self.reports[id.get_index()] = Some((self.first_batch_number + batch_index as u64, report));
+        self.reports[id.get_index()] =
+            Some((self.first_batch_number + batch_index as u64, rank, report));
     }
 
-    /// Returns whether `id` has a report that has not expired.
-    pub fn has_report(&self, id: SessionId) -> bool {
+    /// Counts only the viewers in the sample of `interval`, each for that many.
+    pub fn set_interval(&mut self, interval: SamplingInterval) {
+        let previous = std::mem::replace(&mut self.interval, interval);
+        if previous == interval {
+            return;
+        }
+        for &(number, rank, report) in self.reports.iter().flatten() {
+            if let Some(batch_index) = number.checked_sub(self.first_batch_number) {
+                let sum = &mut self.batches[batch_index as usize].sum;
+                report.subtract_from(sum, previous.get_weight(rank));
+                report.add_to(sum, interval.get_weight(rank));
+            }
+        }
+    }
+
+    /// Returns the number of viewers for which `id` counts, which is 0 without a current report.
+    pub fn get_weight(&self, id: SessionId) -> u32 {
         let entry = self.reports.get(id.get_index()).and_then(Option::as_ref);
-        entry.is_some_and(|(number, _)| *number >= self.first_batch_number)
+        let current = entry.filter(|(number, ..)| *number >= self.first_batch_number);
+        current.map_or(0, |&(_, rank, _)| self.interval.get_weight(rank))
     }
 
     /// Removes the report of `id`, if it has one.
     pub fn remove_report(&mut self, id: SessionId) {
-        if let Some((number, report)) = self.reports.get_mut(id.get_index()).and_then(Option::take)
+        if let Some((number, rank, report)) =
+            self.reports.get_mut(id.get_index()).and_then(Option::take)
             && let Some(batch_index) = number.checked_sub(self.first_batch_number)
         {
-            report.subtract_from(&mut self.batches[batch_index as usize].sum);
+            let weight = self.interval.get_weight(rank);
+            report.subtract_from(&mut self.batches[batch_index as usize].sum, weight);
         }
     }
 
@@ -79,6 +104,7 @@ mod tests {
     use super::*;
     use crate::Duration;
     use crate::audience::tests::generate_summary;
+    use crate::session::PublicKey;
 
     const LIFETIME: Duration = Duration::from_secs(4);
 
@@ -86,16 +112,19 @@ mod tests {
         #[test]
         fn running_sum_equals_the_sum_of_the_unexpired_reports(
             steps in prop::collection::vec(
-                (0..8_u16, prop::option::of(generate_summary()), 0..3_u64),
+                (0..8_u16, prop::option::of(generate_summary()), 0..3_u64, 1..4_u16),
                 1..100,
             ),
         ) {
             let (mut table, mut model) = (ViewerTable::default(), BTreeMap::new());
             let mut now = Instant::ZERO;
-            for (index, summary, elapsed_s) in steps {
+            for (index, summary, elapsed_s, factor) in steps {
+                let get_rank = |id: SessionId| SamplingRank::from(&PublicKey([32 * id.get_index() as u8; 32]));
+                let interval = SamplingInterval::from(factor);
+                table.set_interval(interval);
                 let id = SessionId::from_index(index);
                 if let Some(report) = summary.as_ref().and_then(ViewerReport::from_summary) {
-                    table.set_report(id, report, now + LIFETIME);
+                    table.set_report(id, (get_rank(id), report), now + LIFETIME);
                     model.insert(id, (now + LIFETIME, report));
                 } else {
                     table.remove_report(id);
@@ -107,9 +136,12 @@ mod tests {
                     model.retain(|_, (expires_at, _)| now < *expires_at);
                 }
                 let mut expected = AudienceSummary::default();
-                model.values().for_each(|(_, report)| report.add_to(&mut expected));
+                for (&id, (_, report)) in &model {
+                    report.add_to(&mut expected, interval.get_weight(get_rank(id)));
+                }
                 prop_assert_eq!(table.sum_reports(), expected);
-                prop_assert_eq!(table.has_report(id), model.contains_key(&id));
+                let weight = interval.get_weight(get_rank(id)) * u32::from(model.contains_key(&id));
+                prop_assert_eq!(table.get_weight(id), weight);
                 prop_assert!(table.batches.len() <= 4);
             }
         }

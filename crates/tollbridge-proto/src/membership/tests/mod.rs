@@ -2,6 +2,7 @@
 
 mod address_monitor;
 mod advertiser;
+mod detachment;
 mod discovery;
 mod introducer;
 mod neighbours;

@@ -55,7 +55,7 @@ impl Tokens {
                 viewer.handle_message(endpoint, now, id, message)
             }
             (Self::Server(server), _) => return server.admit_message(endpoint, now, id, message),
-            (Self::Viewer(viewer), _) => return viewer.admit_message(endpoint, now, id),
+            (Self::Viewer(viewer), _) => return viewer.admit_message(endpoint, now, id, message),
             (Self::Disabled, _) => return true,
         }
         false
@@ -80,7 +80,10 @@ impl Tokens {
             (Self::Viewer(viewer), ConnectionEvent::Established { id, .. }) => {
                 viewer.add_session(endpoint, now, id)
             }
-            _ => {}
+            (Self::Viewer(viewer), ConnectionEvent::Removed { id, .. }) => {
+                viewer.remove_session(id)
+            }
+            (Self::Disabled, _) => {}
         }
     }
 
@@ -149,15 +152,13 @@ impl<S: Suite> Peer<S> {
     }
 
     pub(super) fn run_token_tick(&mut self, now: Instant) {
-        match (&mut self.tokens, &self.role) {
+        match (&mut self.tokens, &mut self.role) {
             (Tokens::Server(server), _) => server.send_updates(&mut self.endpoint, now),
             // A drained peer opens no session, so a refusal is final.
             (Tokens::Viewer(tokens), _) if tokens.get_refusal().is_some() => self.start_drain(now),
             (Tokens::Viewer(tokens), RoleState::Viewer(viewer)) => {
                 tokens.record_start(now);
-                let (primary, throttle) =
-                    (viewer.membership.get_primary_origin(), viewer.membership.get_throttle());
-                tokens.send_check(&mut self.endpoint, now, primary, throttle)
+                tokens.send_checks(&mut self.endpoint, now, viewer)
             }
             _ => {}
         }

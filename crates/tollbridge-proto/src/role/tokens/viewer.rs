@@ -2,19 +2,22 @@
 
 use super::{get_token_use, send_message};
 use crate::connection::{Endpoint, PeerKind};
-use crate::role::relay::PIGGYBACK_DELAY;
+use crate::role::relay::{ADVERTISEMENT_INTERVAL, PIGGYBACK_DELAY};
+use crate::role::viewer::Viewer;
 use crate::session::{SessionId, ViewerToken};
-use crate::throttle::Throttle;
 use crate::token_bucket::TokenBucket;
 use crate::tokens::{
-    AccessProof, Claim, ClaimVerifier, DeviceId, NeighbourChecker, Refusal, SignedClaim,
-    TokenMessage, TokenUse, UnclaimedAction,
+    AccessProof, CheckForwarder, Claim, ClaimVerifier, DeviceId, NeighbourChecker, Refusal,
+    SignedClaim, Suspects, TokenMessage, TokenUse, UnclaimedAction,
 };
+use crate::wire::Message;
 use crate::{Duration, Instant, Suite};
 
 /// Forwarded claims leave room for bids in the outbox and the rate limit of the origin's session.
 const FORWARD_INTERVAL: Duration = Duration::from_millis(100);
 const FORWARD_BURST_COUNT: usize = 3;
+/// The time in which a detached viewer gets the answer to the check of a new neighbour.
+const RELAYED_CHECK_DURATION: Duration = Duration::from_secs(2);
 
 pub struct ViewerTokens {
     token: Option<ViewerToken>,
@@ -32,8 +35,14 @@ pub struct ViewerTokens {
     claim_receiver: Option<SessionId>,
     refusal: Option<Refusal>,
     checker: NeighbourChecker,
+    forwarder: CheckForwarder,
+    suspects: Suspects,
+    /// Whether a new token or an answer since the last tick needs an origin.
+    needs_origin: bool,
     /// The primary origin at the last tick.
     primary: Option<SessionId>,
+    /// Whether the viewer's checks went to a neighbour at that tick.
+    has_detached: bool,
     forward_limit: TokenBucket,
 }
 
@@ -50,7 +59,11 @@ impl ViewerTokens {
             claim_receiver: None,
             refusal: None,
             checker: NeighbourChecker::default(),
+            forwarder: CheckForwarder::default(),
+            suspects: Suspects::default(),
+            needs_origin: false,
             primary: None,
+            has_detached: false,
             forward_limit: TokenBucket::new(FORWARD_INTERVAL),
         }
     }
@@ -67,7 +80,7 @@ impl ViewerTokens {
     pub fn set_token(&mut self, now: Instant, token: ViewerToken) {
         (self.token, self.started_at) = (Some(token), Some(now));
         (self.wall_start, self.wall_uptime) = (None, Duration::ZERO);
-        (self.claim_time, self.signed_claim) = (None, None);
+        (self.claim_time, self.signed_claim, self.needs_origin) = (None, None, true);
     }
 
     pub fn create_access_proof<S: Suite>(
@@ -107,6 +120,10 @@ impl ViewerTokens {
             (PeerKind::Origin, TokenMessage::CheckAnswer { refused, unclaimed }) => {
                 self.handle_check_answer(endpoint, now, refused, unclaimed)
             }
+            (PeerKind::Viewer, TokenMessage::Check(uses)) => self.forwarder.add_check(id, uses),
+            (PeerKind::Viewer, TokenMessage::CheckAnswer { refused, unclaimed }) => {
+                self.handle_relayed_answer(endpoint, now, refused, unclaimed)
+            }
             (PeerKind::Viewer, TokenMessage::ClaimRequest) => {
                 self.send_signed_claim(endpoint, now, id)
             }
@@ -124,9 +141,17 @@ impl ViewerTokens {
         endpoint: &mut Endpoint<S>,
         now: Instant,
         id: SessionId,
+        message: &Message<'_>,
     ) -> bool {
-        let is_overdue =
-            get_token_use(endpoint, id).is_some_and(|other| self.checker.is_claim_overdue(other));
+        let Some(neighbour) = get_token_use(endpoint, id) else { return true };
+        // A refused device would otherwise find the next relay before this one has dropped it.
+        if self.has_detached && matches!(message, Message::Query(_)) {
+            let age = now - endpoint.get_connections()[id].get_opened_at();
+            if age < RELAYED_CHECK_DURATION || self.suspects.is_suspect(now, neighbour) {
+                return false;
+            }
+        }
+        let is_overdue = self.checker.is_claim_overdue(neighbour);
         if is_overdue {
             send_message(endpoint, now, id, TokenMessage::ClaimRequest);
         }
@@ -168,20 +193,79 @@ impl ViewerTokens {
         }
     }
 
-    /// Without a `primary` origin the check is dropped, and every neighbour stays.
-    pub fn send_check<S: Suite>(
+    pub fn remove_session(&mut self, id: SessionId) {
+        self.forwarder.remove_asker(id);
+    }
+
+    /// Sends the due checks to the primary origin of `viewer`, or while it is detached to a neighbour.
+    /// Without either they are dropped, and every neighbour stays.
+    pub fn send_checks<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
         now: Instant,
-        primary: Option<SessionId>,
-        throttle: Throttle,
+        viewer: &mut Viewer,
     ) {
-        self.primary = primary;
-        // At the longest ping interval, there is one batch for each ping.
-        self.checker.set_min_interval(throttle.get_ping_extension() * 2);
+        self.primary = viewer.membership.get_primary_origin();
+        let relay = &mut viewer.origin_relay;
+        if std::mem::take(&mut self.needs_origin) {
+            relay.request_visit();
+        }
+        self.has_detached = relay.has_detached();
+        if self.has_detached {
+            self.checker.set_round_factor(relay.get_sampling_interval().get_factor());
+            self.suspects.poll_checks(now).for_each(|other| self.checker.add_neighbour(other));
+        } else {
+            // At the longest ping interval, there is one batch for each ping.
+            self.checker
+                .set_min_interval(viewer.membership.get_throttle().get_ping_extension() * 2);
+        }
         let neighbours = iter_neighbours(endpoint).map(|(_, neighbour)| neighbour);
-        if let Some((batch, id)) = self.checker.poll_check(now, neighbours).zip(primary) {
-            send_message(endpoint, now + PIGGYBACK_DELAY, id, TokenMessage::Check(batch));
+        let batches = [self.checker.poll_check(now, neighbours), self.forwarder.poll_check(now)];
+        for (batch, is_forwarded) in batches.into_iter().zip([false, true]) {
+            if let Some(batch) = batch
+                && let Some(id) = self.primary.or_else(|| relay.select_route(now, is_forwarded))
+            {
+                send_message(endpoint, now + PIGGYBACK_DELAY, id, TokenMessage::Check(batch));
+            }
+        }
+    }
+
+    /// Handles the answer that a viewer has passed on. Only an origin's refuses anybody.
+    fn handle_relayed_answer<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        refused: &[TokenUse],
+        unclaimed: &[TokenUse],
+    ) {
+        self.forward_answer(endpoint, now, refused, unclaimed);
+        if self.primary.is_some() {
+            return;
+        }
+        let own_device = DeviceId::from(&endpoint.get_local_key());
+        self.needs_origin |= refused.iter().any(|&(_, device)| device == own_device);
+        for (id, neighbour) in iter_neighbours(endpoint).collect::<Vec<_>>() {
+            if refused.contains(&neighbour) {
+                report_refusal(endpoint, now, id, neighbour);
+                self.suspects.record_answer(now, neighbour);
+                // A device that a restart has displaced is silent.
+                let silence = endpoint.get_connections()[id].get_silence(now);
+                self.needs_origin |= silence <= ADVERTISEMENT_INTERVAL + PIGGYBACK_DELAY;
+            } else if unclaimed.contains(&neighbour) {
+                self.needs_origin |= self.suspects.record_answer(now, neighbour);
+            }
+        }
+    }
+
+    fn forward_answer<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        now: Instant,
+        refused: &[TokenUse],
+        unclaimed: &[TokenUse],
+    ) {
+        for (id, answer) in self.forwarder.split_answer(refused, unclaimed) {
+            send_message(endpoint, now, id, answer);
         }
     }
 
@@ -192,11 +276,17 @@ impl ViewerTokens {
         refused: &[TokenUse],
         unclaimed: &[TokenUse],
     ) {
+        self.forward_answer(endpoint, now, refused, unclaimed);
         for (id, neighbour) in iter_neighbours(endpoint).collect::<Vec<_>>() {
             if refused.contains(&neighbour) {
                 self.checker.record_refusal(neighbour);
+                report_refusal(endpoint, now, id, neighbour);
                 endpoint.close_connection(now, id);
             } else if unclaimed.contains(&neighbour) {
+                // A visit lasts until its suspect has sent its claim, or is dropped.
+                if self.suspects.is_suspect(now, neighbour) {
+                    self.needs_origin |= self.suspects.record_answer(now, neighbour);
+                }
                 match self.checker.record_unclaimed(now, neighbour) {
                     UnclaimedAction::Wait => {}
                     UnclaimedAction::RequestClaim => {
@@ -249,6 +339,17 @@ impl ViewerTokens {
             send_message(endpoint, now, primary, TokenMessage::SignedClaim(signed.clone()));
         }
     }
+}
+
+/// Tells the neighbour `id` that it is refused. If it is detached, it then asks an origin.
+fn report_refusal<S: Suite>(
+    endpoint: &mut Endpoint<S>,
+    now: Instant,
+    id: SessionId,
+    neighbour: TokenUse,
+) {
+    let answer = TokenMessage::CheckAnswer { refused: vec![neighbour], unclaimed: Vec::new() };
+    send_message(endpoint, now, id, answer);
 }
 
 fn iter_neighbours<S: Suite>(

@@ -62,6 +62,7 @@ impl Viewer {
                     self.execute_commands(endpoint, now, commands);
                 }
                 self.relay.send_advertisement(endpoint, stream, deadline, id);
+                self.send_origin_summary(endpoint, deadline, id);
             }
         }
     }

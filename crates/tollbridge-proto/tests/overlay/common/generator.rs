@@ -12,13 +12,13 @@ use tollbridge_proto::tokens::{Claim, DeviceId, LedgerUpdate, Refusal, SignedCla
 use tollbridge_proto::transport::{Locator, TransportId};
 use tollbridge_proto::wire::{
     Advertisement, Bid, Block, ChunkMask, ClockReport, Demand, EndReport, EpochState, FeedAnswer,
-    FeedStatus, Message, OriginFeedState, OriginFlags, OtherPublishers, OwnerReport, Participation,
-    PeerTag, Pong, Query, Rank, Reachability, RelayLoad, RelayReport, StripeSet, Throttle,
-    TreePath, UpdateMessage,
+    FeedStatus, Message, OriginFeedState, OriginFlags, OriginSummary, OtherPublishers, OwnerReport,
+    Participation, PeerTag, Pong, Query, Rank, Reachability, RelayLoad, RelayReport,
+    RelayedReading, StripeSet, Throttle, TreePath, UpdateMessage,
 };
 
 /// Number of variants of [`Message`].
-pub const MESSAGE_CODE_COUNT: u8 = 30;
+pub const MESSAGE_CODE_COUNT: u8 = 32;
 pub const CLOSE_CODE: u8 = 19;
 const REPORT_CODE: u8 = 2;
 /// Loopback, private, link-local, multicast and broadcast addresses, and a privileged port. They
@@ -107,14 +107,7 @@ impl<'a> Generator<'a, '_> {
             23 => Message::ServerReports(&[0; StripeSet::CAPACITY][..stripe.into()]),
             24 => Message::Token(Box::new(self.generate_token_message()?)),
             25 => Message::MaxRate { kbps: self.input.arbitrary()? },
-            26 => Message::RelayReport(Box::new(RelayReport {
-                proof: self.input.arbitrary::<[u8; 168]>()?.into(),
-                is_primary: flag,
-                load: RelayLoad { budget_kbps: chunk, ..RelayLoad::default() },
-            })),
-            27 => Message::RelayAnswer { is_admitted: flag },
-            28 => Message::Update(self.generate_update_message(flag)?),
-            29 => Message::CdnUrls(self.input.choose(&["", "https://cdn.example/"])?),
+            26.. => self.generate_relay_message(code, chunk, flag)?,
             _ => Message::StreamTime(self.generate_duration()?),
         })
     }
@@ -127,6 +120,35 @@ impl<'a> Generator<'a, '_> {
             1 => UpdateMessage::Confirmation { number },
             2 => UpdateMessage::Request { number, offset },
             _ => UpdateMessage::Part { number, offset, is_last, bytes: self.generate_body()? },
+        })
+    }
+
+    /// Returns a message of a relay server, or one by which viewers replace an origin.
+    fn generate_relay_message(&mut self, code: u8, chunk: u32, flag: bool) -> Result<Message<'a>> {
+        Ok(match code {
+            26 => Message::RelayReport(Box::new(RelayReport {
+                proof: self.input.arbitrary::<[u8; 168]>()?.into(),
+                is_primary: flag,
+                load: RelayLoad { budget_kbps: chunk, ..RelayLoad::default() },
+            })),
+            27 => Message::RelayAnswer { is_admitted: flag },
+            28 => Message::Update(self.generate_update_message(flag)?),
+            29 => Message::CdnUrls(self.input.choose(&["", "https://cdn.example/"])?),
+            30 => Message::OriginSummary(OriginSummary {
+                distance: self.generate_number()? as u8,
+                newest_chunk: chunk,
+                stall_age_ms: (self.generate_number()? as u16).checked_sub(1),
+                sampling_interval: (self.generate_number()? as u16).into(),
+                has_ended: flag,
+            }),
+            _ => Message::RelayedPong {
+                ping_sent_at: self.generate_duration()?,
+                reading: RelayedReading {
+                    timeline: Timeline(chunk),
+                    min_time: self.generate_duration()?,
+                    uncertainty: self.generate_duration()?,
+                },
+            },
         })
     }
 
@@ -386,6 +408,7 @@ impl<'a> Generator<'a, '_> {
             has_ended: self.input.arbitrary()?,
             ends: self.generate_ends()?.into_iter().map(|end| (end, true)).collect(),
             throttle: Throttle::from_factor(f64::from(self.generate_chunk()? % 100)),
+            sampling_interval: Some((self.generate_number()? as u16).into()),
             signer: None,
             playlist: None,
             other_feeds: (self.known_keys.iter().take(3))

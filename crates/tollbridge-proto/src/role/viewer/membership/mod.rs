@@ -335,7 +335,7 @@ impl Membership {
 }
 
 /// Returns whether the viewer finds no supplier for a layer, and its downlink holds two more than it has.
-fn lacks_several_layers<S: Suite>(
+pub(super) fn lacks_several_layers<S: Suite>(
     endpoint: &Endpoint<S>,
     stream: &StreamState<S>,
     receiver: &Receiver,

@@ -4,7 +4,7 @@ use super::Membership;
 use crate::allocation::value;
 use crate::connection::Endpoint;
 use crate::delivery::{RecoveryState, StreamState};
-use crate::membership::{Attempt, Urgency};
+use crate::membership::{Attempt, Detachment, Urgency};
 use crate::parameters::BASE_SILENCE_TIMEOUT;
 use crate::receive::Receiver;
 use crate::role::relay::{HEARTBEAT_INTERVAL, Relay};
@@ -74,6 +74,13 @@ impl Membership {
                 }
             }
         }
+    }
+
+    /// Follows the viewer's `detachment`. `has_relayed_stall` says that its neighbours report a stall.
+    pub fn apply_detachment(&mut self, detachment: &Detachment, has_relayed_stall: bool) {
+        self.origins.set_detached(detachment.is_detached());
+        self.origins.set_relayed_stall(has_relayed_stall);
+        self.tester.allow_test_gap(detachment.get_max_absence());
     }
 
     /// Dials the origin that has answered a probe, if the viewer still needs one.
