@@ -1,7 +1,7 @@
 //! CPU and memory of real node processes on loopback:
 //! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]
-//! [rush-rtp] [rush-channel] [share] [--scale=FACTOR] [--origin-cores=COUNT] [--no-media]`. The factor
-//! multiplies the viewers and joins of the last four cases, for a machine with fewer cores.
+//! [rush-rtp] [rush-channel] [share] [relay-server] [--scale=FACTOR] [--origin-cores=COUNT] [--no-media]`. The factor
+//! multiplies the viewers and joins of the last five cases, for a machine with fewer cores.
 //! `--no-media` omits the children of `share`.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
@@ -77,7 +77,7 @@ fn main() {
     println!(
         "case                    nodes  in Mbit/s out Mbit/s  CPU %  wait %  wakes/s  peak MiB  anon MiB  skips"
     );
-    let cases: [(&str, fn()); 9] = [
+    let cases: [(&str, fn()); 10] = [
         ("viewer", measure_viewers),
         ("relay", measure_relay),
         ("origin", || measure_origin(205, false)),
@@ -89,6 +89,7 @@ fn main() {
         ("rush-rtp", || measure_browser_rush(RtpSupport::BOTH)),
         ("rush-channel", || measure_browser_rush(RtpSupport::NONE)),
         ("share", measure_share),
+        ("relay-server", measure_relay_server),
     ];
     for (name, measure_case) in cases {
         if names.is_empty() || names.iter().any(|selected| selected == name) {
@@ -202,6 +203,31 @@ fn measure_share() {
             println!("{answered_count} of {} pings answered: {percentiles}", log.ping_count);
         });
     });
+}
+
+/// The origin has uplink for little more than a relay server, which sends 1 Gbit/s to 4,000 browsers.
+fn measure_relay_server() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let _origin = stream.start_origin(0, "--max-upload 20Mbit");
+    let _publisher = stream.start_publisher("--layer-kbps 225,700,1400,2600,4500");
+    let credential = stream.run_successfully("relay-credential stream.toml");
+    fs::write(stream.get_path("credential"), credential).unwrap();
+    let relay = stream.start_node("relay stream.toml --credential credential --listen 127.0.0.1:0");
+    let viewer_count = scale_count(RUSH_VIEWER_COUNT);
+    crowd::run_crowd(
+        &load_descriptor(&stream),
+        |_| Client::Browser(RtpSupport::BOTH),
+        viewer_count,
+        |counts| {
+            std::thread::sleep(WARM_UP_TIME);
+            measure_threads(
+                &format!("relay of {viewer_count}"),
+                &relay,
+                counts,
+                wait_for_measurement,
+            );
+        },
+    );
 }
 
 /// Prints the use of each kind of thread of `origin` during `run_load`, and the crowd's chunks.

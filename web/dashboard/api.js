@@ -37,6 +37,7 @@
  * @property {string} address
  * @property {string} credential_id
  * @property {number} expiry_s
+ * @property {boolean} is_unreachable
  * @property {Record<"layer_count" | "viewer_count" | "budget_kbps" | "granted_kbps", number>
  *   & {is_draining: boolean}} load
  *

@@ -79,9 +79,9 @@ function createOriginRow(origin) {
 }
 
 /** @param {import("./api.js").Relay} relay */
-function createRelayRow({ address, credential_id, expiry_s, load }) {
+function createRelayRow({ address, credential_id, expiry_s, is_unreachable, load }) {
   const state = load.is_draining ? "draining" : load.budget_kbps > 0 ? "live" : "waiting";
-  const [label, severity] = PHASES[state];
+  const [label, severity] = is_unreachable ? ["Unreachable", "warning"] : PHASES[state];
   const expiry = new Date(expiry_s * 1000).toLocaleString("sv").slice(0, 16);
   const credential = `Credential ${credential_id}, until ${expiry}`;
   return createRow("td", [

@@ -229,6 +229,8 @@ pub struct RelayStatus {
     pub expiry_s: u64,
     /// Whether this origin adds it to the audience's totals.
     pub is_primary: bool,
+    /// Whether viewers are offered it, and none has reached it.
+    pub is_unreachable: bool,
     /// Its last report.
     pub load: RelayLoad,
 }

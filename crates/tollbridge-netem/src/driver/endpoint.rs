@@ -47,7 +47,7 @@ impl Endpoint {
         let class = profile.class_index.map(|index| &scenario.classes[index]);
         let changing_class = class.filter(|class| class.traces.is_empty());
         let trace = TraceChoice::derive_for_link(scenario, link);
-        let server_name = if profile.is_relay_server { "relay" } else { "origin" };
+        let server_name = if profile.is_relay_server { "relay_server" } else { "origin" };
         let mut endpoint = Self {
             link,
             peer: link.0,

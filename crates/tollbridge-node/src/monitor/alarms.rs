@@ -28,6 +28,7 @@ pub(crate) enum AlarmKind {
     PublisherDown,
     NoInput,
     PublisherFault,
+    RelayUnreachable,
     NoCapacity,
     Skips,
     ReducedOutput,
@@ -70,6 +71,11 @@ pub(super) fn find_alarms(overview: &Overview) -> Vec<Alarm> {
     let phase = overview.phase;
     alarms.extend(overview.origins.iter().filter_map(|origin| check_origin(origin, phase)));
     alarms.extend(overview.publishers.iter().filter_map(check_publisher));
+    alarms.extend(overview.relays.iter().filter(|relay| relay.is_unreachable).map(|relay| {
+        let name = relay.address.to_string();
+        let message = format!("No viewer reaches relay {name}: open that UDP port in its firewall");
+        Alarm::new(Severity::Warning, AlarmKind::RelayUnreachable, &name, message)
+    }));
     if phase == Phase::Live {
         alarms.extend(check_audience(overview));
     }

@@ -16,8 +16,15 @@ const CAPACITY: usize = 1_024;
 /// The relays that one query considers. Each query takes the next ones.
 const SAMPLE_COUNT: usize = 4;
 
+/// A relay that none of this many viewers has dialled after an offer is offered once per interval, since
+/// a firewall would make each offer cost its asker a dial. The relay's next report may end that.
+const MAX_UNCONFIRMED_COUNT: usize = 16;
+const UNCONFIRMED_OFFER_INTERVAL: Duration = Duration::from_secs(1);
+/// The time for the last of those dials, and for the report of it.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// One admitted relay.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 pub struct AdmittedRelay {
     pub credential: TokenId,
     /// The Unix time at which the credential expires.
@@ -25,6 +32,27 @@ pub struct AdmittedRelay {
     pub is_primary: bool,
     pub load: RelayLoad,
     reported_at: Instant,
+    /// `None` once the relay has been dialled.
+    trial: Option<Trial>,
+}
+
+/// The offers of a relay that no viewer has dialled yet.
+#[derive(Debug, Default)]
+struct Trial {
+    askers: Vec<SessionId>,
+    /// When the last asker was added, and when the relay may next be offered.
+    added_at: Instant,
+    offer_at: Instant,
+}
+
+impl AdmittedRelay {
+    /// Returns whether the viewers that were offered the relay have all failed to reach it.
+    pub fn is_unreachable(&self, now: Instant) -> bool {
+        self.trial.as_ref().is_some_and(|trial| {
+            trial.askers.len() == MAX_UNCONFIRMED_COUNT
+                && now - trial.added_at >= CONFIRMATION_TIMEOUT
+        })
+    }
 }
 
 #[derive(Debug, Default)]
@@ -50,12 +78,15 @@ impl RelayTable {
         now: Instant,
         id: SessionId,
         (credential, expiry): (TokenId, Duration),
-        &RelayReport { is_primary, load, .. }: &RelayReport,
+        &RelayReport { is_primary, has_been_dialled, load, .. }: &RelayReport,
     ) -> bool {
         let is_admitted = (self.relays.len() < CAPACITY || self.relays.contains_key(&id))
             && !self.revoked.contains(&credential);
         if is_admitted {
-            let relay = AdmittedRelay { credential, expiry, is_primary, load, reported_at: now };
+            let previous = self.relays.remove(&id).and_then(|relay| relay.trial);
+            let trial = (!has_been_dialled).then(|| previous.unwrap_or_default());
+            let relay =
+                AdmittedRelay { credential, expiry, is_primary, load, reported_at: now, trial };
             self.relays.insert(id, relay);
         }
         is_admitted
@@ -74,14 +105,31 @@ impl RelayTable {
         self.relays.retain(|_, relay| now - relay.reported_at < REPORT_LIFETIME);
     }
 
-    /// Returns the relays that follow those of the previous call.
-    pub fn take_sample(&mut self) -> SmallVec<[SessionId; SAMPLE_COUNT]> {
+    /// Records that `asker` has been offered the neighbour `id`.
+    pub fn record_offer(&mut self, now: Instant, id: SessionId, asker: SessionId) {
+        let Some(trial) = self.relays.get_mut(&id).and_then(|relay| relay.trial.as_mut()) else {
+            return;
+        };
+        if trial.askers.len() == MAX_UNCONFIRMED_COUNT {
+            trial.offer_at = now + UNCONFIRMED_OFFER_INTERVAL;
+        } else if !trial.askers.contains(&asker) {
+            trial.askers.push(asker);
+            trial.added_at = now;
+        }
+    }
+
+    /// Returns the relays to offer that follow those of the previous call.
+    pub fn take_sample(&mut self, now: Instant) -> SmallVec<[SessionId; SAMPLE_COUNT]> {
         let Some(last) = self.last_sampled.or(self.relays.keys().next_back().copied()) else {
             return SmallVec::new();
         };
         let later = self.relays.range(last..).filter(|(id, _)| **id != last);
-        let sample: SmallVec<_> =
-            later.chain(self.relays.range(..=last)).map(|(&id, _)| id).take(SAMPLE_COUNT).collect();
+        let sample: SmallVec<_> = later
+            .chain(self.relays.range(..=last))
+            .filter(|(_, relay)| relay.trial.as_ref().is_none_or(|trial| now >= trial.offer_at))
+            .map(|(&id, _)| id)
+            .take(SAMPLE_COUNT)
+            .collect();
         self.last_sampled = sample.last().copied();
         sample
     }

@@ -12,6 +12,8 @@ pub struct RelayReport {
     pub proof: Vec<u8>,
     /// Whether the receiver is the one origin that adds the relay to the audience's totals.
     pub is_primary: bool,
+    /// Whether any peer's handshake has reached the relay.
+    pub has_been_dialled: bool,
     pub load: RelayLoad,
 }
 

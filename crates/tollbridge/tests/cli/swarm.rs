@@ -177,9 +177,17 @@ mod real_time {
         let throttled = rows().find(|row| row.downlink_kbps == 50.0).unwrap();
         assert!([paused, partitioned, throttled].iter().all(|row| has_skips(row.peer)));
         assert!(records.counters.iter().any(|row| row.corrupt_segment_count > 0));
+        let relays = records.timeline.iter().filter(|row| row.class == "relay_server");
+        let stopped: Vec<_> = relays.filter(|row| row.state == PeerState::Stopped).collect();
+        let mut counters = records.counters.iter();
+        assert_eq!(stopped.iter().map(|row| row.role).collect::<Vec<_>>(), [PeerRole::Origin; 2]);
+        assert!(
+            counters
+                .any(|row| stopped.iter().any(|own| own.peer == row.peer) && row.media_bytes > 0)
+        );
         let has_packets = |host| records.hosts.iter().any(|r| r.host == host && r.packet_count > 0);
         assert!((0..2).all(has_packets));
-        // The third host runs only origins, whose datagrams count as their own load.
+        // The third host runs only servers, whose datagrams count as their own load.
         assert!(records.hosts.iter().any(|row| row.host == 2));
         let loads = &records.origin_loads;
         let table = std::fs::read_to_string(directory.path().join("2/origin_load.csv")).unwrap();

@@ -7,5 +7,6 @@ mod discovery;
 mod introducer;
 mod neighbours;
 mod origin_selector;
+mod relay_table;
 mod signalling;
 mod update_exchange;

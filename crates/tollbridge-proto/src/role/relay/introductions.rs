@@ -25,7 +25,7 @@ impl Relay {
         let transports = own.map(|own| own.transports).unwrap_or_default();
         let is_relay_server = own.is_some_and(|own| own.is_relay_server);
         let (is_servers_only, servers) =
-            (self.neighbours.is_servers_only(id), self.servers.take_sample());
+            (self.neighbours.is_servers_only(id), self.servers.take_sample(now));
         let find_contact = |supplier, advertisement: &Advertisement| {
             let (asker, contact) = select_contacts(endpoint, now, id, supplier)?;
             let (dialler, target) =
@@ -33,6 +33,14 @@ impl Relay {
             let locator = match is_servers_only {
                 // Only a credential shows that a neighbour is the operator's.
                 true if !servers.contains(&supplier) => None,
+                // The asker may be confined to servers by the time that the offer arrives.
+                false
+                    if self.is_origin
+                        && advertisement.is_relay_server
+                        && !servers.contains(&supplier) =>
+                {
+                    None
+                }
                 true => {
                     let transports = [asker.locator.get_transport()].into_iter().collect();
                     Locator::select_server_route((asker.locator, transports), target)
@@ -55,7 +63,8 @@ impl Relay {
             find_contact: &find_contact,
         };
         let offers = self.introducer.select_offers(&context, &mut self.neighbours, id, query);
-        for Offer { contact, advertisement, .. } in offers {
+        for Offer { id: supplier, contact, advertisement } in offers {
+            self.servers.record_offer(now, supplier, id);
             endpoint.send_message(now, id, &Message::Offer { contact, advertisement });
         }
     }

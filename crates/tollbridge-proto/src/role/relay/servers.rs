@@ -37,13 +37,18 @@ impl Relay {
         }
     }
 
-    pub fn list_relay_servers<S: Suite>(&self, endpoint: &Endpoint<S>) -> Vec<RelayStatus> {
+    pub fn list_relay_servers<S: Suite>(
+        &self,
+        endpoint: &Endpoint<S>,
+        now: Instant,
+    ) -> Vec<RelayStatus> {
         let statuses = self.servers.iter_relays().filter_map(|(id, relay)| {
             Some(RelayStatus {
                 address: endpoint.get_contact(id)?.locator.get_address(),
                 credential_id: relay.credential.to_string(),
                 expiry_s: relay.expiry.as_millis() / 1_000,
                 is_primary: relay.is_primary,
+                is_unreachable: relay.is_unreachable(now),
                 load: relay.load,
             })
         });

@@ -6,6 +6,7 @@ use super::playback::Playback;
 use crate::connection::{Endpoint, PeerKind};
 use crate::delivery::StreamState;
 use crate::membership::FeedDialer;
+use crate::role::HAS_SERVER_ROLES;
 use crate::role::origin::MIN_REPORTING_CHILD_COUNT;
 use crate::session::{PublicKey, SessionId};
 use crate::wire::{Message, RelayLoad, RelayReport};
@@ -28,7 +29,7 @@ impl RelayServer {
     /// Returns `None` unless the role is [`Role::Relay`].
     pub fn new<S: Suite>(config: &PeerConfig, local_key: &PublicKey) -> Option<Box<Self>> {
         let proof = config.token.as_ref();
-        (config.role == Role::Relay).then(|| {
+        (HAS_SERVER_ROLES && config.role == Role::Relay).then(|| {
             Box::new(Self {
                 dialer: FeedDialer::default(),
                 config: config.clone(),
@@ -53,7 +54,7 @@ impl Viewer {
         stream: &StreamState<S>,
         now: Instant,
     ) {
-        let Some(server) = &mut self.server else { return };
+        let Some(server) = self.server.as_mut().filter(|_| HAS_SERVER_ROLES) else { return };
         // Playout tells the receiver which layers arrive in time. Nothing reads its output.
         while self.playback.poll_event().is_some() {}
         if self.playback.is_ended() {
@@ -102,7 +103,14 @@ impl Viewer {
     ) {
         let Some(server) = &self.server else { return };
         let is_primary = self.membership.get_primary_origin() == Some(id);
-        let report = RelayReport { proof: server.proof.clone(), is_primary, load: server.load };
+        let has_been_dialled =
+            endpoint.get_sessions().get_handshake_counters().key_exchange_count > 0;
+        let report = RelayReport {
+            proof: server.proof.clone(),
+            is_primary,
+            has_been_dialled,
+            load: server.load,
+        };
         self.relay.send_advertisement(endpoint, stream, now, id);
         endpoint.send_message(now, id, &Message::RelayReport(Box::new(report)));
     }

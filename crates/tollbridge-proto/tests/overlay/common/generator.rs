@@ -129,6 +129,7 @@ impl<'a> Generator<'a, '_> {
             26 => Message::RelayReport(Box::new(RelayReport {
                 proof: self.input.arbitrary::<[u8; 168]>()?.into(),
                 is_primary: flag,
+                has_been_dialled: flag,
                 load: RelayLoad { budget_kbps: chunk, ..RelayLoad::default() },
             })),
             27 => Message::RelayAnswer { is_admitted: flag },
