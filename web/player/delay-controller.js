@@ -26,6 +26,7 @@ export class DelayController {
   /** The smoothed buffer. */
   bufferSeconds = MIN_TARGET_S;
   #readAhead = INITIAL_READ_AHEAD_S;
+  #decodeSeconds = 0;
   #peakLateness = 0;
   /** How far the current burst of appends has been ahead of real time. */
   #burstGain = 0;
@@ -37,10 +38,12 @@ export class DelayController {
 
   getTarget() {
     const required = CHUNK_S + this.#readAhead + this.#peakLateness;
-    return Math.min(Math.max(required, MIN_TARGET_S), MAX_TARGET_S);
+    return Math.min(Math.max(required, MIN_TARGET_S), MAX_TARGET_S) + this.#decodeSeconds;
   }
 
-  startConnection() {
+  /** @param {number} decodeSeconds What the stream's codecs add to every buffer. */
+  startConnection(decodeSeconds = 0) {
+    this.#decodeSeconds = decodeSeconds;
     this.#lastAppend = null;
     this.#burstGain = 0;
     this.#isStalled = false;
@@ -94,7 +97,8 @@ export class DelayController {
     const isWaiting = isStopped || (this.#isStalled && this.#burstGain === 0);
     const mustSeek = buffer - target > (isWaiting ? CHUNK_S : MAX_EXCESS_S);
     if (mustSeek) this.#isStalled = false;
-    const minBuffer = isStopped ? target - TOLERANCE_S : MIN_TARGET_S - MAX_DEFICIT_S;
+    const minTarget = MIN_TARGET_S + this.#decodeSeconds;
+    const minBuffer = isStopped ? target - TOLERANCE_S : minTarget - MAX_DEFICIT_S;
     if (buffer < minBuffer) {
       this.#rate = 0;
     } else if (mustSeek || isStopped) {

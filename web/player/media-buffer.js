@@ -1,8 +1,25 @@
 // A Media Source Extensions buffer that holds a bounded history of the stream.
 
+import { CHUNK_S } from "./delay-controller.js";
 import { waitForEvent } from "./events.js";
 
-const STREAM_TYPE = 'video/webm; codecs="vp9,opus"';
+/**
+ * @typedef {object} StreamFormat
+ * @property {string} type The media type, with its codecs.
+ * @property {number} startSeconds The timestamp of a stream's first picture.
+ * @property {number} decodeSeconds The media that the codecs need beyond the browser's read-ahead.
+ */
+
+/** @type {StreamFormat} */
+const WEBM = { type: 'video/webm; codecs="vp9,opus"', startSeconds: 0, decodeSeconds: 0 };
+/** @type {StreamFormat} High profile at level 4.2, and AAC-LC. A decoder holds back two frames. */
+const MP4 = {
+  type: 'video/mp4; codecs="avc1.64002a,mp4a.40.2"',
+  startSeconds: CHUNK_S,
+  decodeSeconds: 0.08,
+};
+/** The first byte of WebM. MP4 starts with the high byte of a short length. */
+const WEBM_FIRST_BYTE = 0x1a;
 /** How far the user can rewind, if the browser's own memory limit allows it. */
 const HISTORY_S = 90;
 /** Removal extends to the next keyframe, so it stays this far before the history. */
@@ -20,8 +37,22 @@ export function isBufferManaged() {
   return getSourceClass() !== globalThis.MediaSource;
 }
 
+/** @param {StreamFormat} format */
+export function isFormatSupported(format) {
+  return getSourceClass()?.isTypeSupported(format.type) ?? false;
+}
+
 export function isWebmSupported() {
-  return getSourceClass()?.isTypeSupported(STREAM_TYPE) ?? false;
+  return isFormatSupported(WEBM);
+}
+
+export function isMp4Supported() {
+  return isFormatSupported(MP4);
+}
+
+/** @param {Uint8Array} bytes The start of a stream. */
+export function detectFormat(bytes) {
+  return bytes[0] === WEBM_FIRST_BYTE ? WEBM : MP4;
 }
 
 export class MediaBuffer {
@@ -31,22 +62,27 @@ export class MediaBuffer {
   /**
    * Replaces the media of `video` with an empty buffer.
    * @param {HTMLVideoElement} video
+   * @param {StreamFormat} format
    * @param {AbortSignal} signal
    */
-  static async attachBuffer(video, signal) {
+  static async attachBuffer(video, format, signal) {
     const source = new /** @type {typeof MediaSource} */ (getSourceClass())();
     // WebKit opens a managed source only if remote playback is disabled or has a URL of its own.
     video.disableRemotePlayback = isBufferManaged();
     const url = URL.createObjectURL(source);
     video.src = url;
     await waitForEvent(source, "sourceopen", signal).finally(() => URL.revokeObjectURL(url));
-    return new MediaBuffer(source);
+    return new MediaBuffer(source, format);
   }
 
-  /** @param {MediaSource} source */
-  constructor(source) {
+  /**
+   * @param {MediaSource} source
+   * @param {StreamFormat} format
+   */
+  constructor(source, format) {
+    this.format = format;
     this.#source = source;
-    this.#buffer = source.addSourceBuffer(STREAM_TYPE);
+    this.#buffer = source.addSourceBuffer(format.type);
   }
 
   /** Returns the media times of the history, or `null` if it is empty. */
@@ -54,7 +90,7 @@ export class MediaBuffer {
     if (this.#source.readyState === "closed") return null;
     const { buffered } = this.#buffer;
     if (buffered.length === 0) return null;
-    const end = buffered.end(buffered.length - 1);
+    const end = this.#findChunkEnd(buffered.end(buffered.length - 1));
     return { start: Math.max(buffered.start(buffered.length - 1), end - HISTORY_S), end };
   }
 
@@ -83,18 +119,18 @@ export class MediaBuffer {
     this.#buffer.addEventListener("bufferedchange", listener);
   }
 
-  /** Returns the media time of the current WebM stream's time 0. */
+  /** Returns the media time of the current stream's first picture. */
   getStreamStart() {
-    return this.#buffer.timestampOffset;
+    return this.#buffer.timestampOffset + this.format.startSeconds;
   }
 
   /**
-   * Prepares for another WebM stream, whose time 0 follows the buffered media.
+   * Prepares for another stream, whose first picture follows the buffered media.
    * @param {number} position The playback position, at which it starts if all media was evicted.
    */
   startStream(position) {
     this.#buffer.abort();
-    this.#buffer.timestampOffset = this.getRange()?.end ?? position;
+    this.#buffer.timestampOffset = (this.getRange()?.end ?? position) - this.format.startSeconds;
   }
 
   /**
@@ -124,6 +160,16 @@ export class MediaBuffer {
     if (this.#source.readyState !== "open") return;
     this.#buffer.abort();
     this.#source.endOfStream();
+  }
+
+  /**
+   * The AAC frames of a chunk end 43 to 64 ms before its pictures, and so does the buffered range.
+   * @param {number} bufferedEnd
+   */
+  #findChunkEnd(bufferedEnd) {
+    if (this.format !== MP4) return bufferedEnd;
+    const start = this.getStreamStart();
+    return start + Math.round((bufferedEnd - start) / CHUNK_S) * CHUNK_S;
   }
 
   /**

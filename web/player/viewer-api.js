@@ -14,6 +14,8 @@ import { SourceError } from "./source.js";
  */
 
 const REQUEST_TIMEOUT_MS = 3000;
+/** Each answers 415 for the codec of the other. */
+const STREAM_NAMES = ["live.webm", "live.mp4"];
 
 /** An unsuccessful response. The message is the viewer's reason. */
 export class RefusalError extends Error {}
@@ -30,10 +32,13 @@ export const viewerSource = {
     const request = new AbortController();
     signal.addEventListener("abort", () => request.abort(signal.reason));
     document.addEventListener("freeze", () => request.abort(), { signal });
-    const response = await fetch("./live.webm", { signal: request.signal });
-    if (response.status === 415) return null;
-    if (!response.ok) throw new RefusalError(`live.webm has HTTP status ${response.status}`);
-    return response.body;
+    for (const name of STREAM_NAMES) {
+      const response = await fetch(`./${name}`, { signal: request.signal });
+      if (response.status === 415) continue;
+      if (!response.ok) throw new RefusalError(`${name} has HTTP status ${response.status}`);
+      return response.body;
+    }
+    return null;
   },
   close() {},
 };

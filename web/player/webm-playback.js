@@ -1,8 +1,14 @@
-// Plays a source's WebM stream, while live at a steady distance from the newest chunk.
+// Plays a source's WebM or MP4 stream, while live at a steady distance from the newest chunk.
 
 import { ArrivalLog } from "./arrival-log.js";
 import { CHUNK_S, DelayController } from "./delay-controller.js";
-import { isWebmSupported, MediaBuffer } from "./media-buffer.js";
+import {
+  detectFormat,
+  isFormatSupported,
+  isMp4Supported,
+  isWebmSupported,
+  MediaBuffer,
+} from "./media-buffer.js";
 
 /** @import { Playback, PlaybackProblem, WebmSource } from "./source.js" */
 
@@ -54,16 +60,19 @@ export class WebmPlayback {
    * @returns {Promise<PlaybackProblem>}
    */
   async playMedia(signal) {
-    if (!isWebmSupported()) return "unsupported";
+    if (!isWebmSupported() && !isMp4Supported()) return "unsupported";
     if (this.isSuspended()) return null;
     this.#hasStoppedAppending = false;
     const reader = (await this.#source.openMedia(signal))?.getReader();
     if (!reader) return "no_video";
     // The previous picture stays on screen until there is a new one.
     let part = await reader.read();
+    while (part.value?.length === 0) part = await reader.read();
     if (part.done) return null;
-    const buffer = await this.#prepareBuffer(signal);
-    this.#controller.startConnection();
+    const format = detectFormat(part.value);
+    if (!isFormatSupported(format)) return "unsupported";
+    const buffer = await this.#prepareBuffer(format, signal);
+    this.#controller.startConnection(format.decodeSeconds);
     this.#video.addEventListener("waiting", () => this.#handleWaiting(), { signal });
     this.#video.addEventListener("playing", () => this.#controller.recordResumption(), { signal });
     const streamStart = buffer.getStreamStart();
@@ -111,12 +120,15 @@ export class WebmPlayback {
     this.#video.playbackRate = 1;
   }
 
-  /** @param {AbortSignal} signal */
-  async #prepareBuffer(signal) {
-    if (this.#buffer && this.#isBufferReusable && !this.#video.error) {
+  /**
+   * @param {import("./media-buffer.js").StreamFormat} format
+   * @param {AbortSignal} signal
+   */
+  async #prepareBuffer(format, signal) {
+    if (this.#buffer?.format === format && this.#isBufferReusable && !this.#video.error) {
       this.#buffer.startStream(this.#video.currentTime);
     } else {
-      this.#buffer = await MediaBuffer.attachBuffer(this.#video, signal);
+      this.#buffer = await MediaBuffer.attachBuffer(this.#video, format, signal);
       this.#buffer.addChangeListener(() => this.#leaveRemovedMedia());
       this.#isBufferReusable = true;
       this.#arrivals = new ArrivalLog();

@@ -1,8 +1,8 @@
-//! The WebM stream for the page's player.
+//! The WebM or MP4 stream for the page's player.
 
 use std::sync::Arc;
 
-use tollbridge_media::{WebmMuxer, is_video_payload, read_ingest_delay_ms};
+use tollbridge_media::{StreamMuxer, is_video_payload, read_ingest_delay_ms};
 use tollbridge_proto::stream::{Segment, join_layer};
 
 /// The chunks that are kept for the start of a stream, which covers a keyframe interval of 2 s.
@@ -19,7 +19,7 @@ pub struct MediaOutput {
     /// The latest keyframe and the chunks after it, unless one of them was skipped.
     retained: Vec<Chunk>,
     last_number: Option<u32>,
-    muxer: Option<WebmMuxer>,
+    muxer: Option<StreamMuxer>,
     is_video: Option<bool>,
     ingest_delay_ms: Option<u16>,
 }
@@ -37,7 +37,7 @@ impl MediaOutput {
 
     /// Starts a new stream at the latest keyframe, and returns its first bytes.
     pub fn open_stream(&mut self) -> Vec<u8> {
-        let muxer = self.muxer.insert(WebmMuxer::default());
+        let muxer = self.muxer.insert(StreamMuxer::default());
         self.retained.iter().flat_map(|chunk| mux_chunk(muxer, chunk)).collect()
     }
 
@@ -78,7 +78,7 @@ impl MediaOutput {
     }
 }
 
-fn mux_chunk(muxer: &mut WebmMuxer, chunk: &Chunk) -> Vec<u8> {
+fn mux_chunk(muxer: &mut StreamMuxer, chunk: &Chunk) -> Vec<u8> {
     // The muxer treats a chunk that it refuses as a skip.
     muxer.push_chunk(chunk.number, &chunk.layers).unwrap_or_default()
 }

@@ -5,10 +5,12 @@
 //! crash costs the publisher neither its life nor its connection to the encoder.
 //! [`tollbridge_media::ingest_protocol`] defines its input and output.
 //!
+//! A publisher of H.264 runs a second such process, which encodes its layers with libx264.
 //! An origin runs the same executable for each job of [`tollbridge_media::transcode_protocol`].
 
 mod decode;
 mod demux;
+mod encode;
 mod libav;
 mod output;
 mod router;
@@ -22,6 +24,7 @@ use std::process::{self, ExitCode};
 use std::sync::Arc;
 use std::{env, iter, panic, thread};
 
+use tollbridge_media::encoder::encode_protocol::ENCODE_ARGUMENT;
 use tollbridge_media::ingest_protocol::{
     Input, Job, PROGRAM_NAME, Request, VERSION_ARGUMENT, read_message,
 };
@@ -34,7 +37,8 @@ pub fn run_process() -> ExitCode {
     if env::args_os().skip(1).eq([TRANSCODE_ARGUMENT]) {
         return transcode::run_process();
     }
-    if !env::args_os().skip(1).eq([VERSION_ARGUMENT]) {
+    let is_encoder = env::args_os().skip(1).eq([ENCODE_ARGUMENT]);
+    if !is_encoder && !env::args_os().skip(1).eq([VERSION_ARGUMENT]) {
         let version = env!("CARGO_PKG_VERSION");
         eprintln!("{PROGRAM_NAME} {version} is only run by `tollbridge publish` of that version");
         return ExitCode::from(2);
@@ -45,6 +49,10 @@ pub fn run_process() -> ExitCode {
         process::abort();
     }));
     libav::initialize_libraries();
+    if is_encoder {
+        // The publisher has been told of an error, or else is gone.
+        return encode::serve_requests().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    }
     let mut input = BufReader::new(io::stdin());
     if let Ok(job) = read_message::<Job>(&mut input) {
         run_job(&job, iter::from_fn(move || read_message(&mut input).ok()));

@@ -1,4 +1,4 @@
-//! The parts of libav that the binding lacks. All unsafe code of this crate is here.
+//! The parts of libav that the binding lacks. All unsafe calls of libav are here.
 #![allow(unsafe_code)]
 
 mod block_markers;

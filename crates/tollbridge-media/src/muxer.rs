@@ -1,44 +1,12 @@
 //! Turns played chunks into a live WebM stream.
 
 use tollbridge_proto::LAYER_COUNT;
-use webm_iterable::errors::TagWriterError;
 
 use crate::layer_switch::{LayerSwitch, Selection};
-use crate::payload::{AUDIO_PACKET_MS, CHUNK_MS, LayerPayload, VERSION, split_version};
+use crate::payload::{AUDIO_PACKET_MS, CHUNK_MS, LayerPayload};
 use crate::vp9::SuperframeBuilder;
 use crate::webm::{Block, SegmentWriter, Track};
-
-/// The HTTP content type of the muxer's output.
-pub const CONTENT_TYPE: &str = "video/webm";
-
-/// Why a chunk cannot be muxed. The muxer treats that chunk as skipped and remains usable.
-#[derive(Debug, thiserror::Error)]
-#[non_exhaustive]
-pub enum MuxError {
-    /// The payloads have another format, as those of a synthetic stream do.
-    #[error("the stream carries no video")]
-    NotVideo,
-    /// The publisher writes another version of the payload format.
-    #[error(
-        "the stream has video payload version {0}, and this viewer plays version {VERSION}; \
-         run the same release of Tollbridge as the publisher"
-    )]
-    UnsupportedVersion(u8),
-    /// A frame header is truncated or uses a VP9 feature that the encoder never produces.
-    #[error("the chunk holds an invalid VP9 frame header")]
-    InvalidFrame,
-    /// The container could not be written.
-    #[error("cannot write WebM")]
-    Container(#[from] TagWriterError),
-}
-
-/// Checks that `base_payload` is video in the version that [`WebmMuxer`] reads.
-pub fn check_payload_version(base_payload: &[u8]) -> Result<(), MuxError> {
-    match split_version(base_payload).ok_or(MuxError::NotVideo)? {
-        (VERSION, _) => Ok(()),
-        (version, _) => Err(MuxError::UnsupportedVersion(version)),
-    }
-}
+use crate::{MuxError, VideoCodec};
 
 /// The WebM stream of one client.
 ///
@@ -68,7 +36,7 @@ impl WebmMuxer {
         if self.previous_chunk.take().is_none_or(|previous| previous.wrapping_add(1) != chunk) {
             self.layer_switch = LayerSwitch::default();
         }
-        check_payload_version(layers.first().map_or(&[], AsRef::as_ref))?;
+        VideoCodec::Vp9.check_payload(layers.first().map_or(&[], AsRef::as_ref))?;
         let layers: Vec<_> = (layers.iter().take(LAYER_COUNT))
             .map_while(|layer| LayerPayload::parse(layer.as_ref()))
             .collect();

@@ -57,9 +57,14 @@ impl<'a> LayerPayload<'a> {
 
     /// Serializes the payload.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, [MAGIC, &[b'0' + VERSION]].concat())
-            .expect("writing to a Vec does not fail")
+        join_version(VERSION, self)
     }
+}
+
+/// Returns a video payload of `version` with the fields of `body`.
+pub(crate) fn join_version(version: u8, body: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(body, [MAGIC, &[b'0' + version]].concat())
+        .expect("writing to a Vec does not fail")
 }
 
 /// Returns the version of a video payload and the bytes after it.
@@ -76,5 +81,6 @@ pub fn is_video_payload(bytes: &[u8]) -> bool {
 
 /// Returns [`LayerPayload::ingest_delay_ms`], or `None` if `bytes` has another format or version.
 pub fn read_ingest_delay_ms(bytes: &[u8]) -> Option<u16> {
-    LayerPayload::parse(bytes).map(|payload| payload.ingest_delay_ms)
+    let delay_ms = crate::h264::LayerPayload::parse(bytes).map(|payload| payload.ingest_delay_ms);
+    delay_ms.or_else(|| LayerPayload::parse(bytes).map(|payload| payload.ingest_delay_ms))
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+use tollbridge_media::VideoCodec;
 #[cfg(feature = "encoder")]
 use tollbridge_media::encoder::{EncoderConfig, Secret};
 use tollbridge_proto::LAYER_COUNT;
@@ -22,6 +23,15 @@ pub struct StreamOptions {
     #[arg(id = "keyframe_interval_ms", long = "keyframe-interval-ms", value_name = "MS")]
     #[arg(value_parser = parse_keyframe_interval)]
     pub keyframe_interval_chunks: u32,
+}
+
+/// The codec of a stream.
+#[derive(Debug, clap::Args)]
+pub struct CodecOption {
+    /// The codec of the layers; viewers serve h264 as /live.mp4, and origins serve no HLS of it
+    #[arg(long, env = "TOLLBRIDGE_CODEC", value_name = "NAME", default_value = "vp9")]
+    #[arg(value_parser = PossibleValuesParser::new(["vp9", "h264"]).map(get_codec))]
+    pub codec: VideoCodec,
 }
 
 /// The input and the resources of the encoder.
@@ -44,6 +54,8 @@ pub struct VideoOptions {
     /// Repeat a video file, instead of ending the broadcast with it
     #[arg(long, env = "TOLLBRIDGE_LOOP_FILE", value_parser = BoolishValueParser::new())]
     loop_file: bool,
+    #[command(flatten)]
+    codec: CodecOption,
     /// The picture height of the top layer at most [default: what the CPU can encode]
     #[arg(long, env = "TOLLBRIDGE_MAX_HEIGHT", value_name = "PIXELS")]
     max_height: Option<u32>,
@@ -68,6 +80,7 @@ impl VideoOptions {
         let secret = secret_path.map(tollbridge_node::files::read_text_file).transpose()?;
         Ok(EncoderConfig {
             secret: secret.map(|text| Secret::new(text.trim().into())),
+            codec: self.codec.codec,
             program: self.program.map(u16::from),
             audio_track: self.audio_track,
             jitter_buffer_ms: self.jitter_buffer_ms,
@@ -80,6 +93,10 @@ impl VideoOptions {
             ..EncoderConfig::new(source.parse().context("--source")?)
         })
     }
+}
+
+fn get_codec(name: String) -> VideoCodec {
+    if name == "h264" { VideoCodec::H264 } else { VideoCodec::Vp9 }
 }
 
 fn parse_layout(text: &str) -> anyhow::Result<Layout> {

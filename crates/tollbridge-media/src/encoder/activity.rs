@@ -9,11 +9,11 @@ const CUT_RATIO: f64 = 2.0;
 
 /// Mean absolute luma differences, plus 1 so that a flat or still picture has a cost too.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Activity {
+pub struct Activity {
     /// The difference between nearby pixels.
-    pub(super) spatial: f64,
+    pub spatial: f64,
     /// The difference from the previous picture.
-    pub(super) temporal: f64,
+    pub temporal: f64,
     /// The temporal activity to expect of the next pictures.
     pub(super) expected_temporal: f64,
     pub(super) is_cut: bool,
@@ -21,13 +21,14 @@ pub(super) struct Activity {
 
 /// Samples each picture on a sparse grid.
 #[derive(Default)]
-pub(super) struct ActivityMeter {
+pub struct ActivityMeter {
     previous_samples: Vec<u8>,
     previous_temporal: f64,
 }
 
 impl ActivityMeter {
-    pub(super) fn measure_picture(&mut self, picture: &Picture) -> Activity {
+    /// Measures the next picture.
+    pub fn measure_picture(&mut self, picture: &Picture) -> Activity {
         let samples = sample_luma_grid(picture, 0);
         let nearby_samples = sample_luma_grid(picture, picture.get_height() / 360);
         let spatial = 1.0 + get_mean_difference(&samples, &nearby_samples);

@@ -9,31 +9,15 @@ use tollbridge_proto::LAYER_COUNT;
 
 use super::EncoderError;
 use super::downmix::Downmixer;
+use super::plan::{ChunkFormat, Sound};
 use super::raw::SAMPLES_PER_MS;
 use crate::ingest_protocol::StereoSample;
 use crate::payload::{AUDIO_PACKET_MS, AUDIO_SAMPLE_RATE};
 
-const MONO_KBPS: usize = 24;
-const STEREO_KBPS: usize = 96;
-const STEREO_LAYER: usize = 2;
-/// A layer with a lower rate carries no sound, which would leave too little for its pictures.
-const MIN_STEREO_LAYER_KBPS: u32 = 200;
 const SAMPLE_RATE: SampleRate = SampleRate::Hz48000;
 const _: () = assert!(SAMPLE_RATE as u32 == AUDIO_SAMPLE_RATE);
 
 type Packets = Vec<Vec<u8>>;
-
-/// Returns the rate of the sound in each layer. Stereo is in the first layer from [`STEREO_LAYER`]
-/// on that has room for it.
-pub(super) fn get_audio_kbps(layer_kbps: [u32; LAYER_COUNT]) -> [usize; LAYER_COUNT] {
-    let stereo_layer = (STEREO_LAYER..LAYER_COUNT)
-        .find(|&layer| layer_kbps[layer] - layer_kbps[layer - 1] >= MIN_STEREO_LAYER_KBPS);
-    std::array::from_fn(|layer| match layer {
-        0 => MONO_KBPS,
-        _ if Some(layer) == stereo_layer => STEREO_KBPS,
-        _ => 0,
-    })
-}
 
 pub(super) struct AudioEncoder {
     downmixer: Downmixer,
@@ -45,8 +29,8 @@ impl AudioEncoder {
     pub(super) fn new() -> Result<Self, EncoderError> {
         Ok(Self {
             downmixer: Downmixer::default(),
-            mono: PacketEncoder::new(Channels::Mono, MONO_KBPS).map_err(convert_error)?,
-            stereo: PacketEncoder::new(Channels::Stereo, STEREO_KBPS).map_err(convert_error)?,
+            mono: PacketEncoder::new(Channels::Mono, Sound::Mono).map_err(convert_error)?,
+            stereo: PacketEncoder::new(Channels::Stereo, Sound::Stereo).map_err(convert_error)?,
         })
     }
 
@@ -54,14 +38,14 @@ impl AudioEncoder {
     pub(super) fn encode_chunk(
         &mut self,
         samples: &[StereoSample],
-        layer_kbps: [u32; LAYER_COUNT],
+        format: &ChunkFormat,
     ) -> Result<Vec<Packets>, EncoderError> {
-        let encode_layer = |kbps| match kbps {
-            MONO_KBPS => self.mono.encode_chunk(&self.downmixer.mix_chunk(samples)),
-            STEREO_KBPS => self.stereo.encode_chunk(samples.as_flattened()),
-            _ => Ok(Packets::new()),
+        let encode_layer = |layer| match format.get_sound(layer) {
+            Some(Sound::Mono) => self.mono.encode_chunk(&self.downmixer.mix_chunk(samples)),
+            Some(Sound::Stereo) => self.stereo.encode_chunk(samples.as_flattened()),
+            None => Ok(Packets::new()),
         };
-        let layers = get_audio_kbps(layer_kbps).into_iter().map(encode_layer);
+        let layers = (0..LAYER_COUNT).map(encode_layer);
         layers.collect::<Result<_, _>>().map_err(convert_error)
     }
 }
@@ -74,7 +58,8 @@ struct PacketEncoder {
 }
 
 impl PacketEncoder {
-    fn new(channels: Channels, kbps: usize) -> Result<Self, ErrorCode> {
+    fn new(channels: Channels, sound: Sound) -> Result<Self, ErrorCode> {
+        let kbps = sound.get_kbps();
         let mut encoder = Encoder::new(channels, SAMPLE_RATE, Application::LowDelay)?;
         encoder.set_bitrate(Bitrate::Value(kbps as u32 * 1000))?;
         encoder.set_vbr(false)?;

@@ -7,10 +7,13 @@ use std::thread;
 use tollbridge_proto::LAYER_COUNT;
 
 use super::{EncoderError, Secret, Source, ingest, ladder};
+use crate::VideoCodec;
 
 /// The default cumulative payload rates.
 pub const DEFAULT_LAYER_KBPS: [u32; LAYER_COUNT] = [300, 700, 1400, 2600, 4500];
 pub(super) const DEFAULT_JITTER_BUFFER_MS: u16 = 20;
+/// At the default rates, 1080 rows take more CPU time for no better picture.
+const DEFAULT_H264_HEIGHT: u32 = 720;
 const MIN_BASE_KBPS: u32 = 150;
 const MIN_STEP_KBPS: u32 = 50;
 const MAX_TOTAL_KBPS: u32 = 50_000;
@@ -20,6 +23,8 @@ const MAX_TOTAL_KBPS: u32 = 50_000;
 pub struct EncoderConfig {
     /// Where the feed comes from.
     pub source: Source,
+    /// The codec of the layers.
+    pub codec: VideoCodec,
     /// The SRT passphrase or RTMP stream key. A listener that is not on loopback requires one.
     pub secret: Option<Secret>,
     /// The number of the only MPEG-TS program to play. By default, the first with video plays.
@@ -51,6 +56,7 @@ impl EncoderConfig {
     pub fn new(source: Source) -> Self {
         Self {
             source,
+            codec: VideoCodec::default(),
             secret: None,
             program: None,
             audio_track: None,
@@ -97,7 +103,11 @@ impl EncoderConfig {
     }
 
     pub(super) fn get_max_height(&self) -> u32 {
-        self.max_height.unwrap_or_else(|| ladder::get_height_for_cores(self.get_core_count()))
+        let height = ladder::get_height_for_cores(self.get_core_count());
+        self.max_height.unwrap_or(match self.codec {
+            VideoCodec::Vp9 => height,
+            VideoCodec::H264 => height.min(DEFAULT_H264_HEIGHT),
+        })
     }
 }
 

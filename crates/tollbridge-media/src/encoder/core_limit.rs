@@ -7,19 +7,20 @@ use std::thread;
 use super::lock_mutex;
 
 /// A counting semaphore of cores.
-pub(super) struct CoreLimit {
+pub struct CoreLimit {
     free_count: Mutex<usize>,
     release: Condvar,
 }
 
 /// Cores that are in use until it is dropped.
-pub(super) struct CorePermit<'a> {
+pub struct CorePermit<'a> {
     limit: &'a CoreLimit,
     core_count: usize,
 }
 
 impl CoreLimit {
-    pub(super) fn new(core_count: usize) -> Self {
+    /// Allows `core_count` cores.
+    pub fn new(core_count: usize) -> Self {
         // The kernel enforces the number of available cores, and leaves none of them idle.
         let is_binding = core_count < thread::available_parallelism().map_or(1, NonZero::get);
         Self {
@@ -29,7 +30,7 @@ impl CoreLimit {
     }
 
     /// Blocks until `core_count` cores are free. It must not exceed the constructor's argument.
-    pub(super) fn acquire_cores(&self, core_count: usize) -> CorePermit<'_> {
+    pub fn acquire_cores(&self, core_count: usize) -> CorePermit<'_> {
         let result = self
             .release
             .wait_while(lock_mutex(&self.free_count), |free_count| *free_count < core_count);

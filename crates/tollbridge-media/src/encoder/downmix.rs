@@ -11,7 +11,8 @@ const INVERSION_END_PERCENT: i64 = 150;
 /// The gain of 1 in fixed point. The gain moves by one unit per sample, so a change takes 20 ms.
 const UNIT_GAIN: i32 = 10 * SAMPLES_PER_MS as i32;
 
-pub(super) struct Downmixer {
+/// The state of the mono mix.
+pub struct Downmixer {
     /// The sign with which the right channel is added to the left one.
     polarity: i32,
     right_gain: i32,
@@ -24,7 +25,8 @@ impl Default for Downmixer {
 }
 
 impl Downmixer {
-    pub(super) fn mix_chunk(&mut self, samples: &[StereoSample]) -> Vec<i16> {
+    /// Returns the mix of the next chunk's `samples`.
+    pub fn mix_chunk(&mut self, samples: &[StereoSample]) -> Vec<i16> {
         let pairs = samples.iter().map(|sample| sample.map(i32::from));
         let get_energy = |polarity: i32| -> i64 {
             pairs.clone().map(|[left, right]| i64::from(left + polarity * right).pow(2)).sum()

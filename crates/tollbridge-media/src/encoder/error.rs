@@ -72,6 +72,9 @@ pub enum EncoderError {
     /// libvpx returned an error.
     #[error("the VP9 encoder failed: {0}")]
     Video(String),
+    /// The process that encodes H.264 has failed on one chunk. The next chunk starts another.
+    #[error("the encoding process {0}")]
+    Process(String),
     /// libopus returned an error.
     #[error("the Opus encoder failed: {0}")]
     Audio(&'static str),

@@ -11,7 +11,7 @@ pub(super) const MIN_HEIGHT: u32 = HEIGHTS[0];
 /// an even width.
 const FALLBACK_HEIGHTS: [u32; 3] = [90, 180, 270];
 /// The most pictures in a chunk of a layer below the top one, which is 30 frames/s.
-pub(super) const MAX_STANDARD_PICTURE_COUNT: usize = 6;
+pub const MAX_STANDARD_PICTURE_COUNT: usize = 6;
 /// With fewer cores, no layer has more than 30 frames/s by default.
 pub(super) const MIN_HIGH_FRAME_RATE_CORE_COUNT: usize = 4;
 /// libvpx gives each thread rows of 64 pixels in turn, so small pictures keep few threads busy.
@@ -53,7 +53,7 @@ pub(super) fn get_keyframe_speeds(speed_level: usize) -> [u8; LAYER_COUNT] {
 }
 
 /// Returns the heights up to `max_height` that a layer may have, descending.
-pub(super) fn list_layer_heights(max_height: u32) -> impl Iterator<Item = u32> {
+pub fn list_layer_heights(max_height: u32) -> impl Iterator<Item = u32> {
     FALLBACK_HEIGHTS.into_iter().chain(HEIGHTS).rev().filter(move |&height| height <= max_height)
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A child process decodes the feed into a buffer. A worker thread takes 200 ms from that
 //! buffer for each chunk number, so the feed's own clock never decides when a chunk is published.
-//! [`Encoder`] is that whole pipeline; [`ChunkEncoder`] is its codec stage, which reads no feed.
+//! [`Encoder`] is that whole pipeline; Its codec stage, which reads no feed, is [`ChunkEncoder`] for
+//! VP9 and [`ProcessEncoder`] for H.264.
 
 mod activity;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -12,6 +13,7 @@ mod chunk;
 mod config;
 mod core_limit;
 mod downmix;
+pub mod encode_protocol;
 mod error;
 mod ingest;
 mod ladder;
@@ -19,6 +21,8 @@ mod lateness_limit;
 mod layer;
 mod lead_time;
 mod load;
+mod plan;
+mod process_encoder;
 mod rate_control;
 mod raw;
 mod scaler;
@@ -35,18 +39,30 @@ use std::time::Instant;
 use serde::Serialize;
 use tollbridge_proto::LAYER_COUNT;
 
-pub use chunk::{ChunkEncoder, ChunkPlan, EncodedChunk};
+pub use chunk::ChunkEncoder;
 pub use config::{DEFAULT_LAYER_KBPS, EncoderConfig};
 pub use error::EncoderError;
 #[cfg(feature = "fuzzing")]
 pub use ingest::parse_rtmp_connection;
 pub use ladder::SPEED_LEVEL_COUNT;
+pub use plan::{ChunkPlan, ChunkReport, EncodedChunk};
+pub use process_encoder::ProcessEncoder;
 pub use raw::{Picture, RawChunk};
 pub use source::{DatagramSource, Secret, Source};
 
 use crate::IngestStatus;
 use ingest::Ingest;
 use worker::{ChunkClock, Worker};
+
+/// The parts of a codec stage that the H.264 encoder in the ingest executable uses too.
+pub mod codec_parts {
+    pub use super::activity::{Activity, ActivityMeter};
+    pub use super::core_limit::{CoreLimit, CorePermit};
+    pub use super::downmix::Downmixer;
+    pub use super::ladder::{MAX_STANDARD_PICTURE_COUNT, list_layer_heights};
+    pub use super::plan::{ChunkFormat, KeyframeSchedule, Sound};
+    pub use super::scaler::ScaledPictures;
+}
 
 /// What the publisher does in one chunk interval.
 #[derive(Debug)]

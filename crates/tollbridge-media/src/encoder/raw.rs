@@ -30,11 +30,18 @@ impl Picture {
         get_width(height) as usize * height as usize * 3 / 2
     }
 
-    pub(super) fn get_height(&self) -> u32 {
+    /// Returns the number of rows.
+    pub fn get_height(&self) -> u32 {
         self.height
     }
 
-    pub(super) fn get_data(&self) -> &[u8] {
+    /// Returns the number of columns.
+    pub fn get_width(&self) -> u32 {
+        get_width(self.height)
+    }
+
+    /// Returns the three planes.
+    pub fn get_data(&self) -> &[u8] {
         &self.data
     }
 

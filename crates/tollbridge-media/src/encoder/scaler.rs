@@ -5,32 +5,34 @@ use std::sync::{Arc, OnceLock};
 
 use super::Picture;
 
-pub(super) struct ScaledPictures<'a> {
+/// The pictures of a chunk at several heights.
+pub struct ScaledPictures<'a> {
     pictures: &'a [Arc<Picture>],
     /// For each height, one cell per picture.
-    copies: BTreeMap<u32, Vec<OnceLock<Picture>>>,
+    copies: BTreeMap<u32, Vec<OnceLock<Arc<Picture>>>>,
 }
 
 impl<'a> ScaledPictures<'a> {
-    pub(super) fn new(pictures: &'a [Arc<Picture>], heights: &[u32]) -> Self {
+    /// Prepares for copies of `pictures` at each of `heights`.
+    pub fn new(pictures: &'a [Arc<Picture>], heights: &[u32]) -> Self {
         let create_cells = |&height| (height, vec![OnceLock::new(); pictures.len()]);
         Self { pictures, copies: heights.iter().map(create_cells).collect() }
     }
 
     /// Scales every `picture_step`th picture after the first, while the layers scale and encode that
     /// one. Scaling a picture takes about as long as encoding it.
-    pub(super) fn scale_ahead(&self, height: u32, picture_step: usize) {
+    pub fn scale_ahead(&self, height: u32, picture_step: usize) {
         for index in (0..self.pictures.len()).step_by(picture_step).skip(1) {
             self.get_picture(index, height);
         }
     }
 
     /// Returns picture `index` at one of the constructor's heights. The first caller scales it.
-    pub(super) fn get_picture(&self, index: usize, height: u32) -> &Picture {
+    pub fn get_picture(&self, index: usize, height: u32) -> &Arc<Picture> {
         let picture = &self.pictures[index];
         if picture.get_height() == height {
             return picture;
         }
-        self.copies[&height][index].get_or_init(|| picture.scale_to_height(height))
+        self.copies[&height][index].get_or_init(|| Arc::new(picture.scale_to_height(height)))
     }
 }

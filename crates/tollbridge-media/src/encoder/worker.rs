@@ -1,5 +1,6 @@
 //! The thread that encodes one chunk per interval of the publisher's clock.
 
+use std::mem;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -12,9 +13,10 @@ use super::lateness_limit::LatenessLimit;
 use super::lead_time::LeadTime;
 use super::load::{LoadGovernor, OutputFormat};
 use super::{
-    ChunkEncoder, ChunkPlan, Controls, EncodedChunk, EncoderConfig, EncoderError, Output, RawChunk,
-    lock_mutex, sleep_until,
+    ChunkEncoder, ChunkPlan, ChunkReport, Controls, EncodedChunk, EncoderConfig, EncoderError,
+    Output, ProcessEncoder, RawChunk, lock_mutex, sleep_until,
 };
+use crate::VideoCodec;
 
 /// The outputs that may wait for their due time.
 pub(super) const QUEUE_LENGTH: usize = 3;
@@ -38,10 +40,38 @@ impl ChunkClock {
     }
 }
 
+enum CodecStage {
+    Vp9(Box<ChunkEncoder>),
+    H264(ProcessEncoder),
+}
+
+impl CodecStage {
+    fn new(config: &EncoderConfig) -> Result<Self, EncoderError> {
+        let (core_count, interval) = (config.get_core_count(), config.keyframe_interval_chunks);
+        Ok(match config.codec {
+            VideoCodec::Vp9 => Self::Vp9(Box::new(ChunkEncoder::new(core_count, interval)?)),
+            VideoCodec::H264 => {
+                Self::H264(ProcessEncoder::start(&config.ingest_program, core_count, interval)?)
+            }
+        })
+    }
+
+    fn encode_chunk(
+        &mut self,
+        raw: &RawChunk,
+        plan: &ChunkPlan,
+    ) -> Result<(EncodedChunk, ChunkReport), EncoderError> {
+        match self {
+            Self::Vp9(encoder) => Ok((encoder.encode_chunk(raw, plan)?, encoder.get_report())),
+            Self::H264(encoder) => encoder.encode_chunk(raw, plan),
+        }
+    }
+}
+
 pub(super) struct Worker {
     clock: ChunkClock,
     ingest: Ingest,
-    encoder: ChunkEncoder,
+    encoder: CodecStage,
     governor: LoadGovernor,
     lead_time: LeadTime,
     lateness_limit: LatenessLimit,
@@ -58,7 +88,7 @@ impl Worker {
         Ok(Self {
             clock,
             ingest,
-            encoder: ChunkEncoder::new(config.get_core_count(), config.keyframe_interval_chunks)?,
+            encoder: CodecStage::new(config)?,
             governor: LoadGovernor::new(config.get_max_height(), config.is_high_frame_rate()),
             lead_time: LeadTime::new(config.get_max_height()),
             lateness_limit: LatenessLimit::default(),
@@ -92,7 +122,9 @@ impl Worker {
         let media_delay = self.ingest.wait_for_chunk(read_time);
         self.lateness_limit.record_media_delay(media_delay);
         let output = match self.ingest.read_chunk(read_time)? {
-            FeedRead::Chunk(raw) => Output::Chunk(self.encode_chunk(&raw, chunk, due_time)?),
+            FeedRead::Chunk(raw) => {
+                self.encode_chunk(&raw, chunk, due_time)?.map_or(Output::NoFeed, Output::Chunk)
+            }
             FeedRead::Underrun => Output::NoFeed,
             FeedRead::End => return Ok(Output::End),
         };
@@ -102,7 +134,7 @@ impl Worker {
         let had_feed = {
             let status = &mut lock_mutex(&self.controls).status;
             (status.is_picture_frozen, status.ingest) = (is_picture_frozen, ingest_status);
-            std::mem::replace(&mut status.has_feed, has_feed)
+            mem::replace(&mut status.has_feed, has_feed)
         };
         match (had_feed, has_feed) {
             (false, true) => tracing::info!(chunk, "the feed is live"),
@@ -112,17 +144,18 @@ impl Worker {
         Ok(output)
     }
 
+    /// Returns `None` if the chunk is lost with the encoding process.
     fn encode_chunk(
         &mut self,
         raw: &RawChunk,
         chunk: u32,
         due_time: Instant,
-    ) -> Result<EncodedChunk, EncoderError> {
+    ) -> Result<Option<EncodedChunk>, EncoderError> {
         let plan = {
             let mut controls = lock_mutex(&self.controls);
             ChunkPlan {
                 chunk,
-                is_keyframe_forced: std::mem::take(&mut controls.is_keyframe_requested),
+                is_keyframe_forced: mem::take(&mut controls.is_keyframe_requested),
                 layer_kbps: controls.layer_kbps,
                 max_height: self.governor.get_format().height,
                 is_high_frame_rate: self.governor.get_format().is_high_frame_rate,
@@ -131,9 +164,20 @@ impl Worker {
                 deadline: Some(self.lateness_limit.get_deadline(due_time)),
             }
         };
-        let start_time = Instant::now();
-        let encoded = self.encoder.encode_chunk(raw, &plan)?;
-        let report = self.encoder.get_report();
+        let (mut start_time, mut has_failed) = (Instant::now(), false);
+        let (encoded, report) = loop {
+            match self.encoder.encode_chunk(raw, &plan) {
+                Err(error @ EncoderError::Process(_)) => {
+                    tracing::error!("{error}; restarting it");
+                    self.ingest.record_restart();
+                }
+                result => break result?,
+            }
+            if mem::replace(&mut has_failed, true) || Some(Instant::now()) > plan.deadline {
+                return Ok(None);
+            }
+            start_time = Instant::now();
+        };
         self.lead_time.record_chunk(start_time.elapsed());
 
         let picture_count = report.picture_count as u32;
@@ -154,6 +198,6 @@ impl Worker {
             status.rate_limited_picture_count += report.rate_limited_picture_count as u64;
             status.delay_ms = plan.ingest_delay_ms;
         });
-        Ok(encoded)
+        Ok(Some(encoded))
     }
 }

@@ -2,6 +2,7 @@
 #![cfg(feature = "encoder")]
 #![allow(clippy::unwrap_used)]
 
+mod cores;
 mod muxing;
 mod rates;
 mod sound;

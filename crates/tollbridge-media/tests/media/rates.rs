@@ -1,12 +1,11 @@
 //! Relays are admitted by the nominal layer rates, so the encoder must hold them on any content.
+//!
+//! The tests of the ingest executable include this file for H.264.
 
-use tollbridge_media::encoder::{ChunkEncoder, ChunkPlan, DEFAULT_LAYER_KBPS, EncodedChunk};
-use tollbridge_media::payload::LayerPayload;
+use tollbridge_media::encoder::{DEFAULT_LAYER_KBPS, EncodedChunk};
 use tollbridge_proto::LAYER_COUNT;
 
-use crate::support::*;
-
-const BUSY_GRAPH: &str = "testsrc2=640x360:25,noise=alls=12:allf=t";
+use super::support::*;
 
 /// Returns the bytes of `layer` in `chunks` over the bytes that its nominal rate allows.
 fn get_rate_ratio(chunks: &[EncodedChunk], layer: usize) -> f64 {
@@ -29,7 +28,7 @@ fn assert_rate_limits(chunks: &[EncodedChunk]) {
 }
 
 fn count_distinct_pictures(chunks: &[EncodedChunk], layer_count: usize) -> usize {
-    let mut pictures = hash_pictures("vp9", &mux_chunks(chunks, |_| layer_count));
+    let mut pictures = hash_pictures(DECODER, &mux_chunks(chunks, |_| layer_count));
     pictures.dedup();
     pictures.len()
 }
@@ -85,8 +84,7 @@ fn every_layer_keeps_its_frames_in_a_still_picture_and_at_the_cut_to_it() {
     );
     for layer in 0..LAYER_COUNT {
         for encoded in &chunks {
-            let frames = LayerPayload::parse(&encoded.payloads[layer]).unwrap().frames;
-            let frame_count = frames.iter().filter(|frame| !frame.is_empty()).count();
+            let frame_count = count_coded_frames(&encoded.payloads[layer]);
             assert_eq!(frame_count, PICTURES_PER_CHUNK, "layer {layer}, chunk {}", encoded.chunk);
         }
         // A frame that is encoded twice must predict from the picture that the decoder has.
@@ -107,22 +105,4 @@ fn base_limit_holds_with_a_forced_keyframe_in_every_chunk() {
     let chunks = encode_clip(&render_clip(BUSY_GRAPH, 40), |plan| plan.is_keyframe_forced = true);
     assert_rate_limits(&chunks);
     assert!(chunks.iter().filter(|encoded| encoded.switch_mask == 0b11111).count() >= 32);
-}
-
-/// nextest runs each test in a process of its own, so the CPU time is that of this encoder.
-#[cfg(target_os = "linux")]
-#[test]
-fn encoder_uses_at_most_its_cores() {
-    let read_cpu_time_s = || {
-        let text = std::fs::read_to_string("/proc/self/stat").unwrap();
-        let fields = text.rsplit(')').next().unwrap().split_whitespace();
-        fields.skip(11).take(2).map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum::<f64>()
-    };
-    let (clip, mut encoder) = (render_clip(BUSY_GRAPH, 15), ChunkEncoder::new(1, 5).unwrap());
-    let (start_time, start_cpu_time_s) = (std::time::Instant::now(), read_cpu_time_s());
-    for (chunk, raw) in (0..).zip(&clip) {
-        encoder.encode_chunk(raw, &ChunkPlan::new(chunk, HEIGHT)).unwrap();
-    }
-    let core_count = (read_cpu_time_s() - start_cpu_time_s) / start_time.elapsed().as_secs_f64();
-    assert!(core_count < 1.2, "{core_count} cores");
 }

@@ -1,8 +1,10 @@
 //! The sound that a viewer decodes from each number of layers.
+//!
+//! The tests of the ingest executable include this file for AAC.
 
 use std::f64::consts::TAU;
 
-use crate::support::*;
+use super::support::*;
 
 /// Encodes 3 s of a tone with `amplitudes` on the two channels, and returns the decoded samples from
 /// 0.4 s on.

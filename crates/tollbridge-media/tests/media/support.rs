@@ -4,11 +4,14 @@ use std::io::{Seek, Write};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
-use tollbridge_media::WebmMuxer;
+use tollbridge_media::StreamMuxer;
 use tollbridge_media::encoder::{ChunkEncoder, ChunkPlan, EncodedChunk, Picture, RawChunk};
+use tollbridge_media::payload::LayerPayload;
 
 pub const HEIGHT: u32 = 360;
 pub const PICTURES_PER_CHUNK: usize = 5;
+pub const BUSY_GRAPH: &str = "testsrc2=640x360:25,noise=alls=12:allf=t";
+pub const DECODER: &str = "vp9";
 
 /// Returns an ffmpeg command with `arguments`, which are separated by whitespace.
 pub fn build_ffmpeg(arguments: &str) -> Command {
@@ -64,9 +67,13 @@ pub fn encode_clip(clip: &[RawChunk], adjust_plan: impl Fn(&mut ChunkPlan)) -> V
     (0..).zip(clip).map(encode_chunk).collect()
 }
 
+pub fn count_coded_frames(payload: &[u8]) -> usize {
+    LayerPayload::parse(payload).unwrap().frames.iter().filter(|frame| !frame.is_empty()).count()
+}
+
 /// Muxes as many layers of each chunk as `get_layer_count` says. A count of 0 is a skip.
 pub fn mux_chunks(chunks: &[EncodedChunk], get_layer_count: impl Fn(u32) -> usize) -> Vec<u8> {
-    let mut muxer = WebmMuxer::default();
+    let mut muxer = StreamMuxer::default();
     let played = chunks.iter().map(|encoded| (encoded, get_layer_count(encoded.chunk)));
     (played.filter(|&(_, layer_count)| layer_count > 0))
         .flat_map(|(encoded, layer_count)| {

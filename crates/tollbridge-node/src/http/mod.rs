@@ -185,7 +185,8 @@ fn build_router(
     let router = match node.get_role() {
         Role::Viewer => router
             .route("/chunks", get(streams::get_chunks).route_layer(track_reader.clone()))
-            .route("/live.webm", get(streams::get_video).route_layer(track_reader))
+            .route("/live.mp4", get(streams::get_mp4).route_layer(track_reader.clone()))
+            .route("/live.webm", get(streams::get_webm).route_layer(track_reader))
             .route(EXIT_PATH, get(control::get_exit))
             .route("/limits", get(limits::get_limits).patch(limits::patch_limits))
             .route("/limits/count", delete(limits::delete_count))

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 
+use tollbridge_media::VideoCodec;
 use tollbridge_media::encoder::{EncoderConfig, Source};
 use tollbridge_netem::records::{PeerRole, TimelineRow};
 use tollbridge_netem::{ActionKind, Scenario};
@@ -85,10 +86,12 @@ pub fn run_demo(
 /// Starts to encode the file at `path` in a loop, or else the test picture.
 pub(crate) fn start_video(
     path: Option<PathBuf>,
+    codec: VideoCodec,
     stream: &StreamSettings,
     schedule: Schedule,
 ) -> Result<impl ChunkSource + use<>, PublishError> {
     let config = EncoderConfig {
+        codec,
         loop_file: true,
         // The other half is for the peers and the browser.
         max_cores: Some(count_cores().div_ceil(2)),

@@ -54,7 +54,7 @@ pub enum Feed {
     Synthetic,
     /// Encoded video from a file, in a loop, or else from the generated test picture.
     #[cfg(feature = "encoder")]
-    Video(Option<PathBuf>),
+    Video(Option<PathBuf>, tollbridge_media::VideoCodec),
 }
 
 /// The hosts of a run. All but `own_index` must be the same on each of them.

@@ -109,7 +109,7 @@ fn run_relay(specification: &PeerSpecification, socket: EmulatedSocket) -> Resul
     let config = build_peer_config(specification, role)?;
     let mut node = match (&specification.feed, specification.emulator.link) {
         #[cfg(feature = "encoder")]
-        (Feed::Video(_), LinkId(0)) => {
+        (Feed::Video(..), LinkId(0)) => {
             let (node, address) = crate::demo::create_public_origin(config, socket)?;
             send_message(&PeerMessage::PublicListener(address))?;
             node
@@ -180,7 +180,9 @@ fn run_publisher(
             Box::new(PacedSyntheticSource::new(stream.build_source(), layout, schedule))
         }
         #[cfg(feature = "encoder")]
-        Feed::Video(path) => Box::new(crate::demo::start_video(path.clone(), stream, schedule)?),
+        Feed::Video(path, codec) => {
+            Box::new(crate::demo::start_video(path.clone(), *codec, stream, schedule)?)
+        }
     };
     sleep_until(first_chunk_at);
     let role = Role::Publisher { stream_time: read_clock() - first_chunk_at };

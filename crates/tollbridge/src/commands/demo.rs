@@ -6,9 +6,12 @@ use std::process::ExitCode;
 use anstream::println;
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
+use tollbridge_media::VideoCodec;
 use tollbridge_netem::records::PeerRole;
 use tollbridge_testbed::demo::{DemoPage, build_scenario, run_demo};
 use tollbridge_testbed::swarm::{Feed, HostSet, SwarmConfig};
+
+use crate::video_options::CodecOption;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -29,6 +32,8 @@ pub struct Arguments {
     #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
     #[arg(value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     adapt_rates: bool,
+    #[command(flatten)]
+    codec: CodecOption,
 }
 
 /// Runs the demo until it is interrupted.
@@ -40,12 +45,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(path) => super::simulate::read_scenario_file(path)?,
         None => build_scenario(),
     };
+    let codec = arguments.codec.codec;
+    let stream_name = if codec == VideoCodec::H264 { "live.mp4" } else { "live.webm" };
     println!(
         "Starting a publisher, {} origins and {} viewers. Open a page in a browser, or add \
-         live.webm to a viewer's address for ffplay, mpv or VLC. Ctrl-C stops everything.\n",
+         {stream_name} to a viewer's address for ffplay, mpv or VLC. Ctrl-C stops everything.\n",
         scenario.origins.count, scenario.viewers
     );
-    let feed = Feed::Video(arguments.video);
+    let feed = Feed::Video(arguments.video, codec);
     let config = SwarmConfig {
         adapts_layer_rates: arguments.adapt_rates,
         ..super::swarm::build_config(scenario, feed, HostSet::create_single())?

@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod decoding;
+mod h264;
 mod real_time;
 #[expect(dead_code, reason = "the tests of the encoder use the rest")]
 #[path = "../../../tollbridge-media/tests/media/support.rs"]

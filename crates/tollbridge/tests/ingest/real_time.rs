@@ -16,6 +16,7 @@ use crate::support::*;
 mod contribution;
 mod feed_changes;
 mod files;
+mod h264;
 mod rtmp;
 
 const TIMEOUT: Duration = Duration::from_secs(30);

@@ -184,6 +184,11 @@ impl Ingest {
         lock_mutex(&self.feed.buffer).is_picture_frozen()
     }
 
+    /// Counts a restart of the encoding process like one of the decoding process.
+    pub(super) fn record_restart(&self) {
+        lock_mutex(&self.feed.monitor).record_restart(self.feed.get_current_time());
+    }
+
     pub(super) fn get_status(&self) -> IngestStatus {
         lock_mutex(&self.feed.monitor).get_status()
     }
