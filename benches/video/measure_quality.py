@@ -65,7 +65,7 @@ def encode_layers(arguments: argparse.Namespace, height: int, directory: Path) -
         end = os.times()
     system_s = end.children_system - start.children_system
     print(f"{end.children_user - start.children_user + system_s:.1f} s of CPU time", flush=True)
-    return [directory / f"layer{layer}.webm" for layer in range(len(RATES_KBPS))]
+    return [directory / f"layer{layer}" for layer in range(len(RATES_KBPS))]
 
 
 def score_rendition(arguments: argparse.Namespace, directory: Path, codec: str, kbps: int) -> float:
