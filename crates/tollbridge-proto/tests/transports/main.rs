@@ -3,6 +3,7 @@
 
 mod channel;
 mod network;
+mod server_changes;
 mod servers_only;
 
 use std::collections::BTreeSet;

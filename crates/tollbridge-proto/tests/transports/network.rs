@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use tollbridge_proto::session::{Contact, PublicKey, SecretKey, SessionCrypto};
+use tollbridge_proto::session::{Contact, PublicKey, SecretKey, SessionCrypto, ViewerToken};
 use tollbridge_proto::stream::{
     ChunkHeader, Layout, SigningKey, StreamCrypto, SyntheticSource, get_chunk_time,
 };
@@ -20,7 +20,7 @@ pub const STEP: Duration = Duration::from_millis(10);
 const PUBLISHER: usize = 0;
 pub const ORIGIN: usize = 1;
 const IP_HEADER_BYTES: usize = 28;
-const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
+pub const SIGNING_KEY: SigningKey = SigningKey([7; 32]);
 
 pub struct Node {
     pub peer: Peer<StandardSuite>,
@@ -61,6 +61,15 @@ impl Network {
 
     /// Starts a node that knows the origin on the first of `transports`, and returns its index.
     pub fn add_node(&mut self, role: Role, transports: &[TransportProperties]) -> usize {
+        self.add_node_with_token(role, transports, None)
+    }
+
+    pub fn add_node_with_token(
+        &mut self,
+        role: Role,
+        transports: &[TransportProperties],
+        token: Option<ViewerToken>,
+    ) -> usize {
         let index = self.nodes.len();
         let origin = Contact {
             key: derive_public_key(ORIGIN),
@@ -76,7 +85,7 @@ impl Network {
                 token_key: None,
             },
             secret_key: SecretKey([index as u8; 32]),
-            token: None,
+            token,
             limits: ViewerLimits::default(),
             mechanisms: Mechanisms::default(),
         };
@@ -195,6 +204,6 @@ pub fn get_index(address: SocketAddr) -> usize {
     usize::from(address.port() - 7_000)
 }
 
-fn derive_public_key(index: usize) -> PublicKey {
+pub fn derive_public_key(index: usize) -> PublicKey {
     StandardSuite::derive_public_key(&SecretKey([index as u8; 32]))
 }
