@@ -28,42 +28,49 @@ fn has_all_layers(status: &Status) -> bool {
 
 #[test]
 fn relay_lifts_viewers_to_the_top_layer_and_hands_them_over_at_a_signal() {
-    for requires_token in [false, true] {
-        let stream =
-            Stream::create(&["127.0.0.1"], if requires_token { "--require-token" } else { "" });
-        let origin = stream.start_origin(0, ORIGIN_FLAG);
-        let _publisher = stream.start_publisher(LAYER_FLAG);
-        let viewers = [(); 3].map(|()| {
-            let token = if requires_token { stream.issue_token() } else { String::new() };
-            stream.start_viewer(&format!("--no-relay --token={token}"))
-        });
-        viewers.iter().for_each(|own| own.wait_for_status("it plays", |s| s.phase == Phase::Live));
+    check_added_relay(false);
+}
 
-        stream.issue_relay_credential("relay.credential", "");
-        let mut relay = stream.start_relay("relay.credential");
-        wait_until("all have the top layer", || {
-            viewers.iter().all(|own| has_all_layers(&own.get_status()))
-        });
-        origin.wait_for_status("it lists the relay, and counts three viewers", |status| {
-            matches!(&status.relays[..], [relay] if relay.load.viewer_count >= 2)
-                && status.audience.get_viewer_count() == 3
-                && status.audience.origin_granted_kbps > 2_000
-        });
-        wait_until("the metrics count it", || {
-            origin.get_text("/metrics").1.contains("tollbridge_relays 1")
-        });
-        assert!(relay.get_text("/metrics").1.contains("role=\"relay\""));
-        assert_eq!(relay.get_text("/health").0, 200);
+#[test]
+fn added_relay_works_on_a_stream_with_tokens() {
+    check_added_relay(true);
+}
 
-        relay.send_signal(Signal::TERM);
-        assert_eq!(relay.wait_for_exit().code(), Some(0));
-        origin.wait_for_status("it lists no relay", |status| status.relays.is_empty());
-        for viewer in &viewers {
-            let expected = viewer.get_status().counters.played_chunk_count + 20;
-            viewer.wait_for_status("it plays on", |s| s.counters.played_chunk_count >= expected);
-        }
-        assert!(!origin.get_text("/history").1.contains("relay_lost"));
+fn check_added_relay(requires_token: bool) {
+    let stream =
+        Stream::create(&["127.0.0.1"], if requires_token { "--require-token" } else { "" });
+    let origin = stream.start_origin(0, ORIGIN_FLAG);
+    let _publisher = stream.start_publisher(LAYER_FLAG);
+    let viewers = [(); 3].map(|()| {
+        let token = if requires_token { stream.issue_token() } else { String::new() };
+        stream.start_viewer(&format!("--no-relay --token={token}"))
+    });
+    viewers.iter().for_each(|own| own.wait_for_status("it plays", |s| s.phase == Phase::Live));
+
+    stream.issue_relay_credential("relay.credential", "");
+    let mut relay = stream.start_relay("relay.credential");
+    wait_until("all have the top layer", || {
+        viewers.iter().all(|own| has_all_layers(&own.get_status()))
+    });
+    origin.wait_for_status("it lists the relay, and counts three viewers", |status| {
+        matches!(&status.relays[..], [relay] if relay.load.viewer_count >= 2)
+            && status.audience.get_viewer_count() == 3
+            && status.audience.origin_granted_kbps > 2_000
+    });
+    wait_until("the metrics count it", || {
+        origin.get_text("/metrics").1.contains("tollbridge_relays 1")
+    });
+    assert!(relay.get_text("/metrics").1.contains("role=\"relay\""));
+    assert_eq!(relay.get_text("/health").0, 200);
+
+    relay.send_signal(Signal::TERM);
+    assert_eq!(relay.wait_for_exit().code(), Some(0));
+    origin.wait_for_status("it lists no relay", |status| status.relays.is_empty());
+    for viewer in &viewers {
+        let expected = viewer.get_status().counters.played_chunk_count + 20;
+        viewer.wait_for_status("it plays on", |s| s.counters.played_chunk_count >= expected);
     }
+    assert!(!origin.get_text("/history").1.contains("relay_lost"));
 }
 
 #[test]

@@ -25,45 +25,50 @@ fn wait_for_new_chunks(viewer: &NodeProcess) {
 
 #[test]
 fn added_origin_gets_the_feed_and_replaces_the_only_one_also_after_restarts() {
-    for requires_token in [false, true] {
-        let stream =
-            Stream::create(&["127.0.0.1"], if requires_token { "--require-token" } else { "" });
-        fs::copy(stream.get_path("stream.toml"), stream.get_path("old.toml")).unwrap();
-        let token = if requires_token { stream.issue_token() } else { String::new() };
-        let start_clients = || {
-            let viewer = start_on_host(&stream, "fan", &format!("view old.toml --token={token}"));
-            (viewer, start_on_host(&stream, "studio", "publish old.toml --source synthetic"))
-        };
-        let mut first = start_on_host(&stream, "a", "origin old.toml --key origin-0.key");
-        let (viewer, publisher) = start_clients();
-        wait_for_new_chunks(&viewer);
+    check_added_origin(false);
+}
 
-        let reservation = reserve_udp_port();
-        let address = format!("localhost:{}", reservation.local_addr().unwrap().port());
-        let output = stream.run_successfully(&format!("update stream.toml --add-origin {address}"));
-        assert_eq!(output, "origin-1.key\n");
-        let added = start_on_host(&stream, "b", "origin stream.url --key origin-1.key");
-        added.wait_for_status("the added origin is live", |status| status.phase == Phase::Live);
-        for node in [&first, &publisher] {
-            node.wait_for_status("it counts both", |status| status.audience.origin_count == 2);
-            wait_until("its dashboard lists both", || {
-                node.get_text("/overview").1.contains(&address)
-            });
-        }
+#[test]
+fn added_origin_works_on_a_stream_with_tokens() {
+    check_added_origin(true);
+}
 
-        let removed_address = load_descriptor(&stream, "old.toml").origins[0].address.to_string();
-        stream.run_successfully(&format!("update stream.toml --remove-origin {removed_address}"));
-        assert_eq!(first.wait_for_exit().code(), Some(0));
-        wait_for_new_chunks(&viewer);
-        let number = load_descriptor(&stream, "stream.url").update_number;
-        assert_eq!([&viewer, &publisher].map(|node| node.get_status().update_number), [number; 2]);
-        let overview = publisher.get_text("/overview").1;
-        assert!(!overview.contains(&removed_address), "{overview}");
+fn check_added_origin(requires_token: bool) {
+    let stream =
+        Stream::create(&["127.0.0.1"], if requires_token { "--require-token" } else { "" });
+    fs::copy(stream.get_path("stream.toml"), stream.get_path("old.toml")).unwrap();
+    let token = if requires_token { stream.issue_token() } else { String::new() };
+    let start_clients = || {
+        let viewer = start_on_host(&stream, "fan", &format!("view old.toml --token={token}"));
+        (viewer, start_on_host(&stream, "studio", "publish old.toml --source synthetic"))
+    };
+    let mut first = start_on_host(&stream, "a", "origin old.toml --key origin-0.key");
+    let (viewer, publisher) = start_clients();
+    wait_for_new_chunks(&viewer);
 
-        drop((viewer, publisher));
-        let (viewer, _publisher) = start_clients();
-        wait_for_new_chunks(&viewer);
+    let reservation = reserve_udp_port();
+    let address = format!("localhost:{}", reservation.local_addr().unwrap().port());
+    let output = stream.run_successfully(&format!("update stream.toml --add-origin {address}"));
+    assert_eq!(output, "origin-1.key\n");
+    let added = start_on_host(&stream, "b", "origin stream.url --key origin-1.key");
+    added.wait_for_status("the added origin is live", |status| status.phase == Phase::Live);
+    for node in [&first, &publisher] {
+        node.wait_for_status("it counts both", |status| status.audience.origin_count == 2);
+        wait_until("its dashboard lists both", || node.get_text("/overview").1.contains(&address));
     }
+
+    let removed_address = load_descriptor(&stream, "old.toml").origins[0].address.to_string();
+    stream.run_successfully(&format!("update stream.toml --remove-origin {removed_address}"));
+    assert_eq!(first.wait_for_exit().code(), Some(0));
+    wait_for_new_chunks(&viewer);
+    let number = load_descriptor(&stream, "stream.url").update_number;
+    assert_eq!([&viewer, &publisher].map(|node| node.get_status().update_number), [number; 2]);
+    let overview = publisher.get_text("/overview").1;
+    assert!(!overview.contains(&removed_address), "{overview}");
+
+    drop((viewer, publisher));
+    let (viewer, _publisher) = start_clients();
+    wait_for_new_chunks(&viewer);
 }
 
 #[test]
