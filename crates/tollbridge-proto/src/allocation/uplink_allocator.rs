@@ -62,6 +62,7 @@ pub struct UplinkAllocator {
     /// The value of the least valuable child, as of the last grant or update.
     lowest_value: Option<u16>,
     grant_count: u32,
+    credit_extension: Duration,
 }
 
 impl UplinkAllocator {
@@ -80,6 +81,7 @@ impl UplinkAllocator {
             granted: Bitrate::ZERO,
             lowest_value: None,
             grant_count: 0,
+            credit_extension: Duration::ZERO,
         }
     }
 
@@ -173,6 +175,11 @@ impl UplinkAllocator {
     /// Returns the session and the stripe of each child that exceeds `limit`.
     pub fn list_excess_children(&self, limit: Bitrate) -> SmallVec<[(SessionId, usize); 4]> {
         self.select_children(limit, u16::MAX).subscriptions
+    }
+
+    /// Makes each subscription last `extension` longer from its next renewal on.
+    pub fn set_credit_extension(&mut self, extension: Duration) {
+        self.credit_extension = extension;
     }
 
     /// Records whether the transport of `id` reaches only origins, before its bids or requests.
@@ -396,7 +403,9 @@ impl UplinkAllocator {
             is_relay: bid.is_relay && !is_fallback,
             subtree_size: if is_fallback { bid.subtree_size.min(1) } else { bid.subtree_size },
             grant_number: self.grant_count,
-            expires_at: now + CREDIT_DURATION * if stripe == 0 { 2 } else { 1 },
+            expires_at: now
+                + CREDIT_DURATION * if stripe == 0 { 2 } else { 1 }
+                + self.credit_extension,
         }
     }
 

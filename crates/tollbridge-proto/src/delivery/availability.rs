@@ -9,6 +9,8 @@ struct StripeLag {
     /// About the ninth decile of the age at which segments are verified.
     lag: Duration,
     newest_chunk: Option<u32>,
+    /// The chunk with which the feed has last returned.
+    first_chunk: Option<u32>,
 }
 
 /// The lag of each stripe.
@@ -35,6 +37,11 @@ impl Availability {
         *lag = *lag + (age - *lag).min(CHUNK_DURATION) / 8 - (*lag - age) / 4;
     }
 
+    /// Lets no stripe count as stalled for the chunks before `first_chunk`, which do not exist.
+    pub fn expect_chunk(&mut self, first_chunk: u32) {
+        self.0.iter_mut().for_each(|entry| entry.first_chunk = Some(first_chunk));
+    }
+
     /// Restarts the estimate for a new parent.
     pub fn reset_lag(&mut self, stripe: usize, lag: Duration) {
         self.0[stripe].lag = lag;
@@ -53,7 +60,8 @@ impl Availability {
     /// useful segment of it is held.
     pub fn get_lag(&self, stripe: usize, deadlines: &Deadlines) -> Option<Duration> {
         let entry = &self.0[stripe];
-        let stall = deadlines.get_age(entry.newest_chunk?.saturating_add(1));
+        let next_chunk = entry.newest_chunk.map(|chunk| chunk.saturating_add(1));
+        let stall = deadlines.get_age(next_chunk.max(entry.first_chunk)?);
         Some(entry.lag.max(stall)).filter(|lag| *lag < deadlines.playout_delay)
     }
 }

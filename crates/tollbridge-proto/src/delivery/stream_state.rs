@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use super::dormancy::{BorrowedClock, Dormancy};
 use super::{BaseLayer, UploadScheduler};
 use crate::clock::StreamClock;
 use crate::parameters::{BASE_MISS_TIMEOUT, Deadlines, MAX_HORIZON, get_layers_wire_rate};
 use crate::session::SessionId;
-use crate::stream::{self, InsertOutcome, Layout, Segment, SegmentStore, VerifyingKey};
+use crate::stream::{
+    self, ChunkHeader, InsertOutcome, Layout, Segment, SegmentStore, VerifyingKey,
+};
 use crate::wire::Block;
 use crate::{Bitrate, Counters, Duration, Instant, Status, Suite};
 
@@ -24,6 +27,8 @@ pub struct StreamState<S: Suite> {
     history_chunk_count: u32,
     /// When the last base segment was verified or published.
     base_received_at: Option<Instant>,
+    dormancy: Dormancy,
+    borrowed_clock: Option<BorrowedClock>,
 }
 
 impl<S: Suite> StreamState<S> {
@@ -34,6 +39,8 @@ impl<S: Suite> StreamState<S> {
             playout_delay,
             history_chunk_count: WINDOW_MARGIN_CHUNK_COUNT,
             base_received_at: None,
+            dormancy: Dormancy::default(),
+            borrowed_clock: None,
         }
     }
 
@@ -68,9 +75,12 @@ impl<S: Suite> StreamState<S> {
         self.playout_delay.min(MAX_HORIZON)
     }
 
-    /// Returns the deadlines at `now`, once the clock is synchronized.
+    /// Returns the deadlines at `now`, once the clock is synchronized or borrowed. A dormant peer
+    /// without a clock has those of time 0.
     pub fn get_deadlines(&self, now: Instant) -> Option<Deadlines> {
-        let stream_time = self.clock.get_time(now)?;
+        let stream_time = (self.clock.get_time(now))
+            .or_else(|| Some(self.borrowed_clock?.get_time(now)))
+            .or(self.is_dormant().then_some(Duration::ZERO))?;
         Some(Deadlines { stream_time, playout_delay: self.playout_delay })
     }
 
@@ -86,19 +96,25 @@ impl<S: Suite> StreamState<S> {
     }
 
     pub fn get_base_layer(&self, now: Instant) -> BaseLayer {
-        BaseLayer::new(self.get_base_age(now), self.get_horizon())
+        let max_age = match self.dormancy {
+            Dormancy::Dormant => Duration::ZERO,
+            Dormancy::Resumed { base_due_at: Some(due_at), .. } => now - due_at,
+            Dormancy::Resumed { .. } | Dormancy::Never => Duration::MAX,
+        };
+        BaseLayer::new(self.get_base_age(now).min(max_age), self.get_horizon())
     }
 
     /// Returns whether an origin has reported chunks for longer after the last base segment than a
     /// parent takes to pass one on. The publisher is then not the cause of the gap.
     pub fn is_behind_feed(&self, now: Instant) -> bool {
-        self.get_base_age(now) - self.clock.get_feed_age(now) > BASE_MISS_TIMEOUT
+        self.get_base_layer(now).age - self.clock.get_feed_age(now) > BASE_MISS_TIMEOUT
     }
 
     /// Moves the store to the chunks between playout and publication, and drops the transfers that
     /// would arrive too late.
     pub fn advance_window(&mut self, now: Instant, uploads: &mut UploadScheduler) {
-        let Some(deadlines) = self.get_deadlines(now) else { return };
+        let deadlines = self.get_deadlines(now).filter(|_| !self.awaits_clock());
+        let Some(deadlines) = deadlines else { return };
         let first_chunk = deadlines.get_first_useful_chunk();
         uploads.cancel_expired_transfers(first_chunk);
         self.store.set_window(
@@ -110,12 +126,13 @@ impl<S: Suite> StreamState<S> {
     /// Applies a new reading of the clock. Returns whether it has jumped to another timeline, after
     /// which the role must drop all state that holds a chunk number.
     pub fn apply_clock(&mut self, now: Instant, uploads: &mut UploadScheduler) -> bool {
-        let has_jumped = self.clock.take_jump();
+        let has_jumped = self.clock.take_jump() | self.check_borrowed_clock(now);
         if has_jumped {
             self.store.clear_segments();
             uploads.cancel_all_transfers();
         }
-        self.store.set_timeline(self.clock.get_timeline());
+        let borrowed_timeline = self.borrowed_clock.map(|clock| clock.timeline);
+        self.store.set_timeline(self.clock.get_timeline().or(borrowed_timeline));
         self.advance_window(now, uploads);
         has_jumped
     }
@@ -194,5 +211,80 @@ impl<S: Suite> StreamState<S> {
         if segment.get_stripe() == 0 {
             self.base_received_at = Some(now);
         }
+    }
+}
+
+/// Without a feed.
+impl<S: Suite> StreamState<S> {
+    /// See [`Dormancy`].
+    pub fn is_dormant(&self) -> bool {
+        self.dormancy == Dormancy::Dormant
+    }
+
+    /// Returns whether the peer has neither received nor heard of a chunk for a playout delay.
+    pub fn lacks_feed(&self, now: Instant) -> bool {
+        self.get_base_layer(now).age.min(self.clock.get_feed_age(now)) >= self.playout_delay
+    }
+
+    /// Returns whether the feed has run for so long that it has reached every tree that works.
+    pub fn has_established_feed(&self, now: Instant) -> bool {
+        let is_established = match self.dormancy {
+            Dormancy::Never => true,
+            Dormancy::Dormant => false,
+            Dormancy::Resumed { resumed_at, .. } => now - resumed_at > self.get_horizon() / 2,
+        };
+        is_established && !self.lacks_feed(now)
+    }
+
+    pub fn start_dormancy(&mut self) {
+        self.dormancy = Dormancy::Dormant;
+    }
+
+    /// With a `base_lag`, the base layer counts as flowing for that long.
+    pub fn end_dormancy(&mut self, now: Instant, base_lag: Option<Duration>) {
+        let base_due_at = base_lag.map(|lag| now + lag);
+        self.dormancy = Dormancy::Resumed { resumed_at: now, base_due_at };
+    }
+
+    /// Lets a dormant viewer without any clock store the blocks of `chunk`.
+    pub fn admit_chunk(&mut self, chunk: u32) {
+        if self.awaits_clock() && !self.store.get_window().contains(&chunk) {
+            let margin = WINDOW_MARGIN_CHUNK_COUNT;
+            self.store.set_window(chunk.saturating_sub(margin), chunk.saturating_add(margin));
+        }
+    }
+
+    /// Gives such a viewer the clock on which the verified chunk of `header` is `lag` old.
+    pub fn borrow_clock(&mut self, now: Instant, header: &ChunkHeader, lag: Duration) {
+        if self.awaits_clock() {
+            self.borrowed_clock = Some(BorrowedClock::new(now, header, lag));
+            self.store.set_timeline(Some(header.epoch.timeline));
+        }
+    }
+
+    /// Returns whether the store may hold the segments of an earlier broadcast.
+    pub fn has_borrowed_clock(&self) -> bool {
+        self.borrowed_clock.is_some()
+    }
+
+    /// Drops a borrowed clock with its segments, and returns whether there was one.
+    pub fn discard_borrowed_clock(&mut self) -> bool {
+        let had_clock = self.borrowed_clock.take().is_some();
+        if had_clock {
+            self.store.set_timeline(None);
+            self.store.clear_segments();
+        }
+        had_clock
+    }
+
+    fn awaits_clock(&self) -> bool {
+        self.is_dormant() && self.clock.get_timeline().is_none() && self.borrowed_clock.is_none()
+    }
+
+    /// Ends a borrowed clock once there is a synchronized one, and returns whether they disagree.
+    fn check_borrowed_clock(&mut self, now: Instant) -> bool {
+        let Some(report) = self.clock.get_report(now) else { return false };
+        (self.borrowed_clock.take())
+            .is_some_and(|clock| !clock.matches_clock(now, report.timeline, report.stream_time))
     }
 }

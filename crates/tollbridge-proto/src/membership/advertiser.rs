@@ -66,6 +66,25 @@ impl Advertiser {
         previous - self.stripes.subscribable
     }
 
+    /// The same for a dormant peer, which advertises the expected lags of the `subscribable` stripes.
+    /// It returns the opened stripes too, since no segment tells the children.
+    pub fn update_dormant_stripes(
+        &mut self,
+        deadlines: &Deadlines,
+        availability: &Availability,
+        subscribable: StripeSet,
+    ) -> StripeSet {
+        let previous = std::mem::take(&mut self.stripes).subscribable;
+        for stripe in subscribable.iter() {
+            let lag = availability.get_expected_lag(stripe);
+            if lag < deadlines.scale_horizon(MAX_LAG_SHARE) {
+                self.stripes.set_lag(stripe, lag);
+                self.stripes.subscribable.insert(stripe);
+            }
+        }
+        (previous - self.stripes.subscribable) | (self.stripes.subscribable - previous)
+    }
+
     /// Returns whether all neighbours must be told at once of a stripe that takes bids after it took
     /// none for [`BASE_MISS_TIMEOUT`]. With `has_free_slot`, the periodic advertisements would
     /// delay the stripe's spread at each hop. A base layer that has recovered is announced without

@@ -25,6 +25,11 @@ const IDLE_QUERY_INTERVAL: Duration = Duration::from_millis(2_500);
 /// An offer with spare uplink shortens the wait for the next query by this factor.
 const VACANCY_INTERVAL_FACTOR: f64 = 0.3;
 
+/// A dormant viewer's intervals grow by their own length in this time, since each query may cost two
+/// connections.
+const DORMANT_GROWTH_DURATION: Duration = Duration::from_secs(8);
+const MAX_DORMANT_FACTOR: f64 = 40.0;
+
 /// How much a viewer needs further suppliers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
@@ -47,6 +52,7 @@ pub struct Discovery {
     origin_queries: TokenBucket,
     origin_queried_at: Option<Instant>,
     throttle: Throttle,
+    dormant_since: Option<Instant>,
     random: fastrand::Rng,
 }
 
@@ -59,12 +65,19 @@ impl Discovery {
             origin_queries: TokenBucket::new(ORIGIN_QUERY_INTERVAL),
             origin_queried_at: None,
             throttle: Throttle::NONE,
+            dormant_since: None,
             random,
         }
     }
 
     pub fn set_throttle(&mut self, throttle: Throttle) {
         self.throttle = throttle;
+    }
+
+    /// The whole audience resumes at once, so its queries wait for their intervals.
+    pub fn set_dormant(&mut self, now: Instant, is_dormant: bool) {
+        self.queried_at = now;
+        self.dormant_since = is_dormant.then_some(now);
     }
 
     /// Returns the neighbour to query, if a query is due. A large relay knows most suppliers.
@@ -80,7 +93,10 @@ impl Discovery {
             Urgency::Enhancement => BASE_QUERY_INTERVAL * 2,
             Urgency::None => IDLE_QUERY_INTERVAL,
         };
-        if now < self.queried_at + interval.scale_by(self.interval_factor) {
+        let dormant_s = self.dormant_since.map_or(0.0, |since| (now - since).as_secs_f64());
+        let factor =
+            (1.0 + dormant_s / DORMANT_GROWTH_DURATION.as_secs_f64()).min(MAX_DORMANT_FACTOR);
+        if now < self.queried_at + interval.scale_by(self.interval_factor * factor) {
             return None;
         }
         self.interval_factor = 0.5 + self.random.f64();

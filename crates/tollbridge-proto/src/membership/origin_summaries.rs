@@ -9,8 +9,8 @@ use crate::{Duration, Instant};
 
 /// The most hops from a detached viewer to one with an origin.
 const MAX_DISTANCE: u8 = 4;
-/// A summary outlasts the loss of the next one.
-const SUMMARY_LIFETIME: Duration = Duration::from_secs(3);
+/// A summary outlasts the loss of the next one, on a dormant connection too.
+const SUMMARY_LIFETIME: Duration = Duration::from_millis(3_500);
 /// A report of a stall outlasts a throttled origin's ping interval, and [`MAX_DISTANCE`] hops.
 const STALL_LIFETIME: Duration = Duration::from_secs(10);
 /// The summaries that are kept. A relay with more neighbours keeps the newest.

@@ -65,7 +65,8 @@ impl Receiver {
         block: &Block<'_>,
         commands: &mut Commands,
     ) {
-        if !admitted.is_expected {
+        // A dormant viewer repairs nothing.
+        if !admitted.is_expected || self.dormant_trees.is_some() {
             return;
         }
         let Arrival { now, sender: id, min_round_trip, .. } = admitted.arrival;

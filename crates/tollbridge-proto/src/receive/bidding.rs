@@ -60,7 +60,22 @@ impl Receiver {
         round: &mut Round<'a, S>,
         need: &Need,
     ) -> Option<Supplier<'a>> {
-        let (now, stripe) = (round.context.now, need.stripe);
+        let parent = self.check_parent(round, need.stripe);
+        if !self.subscriptions.parents.has_working_parent(need.stripe)
+            && (need.stripe == 0 || !self.flow.get_state().is_closed)
+        {
+            self.place_bid(round, need);
+        }
+        parent
+    }
+
+    /// Expires the bid for `stripe`, and returns its parent if that one answers.
+    pub(super) fn check_parent<'a, S: Suite>(
+        &mut self,
+        round: &mut Round<'a, S>,
+        stripe: usize,
+    ) -> Option<Supplier<'a>> {
+        let now = round.context.now;
         let parents = &mut self.subscriptions.parents;
         if let Some((id, sent_at)) = parents.expire_bid(now - round.link.answer_lag, stripe) {
             round.commands.push(Command::RecordTimeout { id, sent_at });
@@ -73,10 +88,6 @@ impl Receiver {
         let is_origin = parents.get_path(stripe).get_depth() == 1;
         let has_lost_feed = is_stalled && is_origin && round.stream.is_behind_feed(now);
         parents.set_responsive(stripe, parent.is_some() && !has_lost_feed);
-        if !parents.has_working_parent(stripe) && (stripe == 0 || !self.flow.get_state().is_closed)
-        {
-            self.place_bid(round, need);
-        }
         parent
     }
 

@@ -6,6 +6,7 @@
 mod arrival;
 mod bidding;
 mod command;
+mod dormant_round;
 mod fetched;
 mod flow;
 mod input;
@@ -19,6 +20,7 @@ mod tests;
 use smallvec::SmallVec;
 
 pub use self::command::{Command, Commands, ReceiverState, SegmentAge};
+use self::dormant_round::DormantTrees;
 use self::flow::FlowController;
 pub use self::input::{Arrival, RoundInput};
 pub use self::requests::DownloadScheduler;
@@ -47,6 +49,8 @@ pub struct Receiver {
     downloads: DownloadScheduler,
     filter: SupplierFilter,
     shortage: ShortageDetector,
+    /// Present while the viewer is dormant.
+    dormant_trees: Option<Box<DormantTrees>>,
     tag: PeerTag,
     mechanisms: Mechanisms,
     max_layer_count: usize,
@@ -68,6 +72,7 @@ impl Receiver {
             downloads: DownloadScheduler::new(random.fork()),
             filter: SupplierFilter::default(),
             shortage: ShortageDetector::default(),
+            dormant_trees: None,
             tag,
             mechanisms,
             max_layer_count,
@@ -83,6 +88,9 @@ impl Receiver {
         self.downloads = DownloadScheduler::new(random.fork());
         self.filter = SupplierFilter::default();
         self.shortage.reset_parent_state();
+        if self.dormant_trees.is_some() {
+            self.start_base_layer(0);
+        }
         self.round_at = Instant::NEVER;
     }
 
@@ -251,7 +259,8 @@ impl Receiver {
 
     /// See [`Subscriptions::get_subscribable_stripes`].
     pub fn get_subscribable_stripes(&self) -> StripeSet {
-        self.subscriptions.get_subscribable_stripes()
+        let stripes = self.subscriptions.get_subscribable_stripes();
+        self.dormant_trees.as_ref().map_or(stripes, |trees| stripes & trees.rooted)
     }
 
     /// Returns the received stripes whose children stay. In an outage of the feed, every stripe

@@ -42,6 +42,9 @@ impl Receiver {
     /// Runs the round that an event or a deadline has made due.
     pub fn run_due_round<S: Suite>(&mut self, input: RoundInput<'_, S>, commands: &mut Commands) {
         if let Some(round) = &mut self.start_round(input, commands) {
+            if self.dormant_trees.is_some() {
+                return self.run_dormant_round(round, None);
+            }
             self.subscriptions.complete_reservation(&round.context);
             self.finish_round(round);
         }
@@ -57,6 +60,9 @@ impl Receiver {
         commands: &mut Commands,
     ) {
         let Some(round) = &mut self.start_round(input, commands) else { return };
+        if self.dormant_trees.is_some() {
+            return self.run_dormant_round(round, Some(random));
+        }
         let (context, store) = (&round.context, round.stream.get_store());
         let (now, subscriptions) = (context.now, &mut self.subscriptions);
         if !has_feed {
@@ -90,12 +96,18 @@ impl Receiver {
         // The acknowledgements of the lower layers fit the least uplink in the product's range.
         let acknowledged_count = (link.max_acknowledged_rate)
             .map_or(LAYER_COUNT, |rate| count_fitting_layers(&layout, rate).max(LAYER_COUNT - 1));
+        let dormant_count =
+            self.dormant_trees.as_ref().map_or(LAYER_COUNT, |own| own.max_layer_count);
         let mut context = SchedulingContext {
             now,
             deadlines: stream.get_deadlines(now)?,
             layout,
             mechanisms: self.mechanisms,
-            max_layer_count: self.max_layer_count.min(capped_count).min(acknowledged_count),
+            max_layer_count: self
+                .max_layer_count
+                .min(capped_count)
+                .min(acknowledged_count)
+                .min(dormant_count),
             downlink_capacity: downlink.capacity,
             downlink_limit: downlink.upgrade_limit,
             is_capped: downlink.subscription_cap.is_some(),

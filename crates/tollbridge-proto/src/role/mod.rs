@@ -388,7 +388,7 @@ impl<S: Suite> Peer<S> {
         if self.drain_deadline.is_some_and(|deadline| now >= deadline || is_idle) {
             self.endpoint.close_connections(now, |_| true);
         } else {
-            dispatch!(&mut self.role, role => role.run_tick(&mut self.endpoint, &self.stream,  now, elapsed));
+            dispatch!(&mut self.role, role => role.run_tick(&mut self.endpoint, &mut self.stream,  now, elapsed));
             self.endpoint.close_expired_connections(now);
         }
         self.process_connection_events(now);

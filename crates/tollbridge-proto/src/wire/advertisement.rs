@@ -37,6 +37,8 @@ pub struct Advertisement {
     pub unseeded: StripeSet,
     /// The epoch of the peer's base layer.
     pub epoch: EpochTag,
+    /// Whether the peer has no feed, so that its stripes and lags are those that it expects.
+    pub is_dormant: bool,
     lags: SmallVec<[u8; 16]>,
 }
 
@@ -49,6 +51,12 @@ impl Advertisement {
     pub fn get_lag(&self, stripe: usize) -> Option<Duration> {
         let units = self.lags.get(stripe).filter(|&&units| units != UNAVAILABLE)?;
         Some(LAG_UNIT * u64::from(*units))
+    }
+
+    /// Removes every stripe.
+    pub fn withdraw_stripes(&mut self) {
+        self.subscribable = StripeSet::EMPTY;
+        self.lags.clear();
     }
 
     /// Offers the segments of `stripe` from the age `lag` on, which saturates at about 5 s.

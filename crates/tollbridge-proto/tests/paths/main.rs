@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod addresses;
+mod dormancy;
 mod limits;
 mod network;
 mod round_trips;

@@ -26,6 +26,10 @@ fn run_with_load(network: &mut Network, origins: Range<usize>, duration_s: u32, 
     }
 }
 
+fn count_origin_datagrams(network: &Network, viewer: usize) -> u64 {
+    ORIGINS.filter_map(|origin| network.datagram_counts.get(&(viewer, origin))).sum()
+}
+
 /// Returns a broadcast whose origins have refused [`NEWCOMER`] for 12 s, since its start.
 fn start_refused_newcomer() -> Network {
     let mut network = start_broadcast();
@@ -88,20 +92,20 @@ fn busy_origins_throttle_waiting_viewers_which_keep_their_sessions_and_recover()
     let mut network = Network::default();
     network.start_origins();
     network.start_viewers();
-    let mut count_sent_bytes = |duration_s, load| {
-        let get_total = |network: &Network| -> u64 {
-            VIEWERS.map(|viewer| network.get_status(viewer).counters.sent.get_total()).sum()
-        };
+    let mut count_datagrams = |duration_s, load| {
         run_with_load(&mut network, ORIGINS, 30, [load, 0.0]);
-        let first_total = get_total(&network);
+        network.datagram_counts.clear();
         for _ in 0..duration_s {
             run_with_load(&mut network, ORIGINS, 1, [load, 0.0]);
             assert!(VIEWERS.into_iter().all(|viewer| network.get_phase(viewer) == Phase::Waiting));
         }
-        get_total(&network) - first_total
+        // The others also renew their subscriptions at an origin.
+        VIEWERS.map(|viewer| count_origin_datagrams(&network, viewer)).min().unwrap()
     };
-    let [idle, busy, recovered] = [0.7, 1.0, 0.3].map(|load| count_sent_bytes(20, load));
-    assert!(busy * 6 < idle && recovered * 5 > idle * 4, "{idle}, {busy} and {recovered} bytes");
+    let [idle, busy, recovered] = [0.7, 1.0, 0.3].map(|load| count_datagrams(60, load));
+    // Pings are 2 s apart. Under a throttle they are 4 s apart, and carry fewer of the reports.
+    let is_expected = idle <= 40 && busy * 5 < idle * 4 && recovered * 5 > idle * 4;
+    assert!(is_expected, "{idle}, {busy} and {recovered} datagrams in 60 s");
 }
 
 #[test]
@@ -131,9 +135,7 @@ fn throttled_relay_that_opens_its_stripes_sends_its_origins_only_pings() {
     network.datagram_counts.clear();
     set_max_layer_count(&mut network, LAYER_COUNT);
     run_with_load(&mut network, ORIGINS, 12, [1.0, 0.1]);
-    let count_datagrams = |viewer| -> u64 {
-        ORIGINS.filter_map(|origin| network.datagram_counts.get(&(viewer, origin))).sum()
-    };
+    let count_datagrams = |viewer| count_origin_datagrams(&network, viewer);
     // The others are children of an origin.
     let viewer = VIEWERS.min_by_key(|&viewer| count_datagrams(viewer)).unwrap();
     assert_eq!(network.get_status(viewer).played_layer_count, LAYER_COUNT);

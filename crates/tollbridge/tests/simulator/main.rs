@@ -3,6 +3,7 @@
 mod audiences;
 mod evaluate;
 mod gates;
+mod kick_off;
 mod known_issues;
 mod regression;
 mod search;

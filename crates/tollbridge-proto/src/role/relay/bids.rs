@@ -55,7 +55,9 @@ impl Relay {
             }
             let answer = match path.zip(self.allocator.get_child(id, stripe.into())) {
                 // Blocks carry the path, but none flows around a loop.
-                Some(_) if bid.max_price.is_none() && is_subscribable => continue,
+                Some(_) if bid.max_price.is_none() && is_subscribable && !stream.is_dormant() => {
+                    continue;
+                }
                 Some((path, child)) => Message::Grant { stripe, path, chunks: child.chunks },
                 None => Message::Revoke { stripe, is_draining: false },
             };

@@ -2,6 +2,7 @@
 //! and queries to the endpoint and the upload queue.
 
 mod bids;
+mod dormancy;
 mod introductions;
 mod requests;
 mod servers;
@@ -94,6 +95,8 @@ pub struct Relay {
     /// Whether the peer is an origin or a relay server.
     is_server: bool,
     is_draining: bool,
+    /// The sent bytes of padding when the peer last became dormant.
+    dormant_since_probe_bytes: u64,
 }
 
 impl Relay {
@@ -106,6 +109,7 @@ impl Relay {
             servers: RelayTable::default(),
             limits: config.limits,
             is_draining: false,
+            dormant_since_probe_bytes: 0,
             uploads: UploadScheduler::default(),
             withheld_pushes: SessionMap::default(),
             transmitter: Transmitter::new(true),
@@ -243,12 +247,15 @@ impl Relay {
         let allowed = StripeSet::from_layers(&stream.get_layout(), layer_count);
         let held =
             if budget > Bitrate::ZERO { supply.received & allowed } else { StripeSet::EMPTY };
-        let withdrawn = self.advertiser.update_stripes(
-            &deadlines,
-            &self.availability,
-            held,
-            supply.subscribable,
-        );
+        let (advertiser, availability) = (&mut self.advertiser, &self.availability);
+        let withdrawn = match stream.is_dormant() {
+            true => advertiser.update_dormant_stripes(
+                &deadlines,
+                availability,
+                held & supply.subscribable,
+            ),
+            false => advertiser.update_stripes(&deadlines, availability, held, supply.subscribable),
+        };
         let limits = (budget, self.budget.get_shedding_limit());
         for child in self.allocator.update(now, stream.get_layout(), supply.received, limits) {
             self.revoke_child(endpoint, stream, now, &child);
@@ -314,6 +321,7 @@ impl Relay {
             false => self.allocator.get_unseeded_stripes(),
         };
         advertisement.epoch = stream.get_store().get_epoch_tag().unwrap_or_default();
+        advertisement.is_dormant = stream.is_dormant();
         advertisement
     }
 
@@ -330,7 +338,7 @@ impl Relay {
         }
     }
 
-    /// Tells the children of a stalled `stripe` their new `path`. Otherwise blocks carry it, but none
+    /// Tells the children of a stalled or dormant `stripe` their new `path`. Otherwise blocks carry it, but none
     /// flows around a loop, and answers to renewals would take 700 ms per hop.
     pub fn forward_path<S: Suite>(
         &self,
@@ -339,8 +347,9 @@ impl Relay {
         stripe: usize,
         path: &TreePath,
     ) {
-        if !self.advertiser.get_subscribable_stripes().contains(stripe) {
-            for child in self.allocator.iter_children(stripe) {
+        let is_stalled = !self.advertiser.get_subscribable_stripes().contains(stripe);
+        for child in self.allocator.iter_children(stripe) {
+            if is_stalled || endpoint.get_connections()[child.id].is_dormant() {
                 let (path, chunks) = (path.clone(), child.chunks);
                 let grant = Message::Grant { stripe: stripe as u8, path, chunks };
                 endpoint.send_message(now, child.id, &grant);
@@ -381,7 +390,7 @@ impl Relay {
                 self.forward_introduction(endpoint, now, id, &key, transport, signal)
             }
             Message::Advertisement(advertisement) => {
-                return self.neighbours.set_advertisement(now, id, advertisement);
+                return self.handle_advertisement(endpoint, stream, now, id, advertisement);
             }
             _ => return,
         }
@@ -389,7 +398,7 @@ impl Relay {
     }
 
     /// Returns whether the user's limits let the peer take children.
-    fn is_relaying_allowed<S: Suite>(&self, endpoint: &Endpoint<S>) -> bool {
+    pub fn is_relaying_allowed<S: Suite>(&self, endpoint: &Endpoint<S>) -> bool {
         self.limits.is_relaying_allowed(endpoint.get_counters().sent.get_total())
             && !self.is_draining
     }
@@ -518,7 +527,9 @@ impl Relay {
             self.send_advertisement(endpoint, stream, now, id);
         }
         for id in self.advertiser.poll_refreshes(now) {
-            self.send_advertisement(endpoint, stream, now + PIGGYBACK_DELAY, id);
+            if !stream.is_dormant() {
+                self.send_advertisement(endpoint, stream, now + PIGGYBACK_DELAY, id);
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 use super::Viewer;
 use super::membership::lacks_several_layers;
 use crate::audience::SamplingInterval;
-use crate::connection::{Connection, Endpoint, PeerKind};
+use crate::connection::{Connection, DORMANT_SILENCE_ALLOWANCE, Endpoint, PeerKind};
 use crate::delivery::{BaseLayer, RecoveryState, StreamState};
 use crate::membership::{Detachment, DetachmentInput, OriginSummaries, RelayedState};
 use crate::parameters::BASE_LATE_TIMEOUT;
@@ -204,7 +204,14 @@ impl Viewer {
         stream: &StreamState<S>,
         now: Instant,
     ) -> DetachmentInput {
-        let base = stream.get_base_layer(now);
+        // The true age, which `get_base_layer` hides from a dormant viewer.
+        let (base, allowance) = match stream.is_dormant() {
+            true => (
+                BaseLayer::new(stream.get_base_age(now), stream.get_horizon()),
+                DORMANT_SILENCE_ALLOWANCE,
+            ),
+            false => (stream.get_base_layer(now), Duration::ZERO),
+        };
         let relayed = self.origin_relay.summaries.compute_state(now, get_newest_chunk(stream));
         let is_last_chunk_held =
             stream.get_store().get_newest_header().is_some_and(|header| header.is_last);
@@ -222,7 +229,8 @@ impl Viewer {
             is_feed_stalled: is_base_missing
                 && base.is_interrupted()
                 && relayed.stalled_at.is_some_and(|time| now - time < base.age + HOP_AGE),
-            is_isolated: is_base_missing && endpoint.get_silence(now) > BASE_LATE_TIMEOUT,
+            is_isolated: is_base_missing
+                && endpoint.get_silence(now) > BASE_LATE_TIMEOUT + allowance,
             lacks_layers: lacks_several_layers(endpoint, stream, &self.receiver, now),
             // After the last chunk, the neighbours exit.
             relayed: match is_last_chunk_held {

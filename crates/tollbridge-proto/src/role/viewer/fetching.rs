@@ -22,10 +22,10 @@ impl Viewer {
         if !self.fetcher.has_sources() {
             return;
         }
-        if self.playback.is_ended() {
+        let is_isolated = is_isolated(endpoint, now);
+        if self.playback.is_ended() || (stream.is_dormant() && !is_isolated) {
             return self.fetcher.cancel_requests();
         }
-        let is_isolated = is_isolated(endpoint, now);
         let pushed_stripes = self.receiver.get_pushed_stripes();
         let is_relayed = |&stripe: &usize| self.relay.allocator.get_subtree_size(stripe) > 1;
         self.fetcher.update(&FetchInput {
@@ -61,7 +61,7 @@ impl Viewer {
         let is_origin = |key: &_| endpoint.get_directory().classify_key(key) == PeerKind::Origin;
         let delivery = self.fetcher.handle_response(now, response, stream, is_origin);
         if let Some(pong) = delivery.pong
-            && (is_isolated(endpoint, now) || stream.get_deadlines(now).is_none())
+            && (is_isolated(endpoint, now) || stream.get_clock().get_time(now).is_none())
         {
             self.handle_http_state(endpoint, stream, now, &pong);
         }

@@ -1,7 +1,7 @@
 //! The periodic packets that keep a viewer's credit, subscriptions and sessions alive.
 
 use super::Viewer;
-use crate::connection::{Endpoint, PeerKind};
+use crate::connection::{DORMANT_INTERVAL, Endpoint, PeerKind};
 use crate::delivery::StreamState;
 use crate::receive::Commands;
 use crate::role::relay::{
@@ -52,14 +52,23 @@ impl Viewer {
             if !is_live_parent && !connection.is_responsive() {
                 continue;
             }
+            let is_dormant = connection.is_dormant();
             if is_live_parent && connection.get_idle_time(now) >= ACKNOWLEDGEMENT_INTERVAL {
                 endpoint.send_acknowledgement(now, id);
             }
-            let interval = if is_live_parent { RENEWAL_INTERVAL } else { ADVERTISEMENT_INTERVAL };
+            let interval = match is_live_parent {
+                _ if is_dormant => DORMANT_INTERVAL,
+                true => RENEWAL_INTERVAL,
+                false => ADVERTISEMENT_INTERVAL,
+            };
             if self.relay.neighbours.take_advertisement_turn(now, id, interval) {
                 if is_parent || self.membership.is_standby(id) {
                     self.receiver.send_bids(deadline, id, capacity, commands);
                     self.execute_commands(endpoint, now, commands);
+                } else if is_dormant && !self.relay.allocator.get_stripes(id).is_empty() {
+                    // The answer to each renewal has the advertisement, and carries the summary.
+                    self.send_origin_summary(endpoint, now + DORMANT_INTERVAL, id);
+                    continue;
                 }
                 self.relay.send_advertisement(endpoint, stream, deadline, id);
                 self.send_origin_summary(endpoint, deadline, id);

@@ -16,6 +16,9 @@ const ORIGIN_FALLBACK_AGE: Duration = Duration::from_secs(3);
 /// A viewer that has been silent for this long has missed an advertisement, and gets no padding.
 const MAX_SILENCE: Duration = Duration::from_millis(1_500);
 
+/// A dormant viewer starts no train once it has sent this much padding.
+const MAX_DORMANT_PROBE_BYTES: u64 = 100_000;
+
 type Receivers = SmallVec<[SessionId; 16]>;
 
 impl Viewer {
@@ -26,6 +29,10 @@ impl Viewer {
         stream: &StreamState<S>,
         now: Instant,
     ) -> Receivers {
+        let probe_bytes = self.relay.count_dormant_probe_bytes(endpoint);
+        if stream.is_dormant() && probe_bytes >= MAX_DORMANT_PROBE_BYTES {
+            return Receivers::new();
+        }
         let primary = self.membership.get_primary_origin();
         let mut receivers = self.receiver.list_parents();
         // The link of a parent that has missed a heartbeat may have collapsed.
@@ -46,10 +53,12 @@ impl Viewer {
         // In a shortage, only a measured uplink wins a parent, so no receiver is spared.
         let spared_origin = primary.filter(|_| !self.receiver.get_state().is_refused);
         // On a slow uplink, a train delays the set-ups and requests that the base layer waits for.
-        if spared_origin.is_some() && is_base_late(stream, now) {
+        if spared_origin.is_some() && !stream.is_dormant() && is_base_late(stream, now) {
             return Receivers::new();
         }
-        select_browser_receivers(endpoint, now, spared_origin, receivers)
+        // A waiting viewer that does not relay may pay for its bytes.
+        let is_eligible = |id| !stream.is_dormant() || self.relay.neighbours.is_relaying(id);
+        select_browser_receivers(endpoint, now, spared_origin, receivers, is_eligible)
     }
 }
 
@@ -61,6 +70,7 @@ fn select_browser_receivers<S: Suite>(
     now: Instant,
     spared_origin: Option<SessionId>,
     mut receivers: Receivers,
+    is_eligible: impl Fn(SessionId) -> bool,
 ) -> Receivers {
     let Some(&first_id) = receivers.first() else { return receivers };
     let connections = endpoint.get_connections();
@@ -70,6 +80,7 @@ fn select_browser_receivers<S: Suite>(
     if receivers.is_empty() || endpoint.may_stall(first_id) {
         let viewers = connections.iter().filter(|other| {
             other.get_kind() == PeerKind::Viewer
+                && is_eligible(other.get_id())
                 && other.is_responsive()
                 && other.get_silence(now) < MAX_SILENCE
         });

@@ -117,6 +117,16 @@ impl Membership {
         self.stalled_at.is_some_and(|stalled_at| now - stalled_at < playout_delay)
     }
 
+    /// Returns whether the feed has stalled at every origin whose state is known.
+    pub fn is_feed_absent(&self) -> bool {
+        self.origins.is_feed_stalled() && !self.origins.knows_fed_origin()
+    }
+
+    pub fn set_dormant(&mut self, now: Instant, is_dormant: bool) {
+        self.origins.set_dormant(now, is_dormant);
+        self.discovery.set_dormant(now, is_dormant);
+    }
+
     /// Handles the `pong` of the origin `id`. `is_current` says that its clock is the viewer's.
     pub fn handle_pong<S: Suite>(
         &mut self,
@@ -129,12 +139,22 @@ impl Membership {
         self.origins.handle_pong(now, id, pong.is_feed_stalled || !is_current, pong.throttle);
         self.discovery.set_throttle(self.get_throttle());
         self.tester.set_interval_factor(self.get_throttle().to_urgent().get_factor());
+        // A dormant viewer's search for the feed skips the sender too.
+        let sender = endpoint.get_connections().get(id).filter(|_| self.origins.is_dormant());
         let origins = endpoint.get_directory().get_origins().iter().enumerate();
         let states = origins.filter_map(|(index, origin)| {
+            if sender.is_some_and(|sender| *sender.get_key() == origin.key) {
+                return Some((index, false));
+            }
             let state = pong.other_feeds.iter().find(|state| state.matches_key(&origin.key))?;
             Some((index, state.has_feed))
         });
         self.origins.record_feed_states(id, states);
+        if sender.is_some()
+            && pong.other_feeds.len() + 1 < endpoint.get_directory().get_origin_count() as usize
+        {
+            self.origins.back_off_primary_duration(now);
+        }
     }
 
     pub fn run_tick<S: Suite>(
@@ -154,9 +174,11 @@ impl Membership {
         self.maintain_origins(endpoint, stream, relay, receiver, now);
         self.claim_alternate_address(endpoint, now, random);
         if self.origins.is_feed_stalled() {
-            // No neighbour has anything to offer, and all of them will be needed again.
             self.stalled_at = Some(now);
-            return;
+            // No neighbour has anything to offer, and all of them will be needed again.
+            if !stream.is_dormant() {
+                return;
+            }
         }
         let ReceiverState { unmet_need, is_base_only, is_refused, is_window_closed, .. } =
             receiver.get_state();
@@ -175,11 +197,11 @@ impl Membership {
             && unmet_need.is_some()
             && suppliers.len() <= standby_count / 2;
         let max_duration = receiver.get_max_origin_duration(now, stream);
-        if let Some(duration) = max_duration.or(lacks_suppliers.then(|| stream.get_horizon())) {
+        let max_duration = (max_duration.or(lacks_suppliers.then(|| stream.get_horizon())))
+            .or(lacks_several_layers(endpoint, stream, receiver, now)
+                .then_some(SHORTAGE_PRIMARY_DURATION));
+        if let Some(duration) = max_duration.filter(|_| !stream.is_dormant()) {
             self.origins.limit_primary_duration(now, duration);
-        }
-        if lacks_several_layers(endpoint, stream, receiver, now) {
-            self.origins.limit_primary_duration(now, SHORTAGE_PRIMARY_DURATION);
         }
         if !dialing::has_pending_setups(endpoint, now)
             && !is_window_closed

@@ -29,7 +29,8 @@ impl Membership {
         // A queue in the viewer's own link still delivers packets; a partition may deliver none.
         let is_receiving = endpoint.get_silence(now) <= HEARTBEAT_INTERVAL;
         let is_isolated = !is_receiving && state != RecoveryState::Joining;
-        let is_base_silent = (is_isolated || state >= RecoveryState::Late) && !is_shortage;
+        let is_base_silent =
+            stream.is_dormant() || ((is_isolated || state >= RecoveryState::Late) && !is_shortage);
         // A viewer that nobody serves receives few packets, so its silence shows no partition.
         if is_isolated && !is_shortage {
             self.origins.suspect_primary();
