@@ -10,7 +10,7 @@
  *
  * @typedef {Record<"viewer_count" | "no_picture_count" | "skip_ratio" | "origin_kbps"
  *   | "offload_ratio" | "spare_kbps", number>} Figures
- * @typedef {Record<"native" | "webrtc" | "websocket" | "unserved", number>} ViewerCounts
+ * @typedef {Record<"native" | "webrtc" | "unserved", number>} ViewerCounts
  *
  * @typedef {Record<"container" | "video" | "audio", string | null>
  *   & Record<"rate_kbps" | "lost_packet_count" | "video_error_count" | "audio_error_count"
@@ -18,7 +18,7 @@
  *     | "late_picture_count" | "rate_limited_picture_count", number>
  *   & {audio_level_dbfs: number | null, is_output_reduced: boolean}} Ingest
  *
- * @typedef {Record<"priority" | "budget_kbps" | "granted_kbps" | "hls_viewer_count", number>
+ * @typedef {Record<"priority" | "budget_kbps" | "granted_kbps" | "hls_viewer_count" | "http_client_count", number>
  *   & {phase: string, health_error: string | null, viewer_counts: ViewerCounts,
  *     ingest: Ingest | null}} Report
  *
@@ -49,7 +49,7 @@
  * @property {Server[]} publishers
  * @property {Relay[]} relays
  * @property {number} relay_count
- * @property {ViewerCounts & {hls: number}} viewers
+ * @property {ViewerCounts & {http: number, hls: number}} viewers
  * @property {Figures | null} figures
  * @property {Audience} audience
  * @property {number[]} layer_kbps

@@ -26,8 +26,8 @@ const TILES = [
     key: "viewer_count",
     title: "Audience",
     ...COUNT,
-    formatDetail: ({ viewers: { native, webrtc, websocket, hls } }) =>
-      Object.entries({ native, WebRTC: webrtc, WebSocket: websocket, HLS: hls })
+    formatDetail: ({ viewers: { native, webrtc, http, hls } }) =>
+      Object.entries({ native, WebRTC: webrtc, HTTP: http, HLS: hls })
         .map(([name, count]) => `${formatCount(count)}\u00a0${name}`)
         .join(", "),
   },

@@ -69,9 +69,9 @@ function createOriginRow(origin) {
   const { name, report, state } = origin;
   let texts = ["–", "–"];
   if (report && state === "up") {
-    const { native, webrtc, websocket } = report.viewer_counts;
+    const { native, webrtc } = report.viewer_counts;
     texts = [
-      formatCount(native + webrtc + websocket + report.hls_viewer_count),
+      formatCount(native + webrtc + report.http_client_count + report.hls_viewer_count),
       formatUplink(report),
     ];
   }

@@ -36,7 +36,7 @@ pub(crate) enum Command {
 #[error("the node has stopped")]
 pub struct NodeStopped;
 
-/// The HLS clients of one origin.
+/// The HLS clients of one origin, or those of its segments over HTTP.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct HlsStatus {
     /// The clients that have made a request recently.
@@ -80,6 +80,7 @@ struct Shared {
     priority: AtomicU8,
     ingest_status: watch::Sender<Option<IngestStatus>>,
     hls_status: watch::Sender<HlsStatus>,
+    http_status: watch::Sender<HlsStatus>,
 }
 
 impl NodeHandle {
@@ -110,6 +111,7 @@ impl NodeHandle {
             priority: AtomicU8::new(DEFAULT_PRIORITY),
             ingest_status: watch::Sender::new(None),
             hls_status: watch::Sender::default(),
+            http_status: watch::Sender::default(),
         }))
     }
 
@@ -282,6 +284,15 @@ impl NodeHandle {
     /// Returns the last value of [`set_hls_status`](Self::set_hls_status).
     pub fn get_hls_status(&self) -> HlsStatus {
         *self.0.hls_status.borrow()
+    }
+
+    #[cfg(feature = "public")]
+    pub(crate) fn set_http_status(&self, status: HlsStatus) {
+        self.0.http_status.send_replace(status);
+    }
+
+    pub(crate) fn get_http_status(&self) -> HlsStatus {
+        *self.0.http_status.borrow()
     }
 
     /// Runs `read` under the log's lock. It is a function pointer, so that it cannot capture a handle:

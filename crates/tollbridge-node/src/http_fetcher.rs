@@ -75,6 +75,9 @@ impl HttpFetcher {
         let announced = self.announced_urls.iter().flat_map(|urls| urls.split_whitespace());
         let urls = self.own_urls.iter().map(ListenerUrl::as_str).chain(announced);
         self.client.set_base_urls(peer, HttpSource::Cdn, urls);
+        // On a stream without a CDN, the user's URLs lead to the origins, whose own terms apply.
+        let listeners = self.own_urls.iter().filter(|_| self.announced_urls.is_none());
+        self.client.set_base_urls(peer, HttpSource::Origin, listeners.map(ListenerUrl::as_str));
     }
 }
 

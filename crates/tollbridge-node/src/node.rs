@@ -169,6 +169,16 @@ impl<S: DatagramSocket> Node<S> {
         Ok(())
     }
 
+    /// Sends `datagram` on a connection, without a session.
+    #[cfg(all(test, feature = "public"))]
+    pub(crate) fn send_raw_datagram(
+        &mut self,
+        locator: tollbridge_proto::Locator,
+        datagram: &[u8],
+    ) {
+        self.transports.send_datagram(&mut self.socket, self.now, locator, datagram);
+    }
+
     #[cfg(feature = "public")]
     pub(crate) fn get_peer_mut(&mut self) -> &mut Peer<StandardSuite> {
         &mut self.peer

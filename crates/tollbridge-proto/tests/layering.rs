@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 /// Each module may import only those before it. Items at the crate's root are not checked.
-const MODULES: [&str; 23] = [
+const MODULES: [&str; 24] = [
     "round_trip",
     "token_bucket",
     "throttle",
@@ -29,6 +29,7 @@ const MODULES: [&str; 23] = [
     "membership",
     "status",
     "role",
+    "http_client",
 ];
 
 /// Returns the source of the file or directory at `path`, without its tests.

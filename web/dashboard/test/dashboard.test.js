@@ -85,7 +85,7 @@ test(
     const fetchDepth = async (/** @type {{url: string}} */ { url }) =>
       (await (await fetch(`${url}status`)).json()).stripes[0]?.depth ?? 0;
     while (Math.max(...(await Promise.all(viewers.map(fetchDepth)))) < 4) await sleep(500);
-    await page.getByText("20 native, 0 WebRTC, 0 WebSocket, 0 HLS").waitFor();
+    await page.getByText("20 native, 0 WebRTC, 0 HTTP, 0 HLS").waitFor();
     await page.locator("#viewer_count-value", { hasText: /^20$/ }).waitFor();
     await page.locator("#no_picture_count-value", { hasText: /^0$/ }).waitFor();
     await page.locator("#offload_ratio-value", { hasText: /^[5-9]\d/ }).waitFor();

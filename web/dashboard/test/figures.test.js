@@ -9,7 +9,7 @@ import { openBrowserPage } from "../../player/test/browser.js";
 /** @typedef {import("../api.js").Overview} Overview */
 
 const PAGE_URL = "http://localhost/origin-0/";
-const VIEWER_COUNTS = { native: 9000, webrtc: 30_000, websocket: 1000, unserved: 150 };
+const VIEWER_COUNTS = { native: 9000, webrtc: 30_000, unserved: 150 };
 const STATUS = {
   base_age_ms: 120,
   uplink_queue_ms: 3,
@@ -26,7 +26,7 @@ const STATUS = {
  */
 function createServer(name, report = {}) {
   const rates = { budget_kbps: 950_000, granted_kbps: 400_000 };
-  const counts = { viewer_counts: VIEWER_COUNTS, hls_viewer_count: 500 };
+  const counts = { viewer_counts: VIEWER_COUNTS, http_client_count: 1000, hls_viewer_count: 500 };
   const health = { phase: "live", health_error: null, ingest: null };
   return {
     name,
@@ -44,7 +44,7 @@ const OVERVIEW = {
   alarms: [],
   origins: [createServer("a.example:7400")],
   publishers: [createServer("main")],
-  viewers: { ...VIEWER_COUNTS, hls: 500 },
+  viewers: { ...VIEWER_COUNTS, http: 1000, hls: 500 },
   relays: [],
   relay_count: 0,
   layer_kbps: [300, 700, 1400, 2600, 4500],
@@ -92,7 +92,7 @@ test("the dashboard formats its figures, and shows each state of the node", asyn
   const values = ["40,500", "200", "0.5 %", "3.2 Gbit/s", "97.5 %", "69.5 Gbit/s"];
   assert.deepEqual(await listTexts(".value"), values);
   assert.deepEqual(await listTexts("#tiles .detail"), [
-    "9,000 native, 30,000 WebRTC, 1,000 WebSocket, 500 HLS",
+    "9,000 native, 30,000 WebRTC, 1,000 HTTP, 500 HLS",
     "150 without a supplier",
     "10,000 in the last 10 s",
     "4 Gbit/s of 9.5 Gbit/s granted",

@@ -57,7 +57,7 @@ test(
     // A browser accepts Brotli only over HTTPS and from loopback.
     for (const encoding of ["br", "gzip"]) {
       let downloadBytes = 0;
-      for (const url of responseUrls.filter((own) => own.startsWith("http"))) {
+      for (const url of responseUrls.filter((own) => /^http(?!.*\/media\/)/.test(own))) {
         const response = await fetch(url, { headers: { "accept-encoding": encoding } });
         await response.arrayBuffer();
         downloadBytes += Number(response.headers.get("content-length"));

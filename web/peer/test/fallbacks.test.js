@@ -36,6 +36,12 @@ test(
     await page.goto(`${first.publicUrl}watch?chunks`);
     await waitForTransport(page, "http");
     await waitForStatus(page, (status) => status.sharing === "unavailable");
+    const fetchMetrics = async (/** @type {{ url: string }} */ { url }) =>
+      await (await fetch(`${url}metrics`)).text();
+    await waitUntil(
+      () => fetchMetrics(first),
+      (text) => /^tollbridge_audience_clients\{.*"http"\} 1$/m.test(text),
+    );
     await killNode(first);
     await waitForTransport(page, "http");
     await page.evaluate(`window.iceTransportPolicy = "all"`);

@@ -167,14 +167,14 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
       await page.goto(url);
       assert.notEqual((await waitForLiveStatus(page)).transport, "hls");
       await page.context().route("**/peer/**", (route) => route.abort());
-      await page.$eval("tollbridge-player", (player) => player.setAttribute("mode", "auto"));
+      await page.$eval("tollbridge-player", (player) => Reflect.set(player, "source", null));
       const getResult = () =>
         page.$eval("tollbridge-player", (player) =>
-          player.getAttribute("state") === "error"
+          player.getAttribute("state") === "error" && !Reflect.get(player, "source")
             ? "error"
             : Reflect.get(player, "status")?.transport,
         );
-      assert.match(`${await waitUntil(getResult, Boolean)}`, /^web/, "the new source is no peer");
+      assert.match(`${await waitUntil(getResult, Boolean)}`, /^(webrtc|http)$/, "the new source is no peer");
     },
   );
 

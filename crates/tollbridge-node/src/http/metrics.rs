@@ -239,7 +239,7 @@ fn add_overview_metrics(metrics: &Metrics, overview: &Overview) -> Result<()> {
         metrics.add_sample("alarm", "1 for each alarm of the dashboard.", &labels, 1.0)?;
     }
     let viewers = overview.viewers;
-    for (transport, count) in [("udp", viewers.native), ("webrtc", viewers.webrtc), ("websocket", viewers.websocket), ("hls", viewers.hls)] {
+    for (transport, count) in [("udp", viewers.native), ("webrtc", viewers.webrtc), ("http", viewers.http), ("hls", viewers.hls)] {
         metrics.add_sample("audience_clients", "Viewers by their transport to an origin.", &[("transport", transport)], count as f64)?;
     }
     metrics.add_sample("audience_unserved_viewers", "Viewers that find no parent for the base layer.", &[], viewers.unserved as f64)

@@ -20,7 +20,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// The time for one payload to leave a session's outbox, which holds no second one.
 const PAYLOAD_INTERVAL: Duration = Duration::from_millis(20);
 /// The rate of HLS covers 10 s, because its clients fetch whole segments.
-const HLS_SAMPLE_COUNT: usize = 21;
+const RATE_SAMPLE_COUNT: usize = 21;
 
 pub(crate) type MonitorReceiver = watch::Receiver<Monitor>;
 
@@ -73,7 +73,7 @@ async fn exchange_reports(
     origin_names.extend(origins.iter().map(|o| (o.key, o.locator.get_address().to_string())));
     let is_origin = node.get_role() == Role::Origin;
     let own_id = if is_origin { ServerId::Origin(key) } else { publisher_id };
-    let mut builder = ReportBuilder { started_at: read_clock(), hls_samples: VecDeque::new() };
+    let mut builder = ReportBuilder { started_at: read_clock(), byte_samples: VecDeque::new() };
     let mut table = ServerTable::new(builder.started_at, own_id, origin_names);
     let mut ticks = interval(REPORT_INTERVAL.into());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -117,8 +117,8 @@ async fn exchange_reports(
 
 struct ReportBuilder {
     started_at: Instant,
-    /// Recent readings of the bytes that HLS has sent.
-    hls_samples: VecDeque<(Instant, u64)>,
+    /// Recent readings of the bytes that HLS and HTTP have sent.
+    byte_samples: VecDeque<(Instant, [u64; 2])>,
 }
 
 impl ReportBuilder {
@@ -130,13 +130,15 @@ impl ReportBuilder {
         viewer_counts: ViewerCounts,
     ) -> ServerReport {
         let (hls, ingest) = (node.get_hls_status(), node.get_ingest_status());
-        self.hls_samples.push_front((now, hls.sent_byte_count));
-        self.hls_samples.truncate(HLS_SAMPLE_COUNT);
-        let (sampled_at, byte_count) = self.hls_samples[self.hls_samples.len() - 1];
-        let hls_rate = Bitrate::from_transfer(
-            hls.sent_byte_count.saturating_sub(byte_count),
-            (now - sampled_at).max(REPORT_INTERVAL),
-        );
+        let http = node.get_http_status();
+        let byte_counts = [hls.sent_byte_count, http.sent_byte_count];
+        self.byte_samples.push_front((now, byte_counts));
+        self.byte_samples.truncate(RATE_SAMPLE_COUNT);
+        let (sampled_at, earlier_counts) = self.byte_samples[self.byte_samples.len() - 1];
+        let [hls_rate, http_rate] = [0, 1].map(|index| {
+            let byte_count = byte_counts[index].saturating_sub(earlier_counts[index]);
+            Bitrate::from_transfer(byte_count, (now - sampled_at).max(REPORT_INTERVAL))
+        });
         ServerReport {
             uptime_ms: (now - self.started_at).as_millis(),
             phase: status.phase,
@@ -153,6 +155,8 @@ impl ReportBuilder {
             relay_count: status.relays.iter().filter(|relay| relay.is_primary).count() as u32,
             hls_viewer_count: hls.viewer_count,
             hls_kbps: hls_rate.as_kbps(),
+            http_client_count: http.viewer_count,
+            http_kbps: http_rate.as_kbps(),
             ingest,
         }
     }

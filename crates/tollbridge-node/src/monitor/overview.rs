@@ -37,14 +37,14 @@ pub(crate) struct Overview {
 pub(crate) struct ViewerTotals {
     pub native: u64,
     pub webrtc: u64,
-    pub websocket: u64,
+    pub http: u64,
     pub hls: u64,
     pub unserved: u64,
 }
 
 impl ViewerTotals {
     pub fn get_peer_count(&self) -> u64 {
-        self.native + self.webrtc + self.websocket
+        self.native + self.webrtc
     }
 }
 
@@ -63,12 +63,12 @@ impl Overview {
         let viewers = ViewerTotals {
             native: sum_counts(|report| report.viewer_counts.native),
             webrtc: sum_counts(|report| report.viewer_counts.webrtc),
-            websocket: sum_counts(|report| report.viewer_counts.websocket),
+            http: sum_counts(|report| report.http_client_count),
             hls: sum_counts(|report| report.hls_viewer_count),
             unserved: sum_counts(|report| report.viewer_counts.unserved),
         };
         let relay_count = sum_counts(|report| report.relay_count).max(status.relays.len() as u64);
-        let hls_kbps: u64 = reports.clone().map(|report| report.hls_kbps).sum();
+        let listener_kbps = reports.clone().map(|report| report.hls_kbps + report.http_kbps).sum();
         let phases = reports.map(|report| report.phase).chain([status.phase]);
         // Origins that have restarted since their last chunk do not know that a broadcast has begun.
         // A publisher knows, and so does an audience that skips most chunks.
@@ -80,8 +80,8 @@ impl Overview {
             .find(|&phase| phases.clone().any(|other| other == phase))
             .unwrap_or(if has_begun { Phase::Stalled } else { Phase::Waiting });
         let Status { audience, layer_kbps, .. } = *status;
-        let figures =
-            (audience.origin_count > 0).then(|| compute_figures(&audience, viewers.hls, hls_kbps));
+        let figures = (audience.origin_count > 0)
+            .then(|| compute_figures(&audience, viewers.hls + viewers.http, listener_kbps));
         let alarms = Vec::new();
         Self {
             unix_ms,
@@ -108,16 +108,17 @@ impl Overview {
     }
 }
 
-fn compute_figures(audience: &AudienceSummary, hls_viewer_count: u64, hls_kbps: u64) -> Figures {
+/// `client_count` and `listener_kbps` are those of HLS and HTTP.
+fn compute_figures(audience: &AudienceSummary, client_count: u64, listener_kbps: u64) -> Figures {
     let compute_ratio = |part: u64, total: u64| part as f64 / total.max(1) as f64;
     let (peer_count, relayed_kbps) = (audience.get_viewer_count(), audience.viewer_media_kbps);
     let chunk_count = peer_count * SKIP_WINDOW_CHUNK_COUNT;
-    let media_kbps = relayed_kbps + audience.origin_media_kbps + hls_kbps;
+    let media_kbps = relayed_kbps + audience.origin_media_kbps + listener_kbps;
     Figures {
-        viewer_count: peer_count + hls_viewer_count,
+        viewer_count: peer_count + client_count,
         no_picture_count: audience.layer_counts[0].into(),
         skip_ratio: compute_ratio(audience.recent_skip_count.into(), chunk_count),
-        origin_kbps: audience.origin_sent_kbps + hls_kbps,
+        origin_kbps: audience.origin_sent_kbps + listener_kbps,
         offload_ratio: compute_ratio(relayed_kbps, media_kbps),
         spare_kbps: audience.viewer_budget_kbps.saturating_sub(audience.viewer_granted_kbps)
             + audience.origin_budget_kbps.saturating_sub(audience.origin_granted_kbps),

@@ -20,6 +20,8 @@ pub(crate) struct ServerReport {
     pub relay_count: u32,
     pub hls_viewer_count: u32,
     pub hls_kbps: u64,
+    pub http_client_count: u32,
+    pub http_kbps: u64,
     pub ingest: Option<IngestStatus>,
 }
 

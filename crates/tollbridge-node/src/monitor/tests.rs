@@ -259,7 +259,7 @@ fn only_a_lasting_lack_of_parents_is_a_capacity_alarm() {
         [(9, 1, &[][..]), (0, 1, &[]), (9, 1, &[]), (9, 3, &["No capacity for 9 of 90 viewers"])]
     {
         deployment.servers[1].report.viewer_counts =
-            ViewerCounts { native: 40, webrtc: 30, websocket: 20, unserved };
+            ViewerCounts { native: 40, webrtc: 50, unserved };
         deployment.assert_alarms_after(seconds, expected);
     }
 }

@@ -36,6 +36,11 @@ pub(super) struct TestClient {
 }
 
 impl TestClient {
+    pub fn get_locator(&self) -> tollbridge_proto::Locator {
+        let transport = tollbridge_proto::transport::TransportId::WEBRTC;
+        tollbridge_proto::Locator::new(transport, self.socket.local_addr().unwrap())
+    }
+
     /// Dials the origin at `address`.
     pub fn connect(address: SocketAddr, version: DtlsVersion, has_rtp: bool) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -3,9 +3,8 @@
 use std::net::SocketAddr;
 
 use str0m::config::DtlsVersion;
-use tollbridge_proto::session::{MTU_ANSWER, MTU_PROBE};
-use tollbridge_proto::transport::{Carrier, Ticket, TransportId};
-use tollbridge_proto::{Bitrate, Duration, PeerConfig, Phase, Role};
+use tollbridge_proto::transport::{Carrier, Ticket};
+use tollbridge_proto::{Bitrate, Duration, MAX_DATAGRAM_BYTES, PeerConfig, Phase, Role};
 
 use tollbridge_webrtc::stun::{self, Password};
 
@@ -13,6 +12,8 @@ use super::test_client::TestClient;
 use super::*;
 use crate::test_config::{ORIGIN_KEY, build_config};
 use crate::{Node, UdpSocket, read_clock};
+
+const LARGEST_DATAGRAM: [u8; MAX_DATAGRAM_BYTES] = [9; _];
 
 fn create_origin() -> (Node, SocketAddr) {
     create_limited_origin(None)
@@ -58,11 +59,12 @@ fn assert_viewer_joins(
 fn wait_for_carrier(origin: &mut Node, client: &mut TestClient, expected: Carrier) {
     let deadline = read_clock() + Duration::from_secs(30);
     // The origin answers a session's packet without a session with a short reset.
-    let datagrams = vec![MTU_PROBE.to_vec(), vec![0xff; 40]];
+    let datagrams = vec![LARGEST_DATAGRAM.to_vec(), vec![0xff; 40]];
     loop {
         assert!(read_clock() < deadline, "the carrier is not {expected:?}: {:?}", client.selector);
+        origin.send_raw_datagram(client.get_locator(), &LARGEST_DATAGRAM);
         let has_answer =
-            client.exchange_datagrams(datagrams.clone()).contains(&MTU_ANSWER.to_vec());
+            client.exchange_datagrams(datagrams.clone()).contains(&LARGEST_DATAGRAM.to_vec());
         let carriers = [client.selector.get_send_carrier(), client.selector.get_receive_carrier()];
         if has_answer && carriers == [expected; 2] {
             return;
@@ -82,7 +84,7 @@ fn largest_datagram_passes_the_minimum_ipv6_mtu_in_one_packet() {
             let mut client = TestClient::connect(address, version, carrier == Carrier::Rtp);
             wait_for_carrier(&mut origin, &mut client, carrier);
             let (bytes, expected) =
-                (client.max_packet_bytes, MTU_ANSWER.len()..=MAX_UDP_PAYLOAD_BYTES);
+                (client.max_packet_bytes, LARGEST_DATAGRAM.len()..=MAX_UDP_PAYLOAD_BYTES);
             assert!(expected.contains(&bytes), "{bytes} is not in {expected:?}");
         }
     }
@@ -114,23 +116,6 @@ fn connection_uses_the_channel_while_rtp_is_lost() {
     for expected in [Carrier::Rtp, Carrier::Channel, Carrier::Rtp] {
         client.loses_rtp = expected == Carrier::Channel;
         wait_for_carrier(&mut origin, &mut client, expected);
-    }
-}
-
-#[test]
-fn mtu_probe_is_answered_only_over_webrtc() {
-    let (now, address) = (read_clock(), "192.0.2.1:7400".parse().unwrap());
-    for (transport, expected_count) in [(TransportId::WEBRTC, 1), (TransportId::UDP, 0)] {
-        let source = Locator::new(transport, address);
-        let config =
-            PeerConfig { role: Role::Origin, secret_key: ORIGIN_KEY, ..build_config(source) };
-        let mut origin = Peer::<StandardSuite>::new(config, [3; 32], now);
-        origin.handle_datagram(now, source, &mut MTU_PROBE.to_vec());
-        let sent = std::iter::from_fn(|| {
-            let mut datagram = Vec::new();
-            origin.poll_transmit(now, &mut datagram).map(|_| datagram)
-        });
-        assert_eq!(sent.filter(|datagram| *datagram == MTU_ANSWER).count(), expected_count);
     }
 }
 

@@ -69,9 +69,7 @@ pub struct ViewerCounts {
     pub native: u32,
     /// Those on WebRTC.
     pub webrtc: u32,
-    /// Those on a WebSocket.
-    pub websocket: u32,
-    /// Of all three, those that find no parent for the base layer.
+    /// Of both, those that find no parent for the base layer.
     pub unserved: u32,
 }
 

@@ -114,7 +114,7 @@ impl<S: Suite> Peer<S> {
         playlist: Option<PlaylistReport>,
     ) -> MeshReport {
         let RoleState::Origin(origin) = &mut self.role else { return MeshReport::default() };
-        origin.feed.exchange_playlist_report(now, playlist, self.endpoint.get_udp_silence(now))
+        origin.feed.exchange_playlist_report(now, playlist, self.endpoint.get_silence(now))
     }
 
     /// Returns the verified segments of the complete layers of `chunk`, in stripe order.

@@ -40,7 +40,7 @@ pub use crypto::{INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES, Sessio
 pub use event::{CloseReason, DropReason, HandshakeCounters, SessionEvent};
 pub use key_exchange::{KeyExchange, KeyExchangeResult, MAX_INITIATION_AGE};
 pub use keys::{Contact, PublicKey, SecretKey};
-pub use packet::{BOUND_TYPE, MTU_ANSWER, MTU_PROBE};
+pub use packet::BOUND_TYPE;
 pub use probe::ProbeAnswer;
 pub use refusal::{FeedTime, OriginRefusal};
 pub(crate) use relay_credential::verify_relay_proof;

@@ -5,7 +5,7 @@ use super::{
     DropReason, FeedTime, HEADER_BYTES, INITIATION_OVERHEAD_BYTES, Mac, RESPONSE_OVERHEAD_BYTES,
     TAG_BYTES,
 };
-use crate::{Duration, MAX_DATAGRAM_BYTES};
+use crate::Duration;
 
 const INITIATION_TYPE: u8 = 1;
 const RESPONSE_TYPE: u8 = 2;
@@ -15,10 +15,6 @@ const PUNCH_TYPE: u8 = 5;
 const PROBE_TYPE: u8 = 6;
 const PROBE_ANSWER_TYPE: u8 = 7;
 const BUSY_TYPE: u8 = 8;
-/// A peer answers it over WebRTC with [`MTU_ANSWER`], so both directions carry the largest size.
-pub const MTU_PROBE: [u8; MAX_DATAGRAM_BYTES] = [9; _];
-/// The answer to [`MTU_PROBE`], which the prober's transport consumes.
-pub const MTU_ANSWER: [u8; MAX_DATAGRAM_BYTES] = [10; _];
 /// Precedes the data of a session that is bound to its connection, in place of a header and a tag.
 pub const BOUND_TYPE: u8 = 11;
 /// Answers such a packet if no session is bound to the connection.
@@ -74,7 +70,6 @@ pub(super) enum Packet<'a> {
         mac1: Mac,
     },
     ProbeAnswer(ProbeReply),
-    MtuProbe,
     Bound(&'a [u8]),
     Unbound,
 }
@@ -186,7 +181,7 @@ impl<'a> Packet<'a> {
                 retry_after: take_delay(&mut rest)?,
                 cookie: take_array(&mut rest)?,
             }),
-            _ => return (datagram == MTU_PROBE).then_some(Self::MtuProbe),
+            _ => return None,
         };
         rest.is_empty().then_some(packet)
     }

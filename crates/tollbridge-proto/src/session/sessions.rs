@@ -23,7 +23,6 @@ use super::{
     SessionEvent, SessionId, SessionLimits, TokenId,
 };
 use crate::token_bucket::TokenBucket;
-use crate::transport::TransportId;
 use crate::{Duration, Instant, Locator, Suite};
 
 /// The transmit queue holds one packet per session and this many more.
@@ -312,11 +311,6 @@ impl<S: Suite> Sessions<S> {
             Packet::Punch => {}
             Packet::Bound(data) => return Ok(Some((self.handle_bound_packet(now, source)?, data))),
             Packet::Unbound => self.unbind_session(source),
-            // DTLS has verified the source address, so the answer cannot be reflected.
-            Packet::MtuProbe if source.get_transport() == TransportId::WEBRTC => {
-                self.queue_reply(now, source, packet::MTU_ANSWER.to_vec());
-            }
-            Packet::MtuProbe => return Err(DropReason::Malformed),
         }
         Ok(None)
     }

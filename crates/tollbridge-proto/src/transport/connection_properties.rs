@@ -27,7 +27,7 @@ impl CarrierProperties {
     pub const NATIVE_CHANNEL: Self = Self { has_window: false, ..Self::BROWSER_CHANNEL };
 
     /// Returns whether the window of this carrier to or from `locator` may stall while the links are
-    /// idle. A WebSocket carries all of a viewer's traffic, so its waits do show what the viewer can get.
+    /// idle.
     pub(crate) fn may_stall(self, locator: Locator) -> bool {
         self.has_window && locator.get_transport() == TransportId::WEBRTC
     }

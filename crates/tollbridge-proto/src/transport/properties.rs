@@ -14,8 +14,6 @@ impl TransportId {
     pub const UDP: Self = Self(0);
     /// An unreliable, unordered WebRTC data channel. Its signals are [`Ticket`](super::Ticket)s.
     pub const WEBRTC: Self = Self(1);
-    /// A WebSocket to an origin's public listener.
-    pub const WEBSOCKET: Self = Self(2);
 
     /// Returns the transport `number`, or `None` if it is 8 or more.
     pub const fn new(number: u8) -> Option<Self> {
@@ -100,16 +98,6 @@ impl TransportProperties {
         acknowledgement_bytes: CarrierProperties::BROWSER_CHANNEL.acknowledgement_bytes,
         max_buffered_bytes: 0,
         setup_time: Duration::from_millis(700),
-        ..Self::UDP
-    };
-    /// A WebSocket. TCP with timestamps adds 24 bytes to UDP's, a TLS 1.3 record 22, and the frame 4.
-    /// TCP, TLS and the upgrade take three round trips.
-    pub const WEBSOCKET: Self = Self {
-        id: TransportId::WEBSOCKET,
-        overhead_bytes: 50,
-        acknowledgement_bytes: 26,
-        setup_time: Duration::from_millis(300),
-        connects_viewers: false,
         ..Self::UDP
     };
 

@@ -147,3 +147,25 @@ fn cdn_flags_without_their_prerequisite_are_refused() {
         assert!(!output.status.success() && text.contains(expected), "{flags}: {text}");
     }
 }
+
+#[test]
+fn viewer_without_udp_plays_from_a_listener_and_is_counted_there() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = PublicOrigin::start(&stream, 0, "");
+    let _publisher = stream.start_publisher("--layer-kbps 100,200,300,400,500");
+    let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let descriptor = std::fs::read_to_string(stream.get_path("stream.toml")).unwrap();
+    let address_line = descriptor.lines().find(|line| line.starts_with("address")).unwrap();
+    let other_line = format!("address = \"{}\"", silent_socket.local_addr().unwrap());
+    std::fs::write(stream.get_path("other.toml"), descriptor.replace(address_line, &other_line))
+        .unwrap();
+    let mut command = stream.build_command(&format!("view other.toml --cdn-url {}", origin.url));
+    command.env("NO_PROXY", "127.0.0.1");
+    let viewer = NodeProcess::start(command);
+    viewer.wait_for_status("the viewer plays two layers", |status| status.played_layer_count >= 2);
+    assert_eq!(viewer.get_status().neighbour_count, 0);
+    wait_until("the origin counts the client", || {
+        let metrics = origin.node.get_text("/metrics").1;
+        metrics.contains("tollbridge_audience_clients{transport=\"http\"} 1\n")
+    });
+}

@@ -72,6 +72,7 @@ pub(super) fn build_router<S: DatagramSocket>(
 async fn update_catalog(media: Arc<Media>, terms: HttpTerms) -> Result<(), NodeStopped> {
     loop {
         let terms = HttpTerms { origin_layer_count: media.pacer.get_layer_count(), ..terms };
+        media.node.set_http_status(media.pacer.get_status());
         let shared = media.clone();
         let update = media.node.access_peer(move |peer, now| {
             peer.set_http_terms(terms);

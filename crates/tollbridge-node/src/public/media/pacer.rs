@@ -9,6 +9,7 @@ use tollbridge_proto::{
 };
 
 use super::lock_mutex;
+use crate::HlsStatus;
 use crate::hls::{SMOOTHING_TIME, add_packet_headers};
 use crate::public::{FilePacer, HEAD_BYTES};
 
@@ -37,6 +38,7 @@ struct PacerState {
     measured_at: Instant,
     /// The smoothed number of clients that take the whole base layer. A cache is one of them.
     client_count: f64,
+    sent_byte_count: u64,
 }
 
 impl MediaPacer {
@@ -55,6 +57,11 @@ impl MediaPacer {
         let requested = std::mem::take(&mut state.base_duration).as_secs_f64();
         state.client_count = (retained + requested) / SMOOTHING_TIME.max(elapsed).as_secs_f64();
         self.bodies.add_egress(now, egress)
+    }
+
+    pub fn get_status(&self) -> HlsStatus {
+        let PacerState { client_count, sent_byte_count, .. } = *lock_mutex(&self.state);
+        HlsStatus { viewer_count: client_count.round() as u32, sent_byte_count }
     }
 
     /// Returns the layers that the allowance carries to every client.
@@ -108,6 +115,7 @@ impl PacerState {
         {
             self.base_duration += CHUNK_DURATION * range.chunk_count.into();
         }
+        self.sent_byte_count += byte_count as u64;
         true
     }
 }

@@ -5,7 +5,6 @@ use crate::connection::PeerKind;
 use crate::link::Stamp;
 use crate::session::SessionId;
 use crate::stream::count_elided_bytes;
-use crate::transport::TransportId;
 use crate::wire::Message;
 use crate::{Duration, Instant, Locator, MAX_DATAGRAM_BYTES, Suite};
 
@@ -44,9 +43,6 @@ impl<S: Suite> Endpoint<S> {
             self.link.handle_stray_packet(now, (packet_bytes * scale).min(MAX_DATAGRAM_BYTES));
             return None;
         };
-        if source.get_transport() != TransportId::WEBSOCKET {
-            self.udp_received_at = now;
-        }
         self.connections[id].path.has_hold_flags = carrier.may_stall(source);
         self.connections[id].path.is_acknowledged = carrier.acknowledgement_bytes > 0;
         let packet = self.parse_plaintext(now, id, plaintext, packet_bytes);

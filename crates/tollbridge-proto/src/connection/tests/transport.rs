@@ -101,14 +101,6 @@ fn stall_shortens_bursts_until_two_seconds_after_its_end_or_a_change_to_rtp() {
 }
 
 #[test]
-fn buffered_websocket_is_no_stall() {
-    let mut pair = EndpointPair::connect_over(TransportProperties::WEBSOCKET);
-    pair.ends[0].set_buffered_bytes(pair.locators[1], 1_000);
-    assert_eq!(pair.ends[0].get_max_burst(START, pair.ids[0]), None);
-    assert!(!pair.ends[1].get_connections()[pair.ids[1]].has_inbound_window());
-}
-
-#[test]
 fn connection_is_obsolete_only_if_its_window_holds_datagrams_when_the_session_ends() {
     for buffered_bytes in [0, 1_000] {
         let mut pair = connect_with_carrier(CarrierProperties::BROWSER_CHANNEL);
