@@ -45,8 +45,8 @@ pub enum VideoCodec {
     #[default]
     Vp9,
     /// H.264 with AAC, which viewers play as fragmented MP4. It needs a fifth less rate for the same
-    /// picture, and phones and televisions decode it in hardware. It is off because origins cannot
-    /// serve it as HLS; make it the default once they do. See journal/h264-layers.md.
+    /// picture, and phones and televisions decode it in hardware. It is off because no such device
+    /// has played it yet; make it the default once one has, and delete VP9. See journal/h264-layers.md.
     H264,
 }
 

@@ -25,6 +25,6 @@ mod webm;
 
 pub use codec::{MuxError, StreamMuxer, VideoCodec};
 pub use ingest_status::{FeedFault, IngestStatus};
-pub use mp4::{Fragment, Mp4Muxer};
+pub use mp4::{Fragment, Mp4Muxer, build_initialization_segment};
 pub use muxer::WebmMuxer;
 pub use payload::{is_video_payload, read_ingest_delay_ms};

@@ -28,7 +28,7 @@ pub struct StreamOptions {
 /// The codec of a stream.
 #[derive(Debug, clap::Args)]
 pub struct CodecOption {
-    /// The codec of the layers; viewers serve h264 as /live.mp4, and origins serve no HLS of it
+    /// The codec of the layers; viewers serve vp9 as /live.webm, and h264 as /live.mp4
     #[arg(long, env = "TOLLBRIDGE_CODEC", value_name = "NAME", default_value = "vp9")]
     #[arg(value_parser = PossibleValuesParser::new(["vp9", "h264"]).map(get_codec))]
     pub codec: VideoCodec,

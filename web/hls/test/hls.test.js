@@ -1,10 +1,12 @@
 // Plays real origins' HLS in hls.js, through a proxy that fails over as a CDN does.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { promisify } from "node:util";
 
 import { Broadcast, killNode } from "../../player/test/broadcast.js";
 import { openBrowserPage } from "../../player/test/browser.js";
@@ -55,6 +57,56 @@ test(
     assert.equal((await broadcast.requestEnd(successor)).status, 202);
     await page.waitForFunction('document.querySelector("video").ended');
     assert.ok(await page.evaluate('document.querySelector("video").webkitAudioDecodedByteCount'));
+  },
+);
+
+test(
+  "H.264 layers play in hls.js, Chromium and ffmpeg through a gap, a new size and the end",
+  { timeout: 240_000 },
+  async (context) => {
+    const broadcast = await Broadcast.create(context, 2);
+    const addresses = [`127.0.0.1:${await reservePort()}`, `127.0.0.1:${await reservePort()}`];
+    const origins = await Promise.all(
+      addresses.map((address, index) => broadcast.startOrigin(index, ["--public", address])),
+    );
+    const startPublisher = (/** @type {string} */ height) =>
+      broadcast.startPublisher("test", undefined, ["--codec", "h264", "--max-height", height]);
+    const publisher = await startPublisher("360");
+    const { browser, page, errors } = await openBrowserPage(context);
+    const url = await startProxy(context, addresses);
+    const partRequest = page.waitForRequest(/\/part\d+-\w+\.m4s$/);
+    await page.goto(url);
+    /** @type {(own: import("playwright-core").Page, condition: string) => Promise<unknown>} */
+    const waitForVideo = (own, condition) =>
+      own.waitForFunction(`((video) => ${condition})(document.querySelector("video"))`);
+    await waitForVideo(page, "video.getVideoPlaybackQuality().totalVideoFrames > 50");
+    await partRequest;
+    const nativePage = await browser.newPage();
+    await nativePage.setContent(`<video muted autoplay src="${url}hls/live.m3u8"></video>`);
+    await waitForVideo(nativePage, "video.getVideoPlaybackQuality().totalVideoFrames > 50");
+    await nativePage.close();
+
+    await killNode(publisher);
+    await killNode(origins[0]);
+    const playlistUrl = `${url}hls/layer4/index.m3u8`;
+    while (!(await (await fetch(playlistUrl)).text()).includes("#EXT-X-GAP")) {
+      await page.waitForTimeout(200);
+    }
+    const successor = await startPublisher("540");
+    await waitForVideo(page, "video.videoHeight === 540");
+    assert.equal((await broadcast.requestEnd(successor)).status, 202);
+    await waitForVideo(page, "video.ended && video.webkitAudioDecodedByteCount > 0");
+    assert.deepEqual(errors, []);
+
+    // ffmpeg ignores `EXT-X-GAP`, and so plays the blank segments too.
+    const playlist = await (await fetch(playlistUrl)).text();
+    const seconds = [...playlist.matchAll(/#EXTINF:([\d.]+)/g)].map(([, text]) => Number(text));
+    const output = "-map 0:v -noautoscale -fps_mode passthrough -f framemd5 - -map 0:a -f null -";
+    const flags = ["-v", "error", "-xerror", "-i", playlistUrl, ...output.split(" ")];
+    const { stdout, stderr } = await promisify(execFile)("ffmpeg", flags);
+    assert.equal(stderr, "");
+    const expectedCount = Math.round(25 * seconds.reduce((sum, own) => sum + own));
+    assert.equal(stdout.match(/[0-9a-f]{32}$/gm)?.length, expectedCount);
   },
 );
 

@@ -9,9 +9,7 @@ use tollbridge_media::encoder::codec_parts::{
     list_layer_heights,
 };
 use tollbridge_media::encoder::encode_protocol::{EncodeResponse, EncodeSettings};
-use tollbridge_media::encoder::{
-    ChunkPlan, ChunkReport, EncodedChunk, RawChunk, SPEED_LEVEL_COUNT,
-};
+use tollbridge_media::encoder::{ChunkPlan, ChunkReport, EncodedChunk, RawChunk};
 use tollbridge_media::h264::LayerPayload;
 use tollbridge_proto::LAYER_COUNT;
 
@@ -109,7 +107,10 @@ impl ChunkEncoder {
                 picture_count: raw.pictures.len().div_ceil(picture_step),
                 picture_step,
                 max_height: format.height.min(ladder::MAX_HEIGHTS[layer]),
-                speed_level: plan.speed_level.min(SPEED_LEVEL_COUNT - 1),
+                speed_level: ladder::get_speed_level(
+                    plan.speed_level,
+                    if plan.is_high_frame_rate { picture_step } else { 1 },
+                ),
                 deadline: plan.deadline,
             }
         })

@@ -89,6 +89,7 @@ pub struct EncoderStatus {
 /// The state that the caller and the worker thread share.
 struct Controls {
     layer_kbps: [u32; LAYER_COUNT],
+    keyframe_offset: u32,
     is_keyframe_requested: bool,
     is_end_requested: bool,
     status: EncoderStatus,
@@ -120,6 +121,7 @@ impl Encoder {
         let source = ingest.get_source().clone();
         let controls = Arc::new(Mutex::new(Controls {
             layer_kbps: config.layer_kbps,
+            keyframe_offset: 0,
             is_keyframe_requested: false,
             is_end_requested: false,
             status: EncoderStatus::default(),
@@ -151,6 +153,12 @@ impl Encoder {
     /// Starts the next chunk that is encoded with a keyframe.
     pub fn request_keyframe(&self) {
         lock_mutex(&self.controls).is_keyframe_requested = true;
+    }
+
+    /// Moves the regular keyframes to the chunks whose number plus `offset`, modulo 2^32, is a multiple
+    /// of the interval. A change starts the next chunk with a keyframe.
+    pub fn set_keyframe_offset(&self, offset: u32) {
+        lock_mutex(&self.controls).keyframe_offset = offset;
     }
 
     /// Closes the source without blocking. [`Self::wait_for_output`] then returns the chunks of all

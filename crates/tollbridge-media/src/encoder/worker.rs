@@ -154,7 +154,7 @@ impl Worker {
         let plan = {
             let mut controls = lock_mutex(&self.controls);
             ChunkPlan {
-                chunk,
+                chunk: chunk.wrapping_add(controls.keyframe_offset),
                 is_keyframe_forced: mem::take(&mut controls.is_keyframe_requested),
                 layer_kbps: controls.layer_kbps,
                 max_height: self.governor.get_format().height,
@@ -198,6 +198,6 @@ impl Worker {
             status.rate_limited_picture_count += report.rate_limited_picture_count as u64;
             status.delay_ms = plan.ingest_delay_ms;
         });
-        Ok(Some(encoded))
+        Ok(Some(EncodedChunk { chunk, ..encoded }))
     }
 }

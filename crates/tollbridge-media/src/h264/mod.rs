@@ -4,12 +4,16 @@
 //! headers, so it can leave out frames, repeat a picture and change layers between keyframes, and
 //! still give its decoder a conforming High-profile stream. See journal/h264-layers.md.
 
+mod blank;
 mod layer_switch;
 mod payload;
 mod samples;
 mod syntax;
 
-pub use payload::{AUDIO_FRAME_SAMPLE_COUNT, Frame, FrameKind, LayerPayload, MAX_QP, VERSION};
+pub use blank::{BLANK_HEIGHT, build_blank_payload};
+pub use payload::{
+    AUDIO_FRAME_SAMPLE_COUNT, Frame, FrameKind, LayerPayload, MAX_QP, VERSION, is_valid_height,
+};
 pub(crate) use samples::{CHUNK_TICKS, SampleWriter, TIMESCALE, VideoSample};
-pub(crate) use syntax::{ParameterSets, get_width};
-pub use syntax::{get_level, is_repeat_slice};
+pub(crate) use syntax::ParameterSets;
+pub use syntax::{get_level, get_width, is_repeat_slice};

@@ -105,9 +105,13 @@ impl<'a> LayerPayload<'a> {
                 && !self.frames[..position].iter().any(is_duplicate)
                 && (frame.kind != FrameKind::Keyframe || (position, frame.picture_index) == (0, 0))
         };
-        (1..=MAX_HEIGHT).contains(&self.height)
-            && self.height.is_multiple_of(18)
+        is_valid_height(self.height)
             && self.picture_count <= MAX_PICTURE_COUNT
             && self.frames.iter().enumerate().all(is_frame_valid)
     }
+}
+
+/// Returns whether a layer can have `height` rows. A multiple of 18 gives an even width.
+pub fn is_valid_height(height: u16) -> bool {
+    (1..=MAX_HEIGHT).contains(&height) && height.is_multiple_of(18)
 }

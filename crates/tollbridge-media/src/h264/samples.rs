@@ -46,7 +46,9 @@ impl SampleWriter {
 
     /// Returns, in decoding order, the samples that fill one chunk: the highest decodable of
     /// `layers`, or else repeats of the last picture. There are none before the first keyframe.
-    pub(crate) fn write_chunk(&mut self, layers: &[LayerPayload]) -> Vec<VideoSample> {
+    /// `number` rises by one with each chunk.
+    pub(crate) fn write_chunk(&mut self, number: u32, layers: &[LayerPayload]) -> Vec<VideoSample> {
+        self.slices.keyframe_id = number as u8;
         let (payload, replay) = match self.layer_switch.select_layer(layers) {
             Some((layer, replay)) => (Some(&layers[layer]), replay),
             None => (None, Vec::new()),

@@ -35,7 +35,8 @@ pub fn get_level(height: u16) -> u8 {
     if height <= 720 { 32 } else { 42 }
 }
 
-pub(crate) fn get_width(height: u16) -> u16 {
+/// Returns the columns of a picture with `height` rows.
+pub fn get_width(height: u16) -> u16 {
     height / 9 * 16
 }
 
@@ -102,7 +103,8 @@ fn write_picture_parameters(bits: &mut impl BitWrite) -> io::Result<()> {
 pub(super) struct SliceWriter {
     frame_number: u8,
     anchor_frame_number: u8,
-    keyframe_count: u8,
+    /// It must differ between consecutive keyframes.
+    pub(super) keyframe_id: u8,
 }
 
 impl SliceWriter {
@@ -114,7 +116,7 @@ impl SliceWriter {
             FrameKind::B => 0x01,
         };
         if frame.kind == FrameKind::Keyframe {
-            (self.frame_number, self.keyframe_count) = (0, self.keyframe_count.wrapping_add(1));
+            self.frame_number = 0;
         }
         let unit = build_unit(unit_header, frame.data, |bits| {
             self.write_header(bits, frame, output_index.wrapping_mul(2) as u8)
@@ -136,7 +138,7 @@ impl SliceWriter {
         write_codes(bits, &[0, slice_type, 0])?;
         bits.write_var(COUNTER_BIT_COUNT, self.frame_number)?;
         if frame.kind == FrameKind::Keyframe {
-            bits.write_ue(self.keyframe_count.into())?;
+            bits.write_ue(self.keyframe_id.into())?;
         }
         bits.write_var(COUNTER_BIT_COUNT, order_count)?;
         match frame.kind {

@@ -7,6 +7,7 @@ use mp4_atom::{
     Trex, Trun, TrunEntry, Url, Visual,
 };
 
+use crate::MuxError;
 use crate::h264::{ParameterSets, TIMESCALE, get_width};
 use crate::payload::AUDIO_SAMPLE_RATE;
 
@@ -67,7 +68,7 @@ pub(super) fn build_media_segment(number: u32, runs: [TrackRun; 2]) -> Result<Ve
 }
 
 /// Returns the initialization segment for pictures with `height` rows.
-pub(super) fn build_initialization_segment(height: u16) -> Result<Vec<u8>, Error> {
+pub fn build_initialization_segment(height: u16) -> Result<Vec<u8>, MuxError> {
     let mut bytes = Vec::new();
     let compatible_brands = vec![b"iso6".into(), b"mp41".into()];
     Ftyp { major_brand: b"iso6".into(), minor_version: 0, compatible_brands }.encode(&mut bytes)?;

@@ -9,7 +9,8 @@ use tollbridge_proto::LAYER_COUNT;
 use crate::h264::{AUDIO_FRAME_SAMPLE_COUNT, CHUNK_TICKS, LayerPayload, SampleWriter, VideoSample};
 use crate::payload::{AUDIO_SAMPLE_RATE, CHUNK_MS};
 use crate::{MuxError, VideoCodec};
-use boxes::{TrackRun, build_initialization_segment, build_media_segment};
+pub use boxes::build_initialization_segment;
+use boxes::{TrackRun, build_media_segment};
 
 const CHUNK_SAMPLE_COUNT: i64 = AUDIO_SAMPLE_RATE as i64 / 1000 * CHUNK_MS as i64;
 const AUDIO_FRAME_DURATION: i64 = AUDIO_FRAME_SAMPLE_COUNT as i64;
@@ -45,6 +46,7 @@ impl Fragment {
 #[derive(Default)]
 pub struct Mp4Muxer {
     video: SampleWriter,
+    has_stream_time: bool,
     previous_chunk: Option<u32>,
     /// The decoding time of the next fragment, in chunks.
     elapsed_count: u32,
@@ -53,6 +55,12 @@ pub struct Mp4Muxer {
 }
 
 impl Mp4Muxer {
+    /// Returns a muxer whose decoding times are the stream time, so that skipped chunks leave a gap.
+    /// A fragment then depends only on the chunks since the last keyframe.
+    pub fn with_stream_time() -> Self {
+        Self { has_stream_time: true, ..Self::default() }
+    }
+
     /// Returns the fragment of `chunk`, or `None` before the first keyframe.
     ///
     /// `layers` holds the played payloads of `chunk`, base layer first. A `chunk` that does not
@@ -72,8 +80,11 @@ impl Mp4Muxer {
         if layers.is_empty() {
             return Err(MuxError::InvalidPayload);
         }
+        if self.has_stream_time {
+            (self.elapsed_count, self.audio_end) = (chunk, None);
+        }
         let previous_height = self.video.get_height();
-        let samples = self.video.write_chunk(&layers);
+        let samples = self.video.write_chunk(self.elapsed_count, &layers);
         let Some(first_sample) = samples.first() else { return Ok(None) };
         let new_height = self.video.get_height().filter(|&height| Some(height) != previous_height);
         let runs = [self.build_video_run(&samples), self.build_audio_run(&layers)];

@@ -48,6 +48,19 @@ impl AccessQuery {
         Ok(Some(format!("?token={token}&claim={time_ms}-{}", hex::encode(device.0))))
     }
 
+    /// Returns the query with which the player of a media playlist loads another one.
+    pub fn format_player_query(&self) -> String {
+        let is_plain =
+            |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'"');
+        match (&self.token, &self.claim) {
+            // A stream without tokens has verified neither.
+            (Some(token), Some(claim)) if is_plain(token) && is_plain(claim) => {
+                format!("?token={token}&claim={claim}")
+            }
+            _ => String::new(),
+        }
+    }
+
     /// Returns the claim of a player with a valid token, or `None` on an open stream.
     pub async fn check_player(
         &self,

@@ -23,12 +23,15 @@ pub(super) struct Audience {
 }
 
 impl Audience {
-    /// Records that the player with the identity `viewer` has loaded the playlist of `rendition`.
-    /// Returns whether that rendition had no viewer.
-    pub fn record_request(&mut self, now: Instant, viewer: impl Hash, rendition: usize) -> bool {
+    /// Records that the player with the identity `viewer` has loaded a media playlist.
+    pub fn record_viewer(&mut self, viewer: impl Hash) {
         if self.viewers.len() < MAX_VIEWER_COUNT {
             self.viewers.insert(self.hasher.hash_one(viewer));
         }
+    }
+
+    /// Records a request for the playlist of `rendition`, and returns whether that had no viewer.
+    pub fn record_rendition(&mut self, now: Instant, rendition: usize) -> bool {
         std::mem::replace(&mut self.watched_until[rendition], now + RENDITION_TIMEOUT) <= now
     }
 

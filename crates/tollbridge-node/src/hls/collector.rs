@@ -56,7 +56,8 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
         hls.file_pacer.set_allowance(file_allowance);
         hls.client_changes.retain_recent();
         // One lock covers both updates, so that no request sees a gap that was not yet compared.
-        let state = &mut *hls.lock_state();
+        let mut guard = hls.lock_state();
+        let (previous_ends, state) = (guard.window.get_live_ends(), &mut *guard);
         if let Some(snapshot) = snapshot {
             let stream_time = snapshot.stream_time;
             store_chunks(&hls, state, snapshot);
@@ -71,6 +72,11 @@ pub(super) async fn collect_chunks(hls: Arc<Hls>) -> Result<(), NodeStopped> {
             viewer_count: state.audience.count_viewers(read_clock()),
             sent_byte_count: state.pacer.get_sent_byte_count(),
         });
+        let has_changed = state.window.get_live_ends() != previous_ends;
+        drop(guard);
+        if has_changed {
+            hls.updates.send_replace(());
+        }
     }
 }
 

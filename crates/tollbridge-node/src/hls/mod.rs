@@ -6,7 +6,12 @@ mod clients;
 mod collector;
 mod isolation;
 mod pacer;
+mod part;
 mod playlist;
+mod remux_playlist;
+mod remux_routes;
+#[cfg(test)]
+mod remux_tests;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -23,7 +28,7 @@ use tollbridge_media::transcode_protocol::VideoFormat;
 use crate::NodeHandle;
 use crate::public::{FilePacer, MediaPacer};
 
-/// One variant stream.
+/// One variant stream that is transcoded from VP9 layers.
 struct Rendition {
     name: &'static str,
     /// The layers that it is made from.
@@ -54,6 +59,8 @@ struct Hls {
     media_pacer: Arc<MediaPacer>,
     file_pacer: Arc<FilePacer>,
     state: Mutex<HlsState>,
+    /// Signals each change of the live playlist's end. The collector sends without the lock of `state`.
+    updates: tokio::sync::watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -85,6 +92,7 @@ pub(crate) fn build_router(
         media_pacer,
         file_pacer,
         state: Mutex::default(),
+        updates: Default::default(),
     });
     tokio::spawn(collector::collect_chunks(hls.clone()));
     Router::new()

@@ -9,15 +9,16 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use tollbridge_media::is_video_payload;
+use tollbridge_media::{VideoCodec, is_video_payload};
 use tollbridge_proto::Duration;
 
 use super::access::{AccessQuery, claim_token};
 use super::clients::derive_device;
 use super::pacer::MAX_PRIORITY_DELAY;
 use super::playlist::{format_media_playlist, format_multivariant_playlist, format_playlist_state};
+use super::remux_routes::{IMMUTABLE_CACHING, ReloadQuery, find_layer, load_file};
 use super::window::{MediaSegment, START_SEGMENT_COUNT};
-use super::{Hls, HlsState, RENDITIONS};
+use super::{Hls, HlsState, RENDITIONS, remux_playlist};
 use crate::public::{PublicClient, Rejection};
 use crate::read_clock;
 
@@ -29,6 +30,15 @@ const PART_BYTES: usize = 16 << 10;
 /// A part may leave this early, which covers the resolution of the timer.
 const MAX_BURST: Duration = Duration::from_millis(2);
 
+/// A variant stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Variant {
+    /// An H.264 layer, which is remuxed.
+    Layer(usize),
+    /// An index of [`RENDITIONS`], which is transcoded from VP9.
+    Rendition(usize),
+}
+
 pub(super) async fn get_multivariant_playlist(
     State(hls): State<Arc<Hls>>,
     Query(query): Query<AccessQuery>,
@@ -36,7 +46,16 @@ pub(super) async fn get_multivariant_playlist(
     let player_query = query.create_player_query(&hls.node).await?;
     list_playable_segments(&hls)?;
     let caching = if player_query.is_some() { PRIVATE_CACHING } else { "public, max-age=60" };
-    let text = format_multivariant_playlist(&player_query.unwrap_or_default());
+    let query = player_query.unwrap_or_default();
+    let (codec, listing) = {
+        let window = &hls.lock_state().window;
+        (window.get_codec(), window.build_listing())
+    };
+    let newest_part = listing.iter_parts().max_by_key(|part| !part.is_gap());
+    let text = match newest_part.filter(|_| codec == VideoCodec::H264) {
+        Some(part) => remux_playlist::format_multivariant_playlist(part, &query),
+        None => format_multivariant_playlist(&query),
+    };
     Ok(build_response(PLAYLIST_TYPE, caching, text))
 }
 
@@ -44,16 +63,17 @@ pub(super) async fn get_media_playlist(
     State(hls): State<Arc<Hls>>,
     Path(rendition): Path<String>,
     Query(query): Query<AccessQuery>,
+    Query(reload): Query<ReloadQuery>,
     Extension(client): Extension<PublicClient>,
     headers: HeaderMap,
 ) -> Result<Response, Rejection> {
-    let rendition = find_rendition(&rendition)?;
+    let variant = find_variant(&rendition)?;
     let claim = query.check_player(&hls.node).await?;
-    let (segments, is_ended) = list_playable_segments(&hls)?;
-    let text = match query.is_probe() {
-        true => format_playlist_state(is_ended),
-        false => format_media_playlist(&segments, is_ended),
-    };
+    if matches!(variant, Variant::Layer(_)) {
+        list_playable_segments(&hls)?;
+        reload.wait_for_playlist(&hls).await?;
+    }
+    let text = format_playlist(&hls, variant, &query)?;
     // A playlist does not wait behind segments, but its bytes delay later ones.
     check_admission(hls.lock_state().pacer.admit_response(
         read_clock(),
@@ -69,12 +89,20 @@ pub(super) async fn get_media_playlist(
     let device = claim.map(|(_, claim)| claim.device);
 
     let viewer = device.map(|device| device.0).ok_or((client.ip, headers.get(header::USER_AGENT)));
-    if hls.lock_state().audience.record_request(read_clock(), viewer, rendition) {
+    hls.lock_state().audience.record_viewer(viewer);
+    if let Variant::Rendition(rendition) = variant
+        && hls.lock_state().audience.record_rendition(read_clock(), rendition)
+    {
         for segment in hls.lock_state().window.iter_newest_segments(START_SEGMENT_COUNT + 1) {
             drop(hls.transcoder.start_job(segment, rendition, true));
         }
     }
-    let caching = if device.is_some() { PRIVATE_CACHING } else { "public, max-age=1" };
+    let caching = match (device, reload.is_blocking()) {
+        (Some(_), _) => PRIVATE_CACHING,
+        // Its URL names the part that it waits for, so a later answer would be no better.
+        (None, true) => "public, max-age=6",
+        (None, false) => "public, max-age=1",
+    };
     Ok(build_response(PLAYLIST_TYPE, caching, text))
 }
 
@@ -82,23 +110,54 @@ pub(super) async fn get_segment(
     State(hls): State<Arc<Hls>>,
     Path((rendition, name)): Path<(String, String)>,
 ) -> Result<Response, Rejection> {
-    let rendition = find_rendition(&rendition)?;
-    let segment = hls.lock_state().window.find_segment(&name).ok_or_else(|| {
-        Rejection::new(StatusCode::NOT_FOUND, "the segment is a gap, or is not in the playlist")
-    })?;
-    let bytes = (hls.transcoder.start_job(segment, rendition, false).await.ok().flatten())
-        .ok_or_else(|| {
-            Rejection::from_unavailable("encoding failed; the origin's log has the cause")
-        })?;
-    let is_lowest = rendition == RENDITIONS.len() - 1;
-    check_admission(hls.lock_state().pacer.admit_segment(read_clock(), bytes.len(), is_lowest))?;
-    let body = ([(header::CONTENT_LENGTH, bytes.len())], pace_body(hls, bytes));
-    Ok(build_response("video/mp2t", "public, max-age=600, immutable", body))
+    let variant = find_variant(&rendition)?;
+    let (content_type, (pieces, caching)) = match variant {
+        Variant::Layer(layer) => ("video/mp4", load_file(&hls, layer, &name).await?),
+        Variant::Rendition(rendition) => {
+            let bytes = transcode_segment(&hls, rendition, &name).await?;
+            ("video/mp2t", (vec![bytes], IMMUTABLE_CACHING))
+        }
+    };
+    let is_lowest =
+        [Variant::Layer(0), Variant::Rendition(RENDITIONS.len() - 1)].contains(&variant);
+    let byte_count = pieces.iter().map(Bytes::len).sum();
+    check_admission(hls.lock_state().pacer.admit_segment(read_clock(), byte_count, is_lowest))?;
+    let body = pace_body(Reservation { hls, byte_count }, pieces);
+    Ok(build_response(content_type, caching, ([(header::CONTENT_LENGTH, byte_count)], body)))
 }
 
-fn find_rendition(name: &str) -> Result<usize, Rejection> {
-    (RENDITIONS.iter().position(|rendition| rendition.name == name)).ok_or_else(|| {
-        Rejection::new(StatusCode::NOT_FOUND, "/hls/live.m3u8 lists no such rendition")
+async fn transcode_segment(hls: &Hls, rendition: usize, name: &str) -> Result<Bytes, Rejection> {
+    let segment = hls.lock_state().window.find_segment(name).ok_or_else(|| {
+        Rejection::new(StatusCode::NOT_FOUND, "the segment is a gap, or is not in the playlist")
+    })?;
+    (hls.transcoder.start_job(segment, rendition, false).await.ok().flatten()).ok_or_else(|| {
+        Rejection::from_unavailable("encoding failed; the origin's log has the cause")
+    })
+}
+
+fn find_variant(name: &str) -> Result<Variant, Rejection> {
+    let rendition = RENDITIONS.iter().position(|rendition| rendition.name == name);
+    (find_layer(name).map(Variant::Layer).or(rendition.map(Variant::Rendition)))
+        .ok_or_else(reject_variant)
+}
+
+fn reject_variant() -> Rejection {
+    Rejection::new(StatusCode::NOT_FOUND, "/hls/live.m3u8 lists no such rendition")
+}
+
+fn format_playlist(hls: &Hls, variant: Variant, query: &AccessQuery) -> Result<String, Rejection> {
+    let (segments, is_ended) = list_playable_segments(hls)?;
+    let (codec, listing) = {
+        let window = &hls.lock_state().window;
+        (window.get_codec(), window.build_listing())
+    };
+    Ok(match (variant, codec) {
+        _ if query.is_probe() => format_playlist_state(is_ended),
+        (Variant::Layer(layer), VideoCodec::H264) => {
+            remux_playlist::format_media_playlist(&listing, layer, &query.format_player_query())
+        }
+        (Variant::Rendition(_), VideoCodec::Vp9) => format_media_playlist(&segments, is_ended),
+        _ => return Err(reject_variant()),
     })
 }
 
@@ -150,10 +209,12 @@ impl Drop for Reservation {
     }
 }
 
-fn pace_body(hls: Arc<Hls>, bytes: Bytes) -> Body {
-    let mut reservation = Reservation { hls, byte_count: bytes.len() };
-    Body::from_stream(stream::iter((0..bytes.len()).step_by(PART_BYTES)).then(move |offset| {
-        let part = bytes.slice(offset..bytes.len().min(offset + PART_BYTES));
+fn pace_body(mut reservation: Reservation, pieces: Vec<Bytes>) -> Body {
+    let split_piece = |bytes: Bytes| {
+        let offsets = (0..bytes.len()).step_by(PART_BYTES);
+        offsets.map(move |offset| bytes.slice(offset..bytes.len().min(offset + PART_BYTES)))
+    };
+    Body::from_stream(stream::iter(pieces.into_iter().flat_map(split_piece)).then(move |part| {
         let delay = reservation.schedule_part(part.len());
         async move {
             let delay = delay.ok_or_else(|| io::Error::other("the overlay needs the uplink"))?;

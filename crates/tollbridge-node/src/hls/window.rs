@@ -7,10 +7,13 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use sha2::{Digest, Sha256};
 use tokio::sync::OnceCell;
+use tollbridge_media::VideoCodec;
 use tollbridge_proto::stream::{Epoch, Segment, get_chunk_time};
 use tollbridge_proto::{Duration, PlaylistReport};
 
 use super::RENDITIONS;
+use super::part::{PART_CHUNK_COUNT, Part, get_codec};
+use super::remux_playlist::Listing;
 
 /// Media segment `n` starts at chunk `n` times this.
 pub(super) const SEGMENT_CHUNK_COUNT: u32 = 10;
@@ -39,6 +42,22 @@ pub(super) struct MediaSegment {
     pub input: Vec<Chunk>,
     /// The MPEG-TS of each rendition.
     pub outputs: [OnceCell<Bytes>; RENDITIONS.len()],
+    /// The same time as H.264 layers. They are gaps in a stream of another codec.
+    pub parts: Vec<Arc<Part>>,
+}
+
+impl MediaSegment {
+    /// Returns whether all of the segment can be remuxed.
+    pub fn has_parts(&self) -> bool {
+        !self.input.is_empty() && self.parts.iter().all(|part| !part.is_gap())
+    }
+
+    pub fn get_remux_name(&self) -> String {
+        match self.has_parts() {
+            true => self.name.replace(".ts", ".m4s"),
+            false => format!("{}-gap.m4s", self.chunks.start / SEGMENT_CHUNK_COUNT),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -54,6 +73,10 @@ pub(super) struct SegmentWindow {
     ended_report: PlaylistReport,
     /// The latest consecutive chunks, from a keyframe.
     run: Vec<Chunk>,
+    /// The parts of the segment that is not complete yet.
+    open_parts: Vec<Arc<Part>>,
+    /// The codec of the latest chunk that had video.
+    codec: VideoCodec,
     next_chunk: Option<u32>,
     /// The first chunk of the latest outage.
     outage_chunk: u32,
@@ -68,6 +91,20 @@ pub(super) struct SegmentWindow {
 impl SegmentWindow {
     pub fn get_next_chunk(&self) -> Option<u32> {
         self.next_chunk
+    }
+
+    pub fn get_codec(&self) -> VideoCodec {
+        self.codec
+    }
+
+    /// Returns the ends of the newest segment and of the newest part, unless the playlist has ended.
+    pub fn get_live_ends(&self) -> Option<[u32; 2]> {
+        let segment = self.segments.back().filter(|_| self.live_count > 0 && !self.is_ended())?;
+        Some([segment.chunks.end, self.find_last_part()?.chunks.end])
+    }
+
+    pub fn get_next_part_name(&self) -> Option<String> {
+        self.find_last_part()?.get_next_name()
     }
 
     pub fn is_ended(&self) -> bool {
@@ -132,11 +169,16 @@ impl SegmentWindow {
         if !is_decodable && run_epoch.is_some() {
             self.outage_chunk = number;
         }
+        self.codec = get_codec(&chunk).unwrap_or(self.codec);
         self.run.extend(is_decodable.then_some(chunk));
         // A segment waits for the next one's first chunk, which its last audio frame overlaps.
         let segment = (number.checked_sub(SEGMENT_CHUNK_COUNT))
             .filter(|start| start.is_multiple_of(SEGMENT_CHUNK_COUNT))
             .and_then(|start| self.append_segment(start..number));
+        // A part that would end with the marker of the end is shorter.
+        if number % PART_CHUNK_COUNT == PART_CHUNK_COUNT - 1 && (is_decodable || !is_last) {
+            self.append_part(number + 1 - PART_CHUNK_COUNT..number + 1);
+        }
         if is_last {
             self.end_playlist();
         }
@@ -151,6 +193,9 @@ impl SegmentWindow {
         if let Some(last) = self.run.last().map(|chunk| chunk[0].get_chunk())
             && self.list_live_segments(0).last().is_none_or(|segment| segment.chunks.end <= last)
         {
+            if self.open_parts.last().is_none_or(|part| part.chunks.end <= last) {
+                self.append_part(last - last % PART_CHUNK_COUNT..last + 1);
+            }
             self.append_segment(last - last % SEGMENT_CHUNK_COUNT..last + 1);
         }
         if self.live_count > 0 {
@@ -163,6 +208,24 @@ impl SegmentWindow {
     /// Returns the playlist's entries. A live one omits the newest segment, which is being encoded.
     pub fn list_segments(&self) -> Vec<Arc<MediaSegment>> {
         if self.is_ended() { self.ended_playlist.clone() } else { self.list_live_segments(1) }
+    }
+
+    /// Returns the entries of a remuxed playlist, which has the newest segment too.
+    pub fn build_listing(&self) -> Listing {
+        let is_ended = self.is_ended();
+        let segments =
+            if is_ended { self.ended_playlist.clone() } else { self.list_live_segments(0) };
+        let open_parts = if is_ended { Vec::new() } else { self.open_parts.clone() };
+        Listing { segments, open_parts, is_ended }
+    }
+
+    pub fn find_remuxed_segment(&self, name: &str) -> Option<Arc<MediaSegment>> {
+        self.segments.iter().rev().find(|segment| segment.get_remux_name() == name).cloned()
+    }
+
+    pub fn find_part(&self, name: &str) -> Option<Arc<Part>> {
+        let parts = self.segments.iter().flat_map(|segment| &segment.parts).chain(&self.open_parts);
+        parts.rev().find(|part| part.name == name && !part.is_gap()).cloned()
     }
 
     /// Returns those of the last `count` segments that are no gaps.
@@ -182,14 +245,29 @@ impl SegmentWindow {
         self.segments.range(end - count..end).cloned().collect()
     }
 
+    fn find_last_part(&self) -> Option<&Arc<Part>> {
+        let last_segment = self.segments.back().filter(|_| self.live_count > 0);
+        self.open_parts.last().or_else(|| last_segment?.parts.last())
+    }
+
+    fn append_part(&mut self, chunks: Range<u32>) {
+        // A segment has one initialization segment, which is that of its first part.
+        let follows_gap = self.open_parts.last().is_some_and(|part| part.is_gap());
+        let run = if follows_gap { &[] } else { self.run.as_slice() };
+        let part = Part::new(chunks, run, self.find_last_part().map(Arc::as_ref));
+        self.open_parts.push(Arc::new(part));
+    }
+
     fn start_playlist(&mut self) {
         self.run.clear();
+        self.open_parts.clear();
         (self.live_count, self.epoch, self.reported_sequence) = (0, None, 0);
         // The time before the first segment is no gap.
         self.live_report = PlaylistReport { media_mask: u64::MAX, ..PlaylistReport::default() };
     }
 
     fn append_segment(&mut self, chunks: Range<u32>) -> Option<Arc<MediaSegment>> {
+        let parts = std::mem::take(&mut self.open_parts);
         let earlier_keyframe = (self.run.iter().map(|chunk| chunk[0].get_header()))
             .rposition(|header| header.is_keyframe() && header.chunk < chunks.start);
         self.run.drain(..earlier_keyframe.unwrap_or(0));
@@ -224,6 +302,7 @@ impl SegmentWindow {
             chunks,
             input,
             outputs: Default::default(),
+            parts,
         }));
         self.live_count += 1;
         if self.live_count > START_SEGMENT_COUNT {

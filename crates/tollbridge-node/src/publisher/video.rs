@@ -67,6 +67,8 @@ impl ChunkSource for VideoSource {
         let elapsed = get_first_chunk_time(schedule).saturating_duration_since(first_chunk_time);
         let elapsed_count = elapsed.div_duration_f64(CHUNK_DURATION.into()).round() as u32;
         self.chunk_offset = schedule.first_chunk.wrapping_sub(first_chunk + elapsed_count);
+        // HLS segments start at multiples of the stream's numbers.
+        self.encoder.set_keyframe_offset(self.chunk_offset);
     }
 
     fn request_keyframe(&mut self) {
