@@ -368,9 +368,7 @@ impl Subscriptions {
         let (now, layer) = (context.now, self.layers.get_layer_count());
         let fitting_count = count_fitting_layers(&context.layout, context.downlink_limit)
             .min(self.count_safe_layers(context));
-        if !self.layers.admit_trial(now, context.downlink_capacity)
-            || layer >= fitting_count.min(context.max_layer_count).min(self.credit.layer_count)
-        {
+        if layer >= fitting_count.min(context.max_layer_count).min(self.credit.layer_count) {
             self.layers.expire_reservation(now);
             return None;
         }

@@ -160,6 +160,7 @@ impl Receiver {
             // In a shortage, the viewer's own bid wins only with the uplink that it has measured.
             is_in_demand: uplink_load.is_in_demand || self.shortage.is_refused(),
             subscribed: get_layers_wire_rate(&layout, pushed_count),
+            received: get_layers_wire_rate(&layout, layer_count),
             next_layer: has_next_layer.then(|| get_layers_wire_rate(&layout, layer_count + 1)),
             has_shortfall: layers.has_shortfall(),
             ..uplink_load

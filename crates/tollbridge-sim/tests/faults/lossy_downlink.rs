@@ -117,6 +117,32 @@ fn two_viewers_that_share_a_deep_queue_skip_nothing() {
     });
 }
 
+/// Each viewer takes the others for a download.
+#[test]
+fn eight_viewers_that_share_a_deep_queue_skip_nothing() {
+    check_seeds(&SEEDS, |seed, checks| {
+        let mut scenario = build_fiber_audience(seed, 14, STEADY_S.end + 5.0);
+        (scenario.classes[0].delay_ms, scenario.classes[0].loss) = ([5.0, 20.0].into(), 0.0);
+        scenario.events =
+            vec![build_join(0.0, 6.0 / 14.0, 1.0), build_join(JOIN_S, 8.0 / 14.0, 0.0)];
+        let mut run = AllLayersRun::new(&scenario, build_options());
+        run.run_until(JOIN_S + 0.01);
+        let viewers = run.list_links(PeerRole::Viewer).split_off(6);
+        run.set_relaying(&viewers, false);
+        add_shaper(&run, &viewers, 12_000, 0, [800, 400, 1_500, 800][seed as usize % 4]);
+        let mut layer_counts = Vec::new();
+        for second in STEADY_S.start as u32..STEADY_S.end as u32 {
+            run.play_until(f64::from(second + 1));
+            layer_counts
+                .extend(viewers.iter().map(|&link| run.get_status(link).played_layer_count));
+        }
+        run.check_no_skip(checks, &viewers, STEADY_S);
+        // An equal share holds two layers, and nearly three.
+        let mean_count = layer_counts.iter().sum::<usize>() as f64 / layer_counts.len() as f64;
+        checks.check_value("mean played layers", mean_count, 1.75..);
+    });
+}
+
 /// An unpaced segment overflows this queue.
 #[test]
 fn viewer_at_400_kbps_behind_a_short_queue_skips_nothing() {
