@@ -7,6 +7,7 @@ use std::sync::Mutex;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tollbridge_node::{RtpSupport, read_clock, sleep_until};
+use tollbridge_proto::link::Link;
 use tollbridge_proto::{Duration, Instant, StreamDescriptor};
 
 use crate::control_client::ControlClient;
@@ -38,6 +39,7 @@ struct Member {
 struct Group {
     socket: UdpSocket,
     state: UdpSocketState,
+    link: Link,
     members: Vec<Member>,
     deadlines: Vec<Instant>,
     log: AudienceLog,
@@ -105,7 +107,7 @@ impl Group {
         let state = UdpSocketState::new((&socket).into()).unwrap();
         state.set_recv_buffer_size((&socket).into(), 4 << 20).unwrap();
         let (members, deadlines, log) = Default::default();
-        Self { socket, state, members, deadlines, log }
+        Self { socket, state, link: Link::new(read_clock()), members, deadlines, log }
     }
 
     fn receive_packets(&mut self, buffer: &mut [u8]) {
@@ -136,13 +138,15 @@ impl Group {
             // A failure is a loss.
             let _ = self.state.try_send((&self.socket).into(), &transmit);
         };
-        if let Some(round_trip) = packet.and_then(|own| client.handle_packet(now, own, send)) {
+        if let Some(round_trip) =
+            packet.and_then(|own| client.handle_packet(now, &mut self.link, own, send))
+        {
             self.log.round_trips.push(round_trip.into());
             self.log
                 .join_times
                 .extend(due_at.take().map(|due_at| std::time::Duration::from(now - due_at)));
         }
-        self.deadlines[index] = client.send_packets(now, send);
+        self.deadlines[index] = client.send_packets(now, &mut self.link, send);
         self.log.ping_count += client.ping_count - ping_count;
     }
 }

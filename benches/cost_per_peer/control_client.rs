@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
 use tollbridge_node::create_viewer_config;
-use tollbridge_proto::link::Stamp;
+use tollbridge_proto::link::{Link, LinkPath, PacketKind, Stamp};
 use tollbridge_proto::session::{Contact, HEADER_BYTES, SessionConfig, SessionId, Sessions};
 use tollbridge_proto::transport::{Carrier, CarrierSelector, Fingerprints, Ticket, TransportId};
 use tollbridge_proto::wire::{Advertisement, Demand, Message, Query, Reachability, StripeSet};
@@ -40,6 +40,7 @@ pub struct ControlClient {
     sessions: Sessions<StandardSuite>,
     session: Option<SessionId>,
     browser: Option<BrowserConnection>,
+    path: LinkPath,
     /// When the next ping or dial is due.
     send_at: Instant,
     pub ping_count: u32,
@@ -73,17 +74,26 @@ impl ControlClient {
             }
         };
         let sessions = Sessions::new(SessionConfig::from(&config), config.secret_key.0, now);
-        Self { origin, sessions, session: None, browser, send_at: now, ping_count: 0 }
+        Self {
+            origin,
+            sessions,
+            session: None,
+            browser,
+            path: LinkPath::default(),
+            send_at: now,
+            ping_count: 0,
+        }
     }
 
     pub fn get_origin_address(&self) -> SocketAddr {
         self.origin.locator.get_address()
     }
 
-    /// Returns the round trip of the ping that `packet` answers.
+    /// Returns the round trip of the ping that `packet` answers. Many clients may share `link`.
     pub fn handle_packet(
         &mut self,
         now: Instant,
+        link: &mut Link,
         packet: &mut [u8],
         send: PacketSender<'_>,
     ) -> Option<Duration> {
@@ -93,7 +103,8 @@ impl ControlClient {
         };
         let (_, plaintext) =
             self.sessions.handle_datagram(now, self.origin.locator, &mut datagram).ok()??;
-        let mut messages = plaintext.get(Stamp::BYTES..)?;
+        let (stamp, mut messages) = plaintext.split_first_chunk()?;
+        link.handle_packet(now, &mut self.path, Stamp::from_bytes(*stamp), plaintext.len(), false);
         std::iter::from_fn(|| Message::decode(&mut messages)).find_map(|message| match message {
             Message::Pong(pong) => Some(now - (Instant::ZERO + pong.ping_sent_at)),
             _ => None,
@@ -101,7 +112,12 @@ impl ControlClient {
     }
 
     /// Sends what is due, and returns when to call it again.
-    pub fn send_packets(&mut self, now: Instant, send: PacketSender<'_>) -> Instant {
+    pub fn send_packets(
+        &mut self,
+        now: Instant,
+        link: &mut Link,
+        send: PacketSender<'_>,
+    ) -> Instant {
         let mut deadline = Instant::NEVER;
         if let Some(browser) = &mut self.browser {
             if let Some(fingerprints) = browser.run_timers(now, send) {
@@ -115,18 +131,26 @@ impl ControlClient {
         self.sessions.handle_timeout(now);
         while self.sessions.poll_event().is_some() {}
         let established = self.session.filter(|&id| self.sessions.is_established(id));
-        let mut datagram = Vec::new();
+        let mut messages =
+            Vec::from_iter(link.take_report(now, &mut self.path).map(Message::Report));
         match established {
-            Some(id) if now >= self.send_at || self.ping_count == 0 => {
+            Some(_) if now >= self.send_at || self.ping_count == 0 => {
                 (self.send_at, self.ping_count) = (now + PING_INTERVAL, self.ping_count + 1);
-                datagram = encode_ping(now, self.ping_count);
-                self.sessions.seal(now, id, &mut datagram, 0);
+                messages.extend(build_ping_messages(now, self.ping_count));
             }
             None if now >= self.send_at => {
                 self.send_at = now + REDIAL_INTERVAL;
                 self.session = self.sessions.connect(now, self.origin);
             }
             _ => {}
+        }
+        let mut datagram = Vec::new();
+        if let Some(id) = established.filter(|_| !messages.is_empty()) {
+            // No bytes count, so that the shared link predicts no queue.
+            let stamp = link.stamp_packet(now, &mut self.path, 0, PacketKind::Control);
+            datagram = [&[0; HEADER_BYTES][..], &stamp.to_bytes()].concat();
+            messages.iter().for_each(|message| message.encode(&mut datagram));
+            self.sessions.seal(now, id, &mut datagram, 0);
         }
         while !datagram.is_empty() || self.sessions.poll_transmit(now, &mut datagram).is_some() {
             match &mut self.browser {
@@ -216,8 +240,8 @@ fn handle_event(event: ChannelEvent<'_>, send: PacketSender<'_>) -> Option<Vec<u
     None
 }
 
-/// Returns the plaintext of the ping `number`, from 1, with the messages that accompany it.
-fn encode_ping(now: Instant, number: u32) -> Vec<u8> {
+/// Returns the ping `number`, from 1, with the messages that accompany it.
+fn build_ping_messages(now: Instant, number: u32) -> impl Iterator<Item = Message<'static>> {
     let mut advertisement = Advertisement::default();
     (advertisement.budget_kbps, advertisement.spare_kbps) = (3_000, 600);
     (advertisement.reachability, advertisement.subscribable) =
@@ -236,7 +260,5 @@ fn encode_ping(now: Instant, number: u32) -> Vec<u8> {
         number.is_multiple_of(REPORT_DIVISOR).then(|| Message::Audience(Box::default())),
         (number % QUERY_DIVISOR == 1).then_some(Message::Query(query)),
     ];
-    let mut plaintext = vec![0; HEADER_BYTES + Stamp::BYTES];
-    messages.iter().flatten().for_each(|message| message.encode(&mut plaintext));
-    plaintext
+    messages.into_iter().flatten()
 }

@@ -1,8 +1,10 @@
 //! CPU and memory of real node processes on loopback:
 //! `cargo bench -p tollbridge --bench cost_per_peer -- [viewer] [relay] [origin] [joins] [overload] [rush]
-//! [rush-rtp] [rush-channel] [share] [relay-server] [--scale=FACTOR] [--origin-cores=COUNT] [--no-media]`. The factor
+//! [rush-rtp] [rush-channel] [share] [relay-server] [--scale=FACTOR] [--origin-cores=COUNT]
+//! [--children=COUNT] [--join-rate=RATE]`. The factor
 //! multiplies the viewers and joins of the last five cases, for a machine with fewer cores.
-//! `--no-media` omits the children of `share`.
+//! `--children` sets the number of viewers in `share` that get media, and `--join-rate` the others' joins
+//! a second.
 //!
 //! `journal/cost-per-peer.md` has the method and the roofline. Linux only.
 #![allow(clippy::unwrap_used)]
@@ -179,13 +181,12 @@ fn measure_rush(client: Client, join_rate: u32, join_time: Duration) {
 /// One origin sends 1 Gbit/s to 4,000 viewers of a web audience, while 96,000 more join at 4,000 a
 /// second and stay. These get no media from it. It needs about 16 cores and 10 GB.
 fn measure_share() {
-    let [viewer_count, client_count, join_rate] =
-        [RUSH_VIEWER_COUNT, CONTROL_CLIENT_COUNT, BROWSER_JOINS_PER_SECOND].map(scale_count);
+    let [viewer_count, client_count] = [RUSH_VIEWER_COUNT, CONTROL_CLIENT_COUNT].map(scale_count);
+    let join_rate = parse_flag("--join-rate=").unwrap_or(scale_count(BROWSER_JOINS_PER_SECOND));
     let join_time = Duration::from_secs((client_count / join_rate).into());
     let (stream, origin, _publisher) = start_base_layer_broadcast();
     let descriptor = load_descriptor(&stream);
-    let crowd_count =
-        if std::env::args().any(|own| own == "--no-media") { 0 } else { viewer_count };
+    let crowd_count = parse_flag("--children=").unwrap_or(viewer_count);
     crowd::run_crowd(&descriptor, audience::select_web_client, crowd_count, |counts| {
         std::thread::sleep(if crowd_count > 0 { WARM_UP_TIME } else { SETTLING_TIME });
         audience::run_audience(&descriptor, (client_count, join_rate), |log| {
