@@ -1,6 +1,6 @@
 # Every target installs what it needs on a Debian machine that has Rust.
 
-BUILD_PACKAGES := build-essential pkg-config libvpx-dev libx264-dev libopus-dev libsrt-gnutls-dev \
+BUILD_PACKAGES := brotli build-essential pkg-config libvpx-dev libx264-dev libopus-dev libsrt-gnutls-dev \
 	libavcodec-dev libavfilter-dev libavformat-dev libavutil-dev libclang-dev clang llvm
 RUN_PACKAGES := fonts-dejavu-core
 TEST_PACKAGES := chromium curl ffmpeg firefox-esr iproute2 jq nftables nginx openssl procps python3-venv shellcheck strace

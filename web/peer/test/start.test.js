@@ -174,7 +174,11 @@ test("the start of a peer", TEST_OPTIONS, async (context) => {
             ? "error"
             : Reflect.get(player, "status")?.transport,
         );
-      assert.match(`${await waitUntil(getResult, Boolean)}`, /^(webrtc|http)$/, "the new source is no peer");
+      assert.match(
+        `${await waitUntil(getResult, Boolean)}`,
+        /^(webrtc|http)$/,
+        "the new source is no peer",
+      );
     },
   );
 

@@ -24,8 +24,7 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; script-src 'self' 'wa
     worker-src 'self' blob:; connect-src *; media-src 'self' blob:; \
     img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'none'";
 
-/// The module is 9 % smaller than with gzip. Quality 11 saves as much again, but would block the
-/// listener's thread for 3 s.
+/// For the scripts. The module is compressed by the build, at a quality that would block the listener.
 const BROTLI_QUALITY: u32 = 6;
 const BROTLI_WINDOW_BITS: u32 = 22;
 
@@ -36,14 +35,14 @@ const ENCODINGS: [(&str, Compress); 2] = [("br", compress_brotli), ("gzip", comp
 
 #[derive(Embed)]
 #[folder = "../../web/peer"]
-#[include = "*.{css,html,js,wasm}"]
+#[include = "*.{br,css,html,js,wasm}"]
 #[exclude = "test/*"]
 struct PeerFiles;
 
 pub(super) fn build_router(has_sharing_consent: bool) -> Router<Arc<FilePacer>> {
     let page = match PeerFiles::get(MODULE_PATH).and(PeerFiles::get("watch.html")) {
-        Some(file) if has_sharing_consent => serve_file(grant_consent(file), "-granted"),
-        Some(file) => serve_file(file, ""),
+        Some(file) if has_sharing_consent => serve_file(grant_consent(file), "-granted", None),
+        Some(file) => serve_file(file, "", None),
         None => {
             tracing::warn!("{}", MISSING_MODULE_TEXT.trim_end());
             get((StatusCode::NOT_IMPLEMENTED, MISSING_MODULE_TEXT))
@@ -51,7 +50,7 @@ pub(super) fn build_router(has_sharing_consent: bool) -> Router<Arc<FilePacer>> 
     };
     let test_page = PeerFiles::get("device-test.html").expect("the repository has this file");
     let router =
-        Router::new().route("/watch", page).route("/device-test", serve_file(test_page, ""));
+        Router::new().route("/watch", page).route("/device-test", serve_file(test_page, "", None));
     add_files::<PeerFiles>(add_files::<PlayerPage>(router, "player"), "peer")
 }
 
@@ -67,8 +66,9 @@ fn add_files<Files: Embed>(
     mut router: Router<Arc<FilePacer>>,
     directory: &str,
 ) -> Router<Arc<FilePacer>> {
-    let names = Files::iter().filter(|name| !name.ends_with(".html"));
-    for (route, name) in names.filter_map(|name| Some((serve_file(Files::get(&name)?, ""), name))) {
+    for name in Files::iter().filter(|name| !name.ends_with(".html") && !name.ends_with(".br")) {
+        let Some(file) = Files::get(&name) else { continue };
+        let route = serve_file(file, "", Files::get(&format!("{name}.br")));
         router = router
             .route(&format!("/{directory}/{name}"), route.clone())
             .route(&format!("/{directory}/retry-{{count}}/{name}"), route);
@@ -77,8 +77,13 @@ fn add_files<Files: Embed>(
 }
 
 /// Returns the route of `file`, which is compressed once for each encoding, at its first request. `tag_suffix`
-/// distinguishes the entity tag of a file that differs from the embedded one.
-fn serve_file(file: EmbeddedFile, tag_suffix: &str) -> MethodRouter<Arc<FilePacer>> {
+/// distinguishes the entity tag of a file that differs from the embedded one. `brotli_file` is its
+/// compressed copy, if the build has made one.
+fn serve_file(
+    file: EmbeddedFile,
+    tag_suffix: &str,
+    brotli_file: Option<EmbeddedFile>,
+) -> MethodRouter<Arc<FilePacer>> {
     let content_type = match file.metadata.mimetype() {
         text if text.starts_with("text/") => format!("{text}; charset=utf-8"),
         other => other.to_owned(),
@@ -93,9 +98,11 @@ fn serve_file(file: EmbeddedFile, tag_suffix: &str) -> MethodRouter<Arc<FilePace
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY.into()),
     ];
     let contents = Bytes::from_owner(file.data);
+    let brotli_contents = brotli_file.map(|file| Bytes::from_owner(file.data));
     let encodings = Arc::new(ENCODINGS.map(|(name, compress)| {
         let contents = contents.clone();
-        (name, LazyLock::new(move || Bytes::from(compress(&contents))))
+        let built = brotli_contents.clone().filter(|_| name == "br");
+        (name, LazyLock::new(move || built.unwrap_or_else(|| compress(&contents).into())))
     }));
     get(async move |State(pacer): State<Arc<FilePacer>>, request: HeaderMap| -> Response {
         pacer.wait_for_turn(HEAD_BYTES).await;
