@@ -1,31 +1,35 @@
 //! What the receiver exchanges with the HTTP fetcher.
 
 use super::Receiver;
-use crate::Instant;
+use crate::link::DownlinkEstimate;
 use crate::stream::Segment;
 use crate::wire::StripeSet;
+use crate::{Bitrate, Instant};
+
+/// What the overlay supplies, and what its downlink allows.
+#[derive(Debug, Clone, Copy)]
+pub struct OverlayState {
+    /// The received stripes that have a working parent.
+    pub supplied_stripes: StripeSet,
+    /// Whether the downlink has room for a stripe that no neighbour offers at its value.
+    pub has_unmet_need: bool,
+    /// The received layers whose missing segments a full downlink does not explain.
+    pub carried_layer_count: usize,
+    /// The rate to which the downlink's estimate lets the subscriptions rise.
+    pub downlink_limit: Bitrate,
+}
 
 impl Receiver {
-    /// Returns the received stripes that a working parent pushes.
-    pub fn get_pushed_stripes(&self) -> StripeSet {
-        let is_pushed = |&stripe: &usize| self.subscriptions.is_pushed(stripe);
-        self.get_received_stripes().iter().filter(is_pushed).collect()
-    }
-
-    /// Returns the number of layers that the downlink carries, while it has no room for the others.
-    pub fn count_unpaused_layers(&self) -> Option<usize> {
-        let pushed_count = self.subscriptions.count_pushed_layers();
-        match self.flow.get_state().is_base_only {
-            true => Some(1),
-            false => {
-                (pushed_count < self.subscriptions.layers.get_layer_count()).then_some(pushed_count)
-            }
+    pub fn get_overlay_state(&self, downlink: &DownlinkEstimate) -> OverlayState {
+        let (flow, subscriptions) = (self.flow.get_state(), &self.subscriptions);
+        let has_parent = |&stripe: &usize| subscriptions.parents.has_working_parent(stripe);
+        let is_full = downlink.is_congested || flow.is_queued || flow.is_closed;
+        OverlayState {
+            supplied_stripes: self.get_received_stripes().iter().filter(has_parent).collect(),
+            has_unmet_need: subscriptions.get_unmet_need().is_some(),
+            carried_layer_count: if is_full { 1 } else { subscriptions.count_pushed_layers() },
+            downlink_limit: downlink.upgrade_limit,
         }
-    }
-
-    /// Sets the number of layers that HTTP completes, so that any single stripe of them is of use.
-    pub fn set_fetched_layer_count(&mut self, layer_count: usize) {
-        self.subscriptions.layers.set_fetched_layer_count(layer_count);
     }
 
     /// Records a segment that HTTP has delivered, and so the overlay has not.

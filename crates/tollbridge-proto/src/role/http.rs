@@ -7,8 +7,8 @@ use crate::http::{
 use crate::stream::{MAX_STRIPE_COUNT, SegmentStore};
 use crate::{Duration, Instant, Suite};
 
-/// The chunks of the last second, of which the most complete gives the delivered layers.
-const RECENT_CHUNK_COUNT: u32 = 5;
+/// The newest held chunks, of which the most complete gives the delivered layers.
+const RECENT_CHUNK_COUNT: usize = 5;
 /// A page decodes `start` from a keyframe that may be overdue by this many chunks.
 const START_HISTORY_CHUNK_COUNT: u32 = 11;
 
@@ -59,14 +59,14 @@ impl<S: Suite> Peer<S> {
             let layout = store.get_header(chunk)?.layout;
             Some(layout.count_complete_layers(store.get_playable_mask(chunk)) as u8)
         };
-        let recent_chunks =
-            pong.newest_chunk.saturating_sub(RECENT_CHUNK_COUNT)..=pong.newest_chunk;
+        let recent_counts =
+            store.get_window().rev().filter_map(count_layers).take(RECENT_CHUNK_COUNT);
         Some(HttpState {
             stream_key: store.get_verifying_key().0,
             pong,
             terms: origin.http_terms,
             runs: list_epoch_runs(store),
-            delivered_layer_count: recent_chunks.filter_map(count_layers).max().unwrap_or(0),
+            delivered_layer_count: recent_counts.max().unwrap_or(0),
         })
     }
 

@@ -5,7 +5,8 @@ use super::requests::RequestTable;
 use crate::http::name::CHUNK_COUNTS;
 use crate::http::{EpochRun, Part, SegmentRange};
 use crate::parameters::Deadlines;
-use crate::stream::{Layout, StripeMask};
+use crate::stream::{ChunkHeader, Layout, StripeMask};
+use crate::wire::StripeSet;
 use crate::{CHUNK_DURATION, Duration, Suite};
 
 /// The age at which an origin holds all stripes of a chunk, which the publisher spreads over its
@@ -16,21 +17,25 @@ const PUBLISHED_AGE: Duration = Duration::from_millis(350);
 const RELAYED_BASE_SLACK_SHARE: f64 = 0.6;
 const BASE_SLACK_SHARE: f64 = 0.45;
 const RELAYED_SLACK_SHARE: f64 = 0.4;
-const LEAF_SLACK_SHARE: f64 = 0.2;
+const ORPHAN_SLACK_SHARE: f64 = 0.3;
+const PUSHED_SLACK_SHARE: f64 = 0.15;
 /// A viewer without another path fetches this many chunks at a time.
 const ISOLATED_CHUNK_COUNT: u32 = 2;
+/// Four chunks share a request only up to this size, since a late response loses them all.
+const MAX_SEGMENT_COUNT: u32 = 16;
 
 /// One pass over the chunks between playout and publication.
 pub struct Planner<'a, S: Suite> {
     pub input: &'a FetchInput<'a, S>,
     pub deadlines: Deadlines,
     pub requests: &'a RequestTable,
+    pub sourced_stripes: StripeSet,
     pub runs: &'a [EpochRun],
     /// Whether a chunk beyond `runs` is expected to continue the last epoch.
-    pub may_extrapolate: bool,
-    /// The time from a request to its first byte, and to the last of a typical enhancement.
+    pub is_feed_live: bool,
+    /// The least and the longest recent time from a request to the end of its response.
     pub latency: Duration,
-    pub transfer_duration: Duration,
+    pub max_duration: Duration,
 }
 
 impl<S: Suite> Planner<'_, S> {
@@ -69,8 +74,7 @@ impl<S: Suite> Planner<'_, S> {
             if missing_mask == 0 {
                 continue;
             }
-            if chunk < self.get_first_chunk()
-                || self.deadlines.get_slack(chunk) < self.latency + self.transfer_duration / 2
+            if chunk < self.get_first_chunk() || self.deadlines.get_slack(chunk) < self.latency * 2
             {
                 decodable_count = layout.get_layer(missing_mask.trailing_zeros() as usize);
                 continue;
@@ -107,17 +111,22 @@ impl<S: Suite> Planner<'_, S> {
 
     /// Returns the age at which a missing segment of `stripe` is fetched.
     fn get_due_age(&self, stripe: usize) -> Duration {
-        if self.input.is_isolated || self.input.sourced_stripes.contains(stripe) {
-            return PUBLISHED_AGE + CHUNK_DURATION * u64::from(ISOLATED_CHUNK_COUNT - 1);
+        let min_age = PUBLISHED_AGE + CHUNK_DURATION * u64::from(ISOLATED_CHUNK_COUNT - 1);
+        if self.input.is_isolated || self.sourced_stripes.contains(stripe) {
+            return min_age;
         }
-        let (share, duration) = match (stripe, self.input.relayed_stripes.contains(stripe)) {
-            (0, true) => (RELAYED_BASE_SLACK_SHARE, self.latency),
-            (0, false) => (BASE_SLACK_SHARE, self.latency),
-            (_, true) => (RELAYED_SLACK_SHARE, self.latency + self.transfer_duration),
-            (_, false) => (LEAF_SLACK_SHARE, self.latency + self.transfer_duration),
+        let is_pushed = self.input.overlay.supplied_stripes.contains(stripe);
+        let share = match (stripe, self.input.relayed_stripes.contains(stripe)) {
+            (0, true) => RELAYED_BASE_SLACK_SHARE,
+            (0, false) => BASE_SLACK_SHARE,
+            (_, true) => RELAYED_SLACK_SHARE,
+            (_, false) if is_pushed => PUSHED_SLACK_SHARE,
+            (_, false) => ORPHAN_SLACK_SHARE,
         };
-        let age = self.deadlines.playout_delay - self.deadlines.scale_horizon(share) - duration;
-        age.max(PUBLISHED_AGE)
+        // An early request for what a parent owes would mostly be a duplicate.
+        let duration =
+            if is_pushed { self.max_duration.min(self.latency * 2) } else { self.max_duration };
+        (self.deadlines.playout_delay - self.deadlines.scale_horizon(share) - duration).max(min_age)
     }
 
     fn is_due(&self, chunk: u32, stripe: usize) -> bool {
@@ -143,35 +152,54 @@ impl<S: Suite> Planner<'_, S> {
         let newest_header = store.get_newest_header();
         let run = self.runs.iter().find(|run| (run.first_chunk..=run.last_chunk).contains(&chunk));
         let held = store.get_header(chunk).map(|header| header.epoch.number);
-        held.or(run.map(|run| run.epoch)).or_else(|| {
-            let last_run = self.runs.last();
-            match newest_header {
-                // The origin lacks this chunk, and holds later ones.
-                _ if last_run.is_some_and(|run| chunk < run.last_chunk) => None,
-                Some(header) if chunk < header.chunk => Some(header.epoch.number),
-                Some(header) if header.is_last => None,
-                _ => last_run.filter(|_| self.may_extrapolate).map(|run| run.epoch),
+        if held.is_some() || run.is_some() {
+            return held.or(run.map(|run| run.epoch));
+        }
+        let last_run = self.runs.last();
+        // While a state is overdue, a viewer whose base layer comes over HTTP continues its epoch.
+        let is_continued = |header: &ChunkHeader| {
+            !self.input.overlay.supplied_stripes.contains(0)
+                && chunk <= header.chunk.saturating_add(ISOLATED_CHUNK_COUNT)
+                && last_run.is_some_and(|run| run.last_chunk < header.chunk)
+        };
+        match newest_header {
+            // The origin lacks this chunk, and holds later ones.
+            _ if last_run.is_some_and(|run| chunk < run.last_chunk) => None,
+            Some(header) if chunk < header.chunk => Some(header.epoch.number),
+            Some(header)
+                if header.is_last && last_run.is_none_or(|run| run.last_chunk <= header.chunk) =>
+            {
+                None
             }
-        })
+            Some(header) if is_continued(header) => Some(header.epoch.number),
+            _ => last_run.filter(|_| self.is_feed_live).map(|run| run.epoch),
+        }
     }
 
     /// Returns the longest range from `chunk` in which `part`, whose stripes are `mask`, is missing.
     /// What a parent pushes is fetched one chunk at a time, since the next may still arrive.
     fn group_chunks(&self, chunk: u32, part: Part, mask: StripeMask) -> Option<SegmentRange> {
         let epoch = self.find_epoch(chunk)?;
-        let is_pushed = self.input.pushed_stripes.iter().any(|stripe| mask >> stripe & 1 == 1);
+        let is_pushed =
+            self.input.overlay.supplied_stripes.iter().any(|stripe| mask >> stripe & 1 == 1);
         let is_included = |later: u32| {
             self.deadlines.get_age(later) >= PUBLISHED_AGE
                 && (!is_pushed || self.is_due(later, mask.trailing_zeros() as usize))
                 && self.get_missing_mask(later, mask) == mask
                 && self.find_epoch(later) == Some(epoch)
         };
-        (CHUNK_COUNTS.into_iter().filter(|&count| chunk.is_multiple_of(count)))
-            .map(|chunk_count| SegmentRange { epoch, first_chunk: chunk, chunk_count, part })
-            .find(|range| {
-                range.get_chunks().skip(1).all(is_included)
-                    && !self.requests.is_absent(self.input.now, range)
-            })
+        let max_count = match part {
+            Part::BASE => ISOLATED_CHUNK_COUNT,
+            _ => (MAX_SEGMENT_COUNT / mask.count_ones()).max(ISOLATED_CHUNK_COUNT),
+        };
+        (CHUNK_COUNTS
+            .into_iter()
+            .filter(|&count| count <= max_count && chunk.is_multiple_of(count)))
+        .map(|chunk_count| SegmentRange { epoch, first_chunk: chunk, chunk_count, part })
+        .find(|range| {
+            range.get_chunks().skip(1).all(is_included)
+                && !self.requests.is_absent(self.input.now, range)
+        })
     }
 }
 

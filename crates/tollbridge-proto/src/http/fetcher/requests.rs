@@ -7,7 +7,7 @@ use crate::{Duration, Instant};
 
 /// The wait after a source's second failure in a row. It doubles up to the maximum.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// After a failure of the CDN, a viewer without another path uses the origins for this long.
 const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(32);

@@ -64,7 +64,7 @@ impl StateTracker {
     /// Returns whether a recent state shows a live feed.
     pub fn is_feed_live(&self, now: Instant) -> bool {
         self.state.as_ref().is_some_and(|(received_at, state)| {
-            now - *received_at < MAX_STATE_AGE && !state.pong.is_feed_stalled
+            now - *received_at < MAX_CACHE_AGE && !state.pong.is_feed_stalled
         })
     }
 

@@ -8,7 +8,7 @@ use crate::delivery::StreamState;
 use crate::http::fetcher::FetchInput;
 use crate::http::{HttpFailure, RequestId};
 use crate::stream::Segment;
-use crate::wire::{Pong, StripeSet};
+use crate::wire::Pong;
 use crate::{Instant, Suite};
 
 impl Viewer {
@@ -22,32 +22,26 @@ impl Viewer {
         if !self.fetcher.has_sources() {
             return;
         }
-        let is_isolated = is_isolated(endpoint, now);
-        if self.playback.is_ended() || (stream.is_dormant() && !is_isolated) {
-            return self.fetcher.cancel_requests();
+        if self.playback.is_ended() {
+            return self.fetcher.stop_fetching();
         }
-        let pushed_stripes = self.receiver.get_pushed_stripes();
+        let is_isolated = is_isolated(endpoint, now);
+        let downlink = endpoint.get_downlink_estimate(now);
         let is_relayed = |&stripe: &usize| self.relay.allocator.get_subtree_size(stripe) > 1;
-        self.fetcher.update(&FetchInput {
+        self.fetcher.update_requests(&FetchInput {
             now,
             stream,
             is_isolated,
+            is_awaiting_feed: stream.is_dormant() && !is_isolated,
             first_chunk: self.receiver.get_first_chunk().unwrap_or(0),
             max_layer_count: self.playback.get_max_layer_count(),
             decodable_layer_count: self.playback.get_decodable_layer_count(),
-            pushed_stripes,
-            relayed_stripes: self
-                .receiver
-                .get_received_stripes()
-                .iter()
+            overlay: self.receiver.get_overlay_state(&downlink),
+            relayed_stripes: (0..stream.get_layout().get_stripe_count())
                 .filter(is_relayed)
                 .collect(),
-            sourced_stripes: StripeSet::EMPTY,
-            downlink_limit: endpoint.get_downlink_estimate(now).upgrade_limit,
-            unpaused_layer_count: (self.receiver.count_unpaused_layers())
-                .filter(|_| !pushed_stripes.is_empty()),
+            spare_uplink: self.relay.get_spare(),
         });
-        self.receiver.set_fetched_layer_count(self.fetcher.get_layer_count());
         endpoint.get_counters_mut().http = self.fetcher.get_counters();
     }
 
@@ -105,7 +99,9 @@ impl Viewer {
         for segment in segments {
             let (chunk, stripe) = (segment.get_chunk(), segment.get_stripe());
             self.receiver.record_fetched_segment(now, segment);
-            self.relay.availability.record_segment(stripe, chunk, None);
+            let age = (stream.get_deadlines(now).map(|deadlines| deadlines.get_age(chunk)))
+                .filter(|_| self.fetcher.get_sourced_stripes().contains(stripe));
+            self.relay.availability.record_segment(stripe, chunk, age);
             self.relay.forward_segment(segment);
         }
         if !segments.is_empty() && !self.playback.has_started() {
