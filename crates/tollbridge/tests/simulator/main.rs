@@ -1,6 +1,7 @@
 //! The commands that run the simulator, and the metrics that the protocol must keep in it.
 
 mod audiences;
+mod cdn;
 mod evaluate;
 mod gates;
 mod kick_off;

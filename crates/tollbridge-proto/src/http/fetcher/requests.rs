@@ -38,6 +38,8 @@ struct SourceHealth {
     /// Failures since the last verified media, or the last state if no media has failed.
     failure_count: u32,
     has_media_failed: bool,
+    /// Whether a request has timed out, which leaves no time to try this source again first.
+    has_timed_out: bool,
     failed_at: Option<Instant>,
     retry_at: Option<Instant>,
 }
@@ -117,6 +119,7 @@ impl RequestTable {
         };
         health.failure_count = health.failure_count.saturating_add(1);
         health.has_media_failed |= request.name.has_media();
+        health.has_timed_out |= request.expires_at <= now;
         health.failed_at = Some(now);
         health.retry_at = Some(now + backoff.max(retry_after.min(MAX_AVOIDANCE)));
         self.change_server(request.source);
@@ -139,7 +142,8 @@ impl RequestTable {
     ) -> Option<HttpSource> {
         let [cdn, origin] = self.health;
         let is_ready = |health: SourceHealth| health.retry_at.is_none_or(|time| time <= now);
-        let is_cdn_avoided = cdn.failure_count > origin.failure_count.max(1)
+        let is_cdn_avoided = cdn.failure_count
+            > origin.failure_count.max(u32::from(!cdn.has_timed_out))
             && (cdn.failed_at)
                 .is_some_and(|time| now - time < cdn.get_backoff(MIN_AVOIDANCE, MAX_AVOIDANCE));
         let is_cdn_ready = has_cdn && is_ready(cdn);

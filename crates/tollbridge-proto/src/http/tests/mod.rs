@@ -1,3 +1,5 @@
+mod viewer;
+
 use std::sync::Arc;
 
 use proptest::prelude::*;
