@@ -149,3 +149,75 @@ impl Connection {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollbridge_netem::{Link, LinkSettings};
+    use tollbridge_proto::Bitrate;
+
+    use super::*;
+
+    const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
+
+    /// Returns the milliseconds from each of 60 consecutive requests to the end of its response.
+    fn measure_durations(
+        (round_trip_ms, mbps, loss): (u64, u64, f64),
+        bytes: usize,
+        seed: u64,
+    ) -> Vec<u64> {
+        let (round_trip, nominal_rate) =
+            (Duration::from_millis(round_trip_ms), Bitrate::from_kbps(mbps * 1_000));
+        let queue_time = Duration::from_millis(250);
+        let settings = LinkSettings { nominal_rate, queue_time, loss, ..LinkSettings::default() };
+        let mut link = Link::new(settings, nominal_rate, seed);
+        let mut connection = Connection::new(Instant::ZERO, round_trip);
+        let mut sent_at = Instant::ZERO;
+        let measure_duration = |index| {
+            let (mut now, mut missing_bytes) = (sent_at + round_trip, bytes);
+            // The acknowledgements of the previous response have arrived meanwhile.
+            while connection.poll_timeout() <= now && !connection.acknowledgements.is_empty() {
+                connection.poll_transmission(connection.poll_timeout());
+            }
+            connection.push_response(now, RequestId(index), bytes);
+            loop {
+                while let Some((_, number)) = link.poll_packet(now) {
+                    let arrived = connection.record_arrival(number, now + round_trip);
+                    missing_bytes -= arrived.map_or(0, |arrived| arrived.payload_bytes);
+                }
+                while let Some(sent) = connection.poll_transmission(now) {
+                    link.push_packet(now, HEADER_BYTES + sent.payload_bytes, sent.number);
+                }
+                if missing_bytes == 0 {
+                    let duration = now - sent_at;
+                    sent_at += duration.max(REQUEST_INTERVAL);
+                    return duration.as_millis();
+                }
+                now = link.get_next_exit().min(connection.poll_timeout());
+            }
+        };
+        (0..60).map(measure_duration).collect()
+    }
+
+    /// The references are of nginx on Linux with CUBIC. See `journal/http-holder.md`.
+    #[test]
+    fn durations_are_within_a_quarter_of_nginx() {
+        for (path, bytes, expected_first_ms, expected_mean_ms) in [
+            ((40, 20, 0.0), 15_000, 82, 82),
+            ((40, 20, 0.0), 210_000, 210, 143),
+            ((40, 6, 0.0), 210_000, 356, 334),
+            ((100, 20, 0.0), 15_000, 202, 107),
+            ((100, 20, 0.0), 210_000, 450, 201),
+            ((70, 20, 0.005), 210_000, 372, 637),
+        ] {
+            let runs: Vec<_> = (0..8).map(|seed| measure_durations(path, bytes, seed)).collect();
+            let first_ms = runs.iter().map(|run| run[0]).sum::<u64>() / 8;
+            let mean_ms = runs.iter().flat_map(|run| &run[1..]).sum::<u64>() / (8 * 59);
+            for (actual, expected) in [(first_ms, expected_first_ms), (mean_ms, expected_mean_ms)] {
+                assert!(
+                    actual.abs_diff(expected) <= expected / 4,
+                    "{path:?}, {bytes} bytes: {actual} ms"
+                );
+            }
+        }
+    }
+}
