@@ -4,7 +4,7 @@ use super::Receiver;
 use crate::link::DownlinkEstimate;
 use crate::stream::Segment;
 use crate::wire::StripeSet;
-use crate::{Bitrate, Instant};
+use crate::{Bitrate, Duration, Instant};
 
 /// What the overlay supplies, and what its downlink allows.
 #[derive(Debug, Clone, Copy)]
@@ -17,6 +17,8 @@ pub struct OverlayState {
     pub carried_layer_count: usize,
     /// The rate to which the downlink's estimate lets the subscriptions rise.
     pub downlink_limit: Bitrate,
+    /// The time since the last packet from any neighbour.
+    pub silence: Duration,
 }
 
 impl Receiver {
@@ -29,6 +31,7 @@ impl Receiver {
             has_unmet_need: subscriptions.get_unmet_need().is_some(),
             carried_layer_count: if is_full { 1 } else { subscriptions.count_pushed_layers() },
             downlink_limit: downlink.upgrade_limit,
+            silence: downlink.silence,
         }
     }
 

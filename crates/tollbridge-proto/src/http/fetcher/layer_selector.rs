@@ -27,6 +27,8 @@ pub struct LayerLimits {
     pub sustainable_count: usize,
     /// Whether the downlink has room for a stripe that no neighbour offers at its value.
     pub has_unmet_need: bool,
+    /// Whether the viewer has no session, which halves the wait for the overlay.
+    pub is_isolated: bool,
 }
 
 /// Adds layers while the overlay is short of uplink, as far as the transfers keep up.
@@ -65,7 +67,10 @@ impl LayerSelector {
             && get_age(now, self.downgraded_at) >= backoff
             && get_age(now, self.upgraded_at) >= UPGRADE_INTERVAL
         {
-            (*layer_count, self.upgraded_at) = (*layer_count + 1, Some(now));
+            // The measured rate of a small transfer is too vague for more than two layers.
+            let step = if self.downgraded_at.is_none() { 2 } else { 1 };
+            *layer_count = (*layer_count + step).min(allowed_count).min(upgrade_count);
+            self.upgraded_at = Some(now);
         }
         if is_short || overlay_count < *layer_count {
             *short_at = now;
@@ -94,7 +99,8 @@ impl LayerSelector {
         self.unmet_duration =
             match limits.has_unmet_need && limits.overlay_count < limits.allowed_count {
                 _ if limits.overlay_count > self.max_overlay_count => Duration::ZERO,
-                true => (self.unmet_duration + elapsed).min(OVERLAY_TIMEOUT),
+                true => (self.unmet_duration + elapsed * (1 + u64::from(limits.is_isolated)))
+                    .min(OVERLAY_TIMEOUT),
                 false => self.unmet_duration - elapsed,
             };
         let earlier_count =

@@ -52,6 +52,7 @@ impl Fetcher {
             sustainable_count: count_layers(rate.filter(|_| self.has_backlog(input.now)))
                 .min(budget_count),
             has_unmet_need: input.is_isolated || input.overlay.has_unmet_need,
+            is_isolated: input.is_isolated,
         }
     }
 

@@ -19,6 +19,7 @@ use self::state_tracker::StateTracker;
 use self::throughput::ThroughputMeter;
 use super::{HttpCommand, HttpCounters, HttpSource, HttpSources};
 use crate::delivery::StreamState;
+use crate::parameters::BASE_LATE_TIMEOUT;
 use crate::receive::OverlayState;
 use crate::stream::Segment;
 use crate::wire::StripeSet;
@@ -54,6 +55,8 @@ pub struct Fetcher {
     started_at: Instant,
     /// When the base layer last had a parent, or needed none.
     base_supplied_at: Option<Instant>,
+    /// When a base segment was last requested from an origin.
+    origin_used_at: Option<Instant>,
     requests: RequestTable,
     states: StateTracker,
     layers: LayerSelector,
@@ -75,6 +78,7 @@ impl Fetcher {
             sources: HttpSources::default(),
             started_at: now,
             base_supplied_at: None,
+            origin_used_at: None,
             requests: RequestTable::default(),
             states: StateTracker::default(),
             layers: LayerSelector::default(),
@@ -134,7 +138,13 @@ impl Fetcher {
             self.base_supplied_at = Some(now);
         }
         let was_sourced = std::mem::take(&mut self.sourced_stripes);
-        let Some(source) = self.select_source(input) else { return };
+        let usable = self.list_usable_sources(input);
+        if !usable.has_cdn && !usable.has_origin {
+            self.layers = LayerSelector::default();
+        }
+        let Some([source, state_source]) = self.requests.select_sources(now, usable) else {
+            return;
+        };
         let deadlines = input.stream.get_deadlines(now);
         let limits = self.compute_limits(input, source);
         self.layers.update_layers(now, limits);
@@ -151,7 +161,7 @@ impl Fetcher {
         if !std::mem::replace(&mut self.has_requested_start, true) && deadlines.is_none() {
             self.request_start(now, source);
         }
-        self.request_state(input, source, deadlines);
+        self.request_state(input, state_source, deadlines);
         if let Some(deadlines) = deadlines.filter(|_| limits.allowed_count > 0) {
             self.request_base(input, source, deadlines);
             // Without a shortage, HTTP only repairs the layers that play, unless the downlink is the cause.
@@ -162,22 +172,26 @@ impl Fetcher {
         }
     }
 
-    /// Returns the source for new requests. Origins serve only a viewer that the overlay does not.
-    fn select_source<S: Suite>(&mut self, input: &FetchInput<'_, S>) -> Option<HttpSource> {
-        let (now, HttpSources { has_cdn, has_origin, is_immediate }) = (input.now, self.sources);
-        if !is_immediate && now - self.started_at < SESSION_TIMEOUT {
-            return None;
+    /// Returns the sources that the viewer may use. Origins serve only one that the overlay does not.
+    fn list_usable_sources<S: Suite>(&self, input: &FetchInput<'_, S>) -> HttpSources {
+        let (now, stream) = (input.now, input.stream);
+        if !self.sources.is_immediate && now - self.started_at < SESSION_TIMEOUT {
+            return HttpSources::default();
         }
-        let is_unserved = match self.base_supplied_at {
-            None if is_immediate => true,
-            time => now - time.unwrap_or(self.started_at) > input.stream.get_horizon(),
+        let lacks_parent = match self.base_supplied_at {
+            None if self.sources.is_immediate => true,
+            time => now - time.unwrap_or(self.started_at) > stream.get_horizon(),
         };
-        let has_origin = has_origin && (input.is_isolated || is_unserved);
+        // A pause of the feed also stops the base layer, and must not send an audience to the origins.
+        let is_cut_off = stream.get_base_layer(now).is_silent()
+            && !input.is_awaiting_feed
+            && (input.overlay.silence > BASE_LATE_TIMEOUT || stream.is_behind_feed(now));
+        let has_needed_origin =
+            self.origin_used_at.is_some_and(|time| now - time < stream.get_horizon() / 2);
+        let has_origin = self.sources.has_origin
+            && (input.is_isolated || lacks_parent || is_cut_off || has_needed_origin);
         let is_unpaid = self.states.get_terms().is_some_and(|terms| terms.cdn_layer_count == 0);
-        let has_cdn = has_cdn && !(has_origin && is_unpaid);
-        if !has_cdn && !has_origin {
-            self.layers = LayerSelector::default();
-        }
-        self.requests.select_source(now, has_cdn, has_origin)
+        let has_cdn = self.sources.has_cdn && !(has_origin && is_unpaid);
+        HttpSources { has_cdn, has_origin, ..self.sources }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::http::{HttpCommand, HttpSource, RequestId, ResourceName, SegmentRange};
+use crate::http::{HttpCommand, HttpSource, HttpSources, RequestId, ResourceName, SegmentRange};
 use crate::{Duration, Instant};
 
 /// The wait after a source's second failure in a row. It doubles up to the maximum.
@@ -101,6 +101,7 @@ impl RequestTable {
 
     pub fn record_success(&mut self, request: &Request) {
         let health = &mut self.health[request.source as usize];
+        health.has_timed_out = false;
         if request.name.has_media() || !health.has_media_failed {
             *health = SourceHealth { failed_at: health.failed_at, ..SourceHealth::default() };
         }
@@ -133,25 +134,25 @@ impl RequestTable {
         self.health[source as usize].failure_count
     }
 
-    /// Returns the source for new requests: the CDN, unless it has failed and an origin may be used.
-    pub fn select_source(
-        &self,
-        now: Instant,
-        has_cdn: bool,
-        has_origin: bool,
-    ) -> Option<HttpSource> {
+    /// Returns the sources for media and for the state: the CDN, unless it has failed and an origin
+    /// may be used. After a timeout, only the state tries the CDN again, since media would be late.
+    pub fn select_sources(&self, now: Instant, usable: HttpSources) -> Option<[HttpSource; 2]> {
         let [cdn, origin] = self.health;
         let is_ready = |health: SourceHealth| health.retry_at.is_none_or(|time| time <= now);
-        let is_cdn_avoided = cdn.failure_count
-            > origin.failure_count.max(u32::from(!cdn.has_timed_out))
-            && (cdn.failed_at)
-                .is_some_and(|time| now - time < cdn.get_backoff(MIN_AVOIDANCE, MAX_AVOIDANCE));
-        let is_cdn_ready = has_cdn && is_ready(cdn);
-        if has_origin && is_ready(origin) && (is_cdn_avoided || !is_cdn_ready) {
-            Some(HttpSource::Origin)
-        } else {
-            is_cdn_ready.then_some(HttpSource::Cdn)
+        let is_cdn_ready = usable.has_cdn && is_ready(cdn);
+        if !(usable.has_origin && is_ready(origin)) {
+            return is_cdn_ready.then_some([HttpSource::Cdn; 2]);
         }
+        let is_cdn_worse =
+            cdn.failure_count > origin.failure_count.max(u32::from(!cdn.has_timed_out));
+        let is_failure_recent = (cdn.failed_at)
+            .is_some_and(|time| now - time < cdn.get_backoff(MIN_AVOIDANCE, MAX_AVOIDANCE));
+        Some(match is_cdn_worse {
+            _ if !is_cdn_ready => [HttpSource::Origin; 2],
+            true if is_failure_recent => [HttpSource::Origin; 2],
+            true if cdn.has_timed_out => [HttpSource::Origin, HttpSource::Cdn],
+            _ => [HttpSource::Cdn; 2],
+        })
     }
 
     pub fn record_absence(&mut self, now: Instant, range: SegmentRange) {

@@ -74,6 +74,7 @@ impl Fetcher {
             && let Some(range) = self.create_planner(input, deadlines).plan_base()
         {
             let timeout = self.compute_timeout(input.now, source);
+            self.origin_used_at = (source == HttpSource::Origin).then_some(input.now);
             self.send_request(input.now, source, ResourceName::Segments(range), timeout);
         }
     }

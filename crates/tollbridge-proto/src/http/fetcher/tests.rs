@@ -8,6 +8,7 @@ const SHORT: LayerLimits = LayerLimits {
     upgrade_count: 5,
     sustainable_count: 5,
     has_unmet_need: true,
+    is_isolated: false,
 };
 
 /// Updates `selector` every 100 ms of `millis`, and returns its layers.
