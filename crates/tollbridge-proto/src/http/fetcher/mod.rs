@@ -145,7 +145,8 @@ impl Fetcher {
         let Some([source, state_source]) = self.requests.select_sources(now, usable) else {
             return;
         };
-        let deadlines = input.stream.get_deadlines(now);
+        // A dormant viewer has deadlines without a clock.
+        let deadlines = input.stream.get_clock().get_time(now).and(input.stream.get_deadlines(now));
         let limits = self.compute_limits(input, source);
         self.layers.update_layers(now, limits);
         tracing::debug!(

@@ -54,7 +54,7 @@ impl Fetcher {
         self.meter.record_transfer(now, request.sent_at, wire_bytes as u64);
         self.cancel_overtaken_requests(now, &request);
         match parse_body::<S>(&request.name, body) {
-            Some(segments) if stream.get_deadlines(now).is_none() => {
+            Some(segments) if stream.get_clock().get_time(now).is_none() => {
                 self.start = Some((request, segments));
             }
             Some(segments) => {
@@ -71,7 +71,7 @@ impl Fetcher {
         now: Instant,
         stream: &mut StreamState<S>,
     ) -> Vec<Arc<Segment>> {
-        let start = self.start.take_if(|_| !stream.get_store().get_window().is_empty());
+        let start = self.start.take_if(|_| stream.get_clock().get_time(now).is_some());
         start.map_or_else(Vec::new, |(request, segments)| {
             self.store_segments(now, &request, segments, stream)
         })

@@ -48,6 +48,8 @@ pub struct Swarm {
     pub next_chunk: u32,
     /// The destinations outside the swarm that the nodes sent to in the last step.
     pub foreign_destinations: Vec<SocketAddr>,
+    /// A node, and the size above which the datagrams to it are dropped.
+    pub inbound_limit: Option<(usize, usize)>,
     hostile: Sessions<TestSuite>,
     source: SyntheticSource<TestSuite>,
     layout: Layout,
@@ -82,6 +84,7 @@ impl Swarm {
             keys: std::array::from_fn(|index| derive_public_key(index as u8)),
             next_chunk: 0,
             foreign_destinations: Vec::new(),
+            inbound_limit: None,
             hostile: create_hostile_sessions(HOSTILE as u8, now, has_tokens),
             source: SyntheticSource::new(1, Duration::from_secs(1), 1.0),
             layout: Layout::new([100, 150, 200, 250, 300]).expect("the rates increase"),
@@ -191,6 +194,10 @@ impl Swarm {
 
     fn route_datagram(&mut self, source: usize, destination: SocketAddr, datagram: Vec<u8>) {
         match (0..=HOSTILE).find(|&index| get_address(index) == destination) {
+            Some(index)
+                if self
+                    .inbound_limit
+                    .is_some_and(|(node, max)| node == index && datagram.len() > max) => {}
             Some(index) => self.in_flight.push((source, index, datagram)),
             None => {
                 let is_forbidden = FORBIDDEN_ADDRESSES.contains(&&*destination.to_string());
