@@ -1,25 +1,10 @@
 //! What the receiver exchanges with the HTTP fetcher.
 
 use super::Receiver;
+use crate::Instant;
+use crate::delivery::OverlayState;
 use crate::link::DownlinkEstimate;
 use crate::stream::Segment;
-use crate::wire::StripeSet;
-use crate::{Bitrate, Duration, Instant};
-
-/// What the overlay supplies, and what its downlink allows.
-#[derive(Debug, Clone, Copy)]
-pub struct OverlayState {
-    /// The received stripes that have a working parent.
-    pub supplied_stripes: StripeSet,
-    /// Whether the downlink has room for a stripe that no neighbour offers at its value.
-    pub has_unmet_need: bool,
-    /// The received layers whose missing segments a full downlink does not explain.
-    pub carried_layer_count: usize,
-    /// The rate to which the downlink's estimate lets the subscriptions rise.
-    pub downlink_limit: Bitrate,
-    /// The time since the last packet from any neighbour.
-    pub silence: Duration,
-}
 
 impl Receiver {
     pub fn get_overlay_state(&self, downlink: &DownlinkEstimate) -> OverlayState {
@@ -33,6 +18,11 @@ impl Receiver {
             downlink_limit: downlink.upgrade_limit,
             silence: downlink.silence,
         }
+    }
+
+    #[expect(dead_code, reason = "it gained nothing; see `journal/http-holder.md`")]
+    pub fn set_fetched_layer_count(&mut self, layer_count: usize) {
+        self.subscriptions.layers.set_fetched_layer_count(layer_count);
     }
 
     /// Records a segment that HTTP has delivered, and so the overlay has not.

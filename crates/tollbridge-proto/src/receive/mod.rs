@@ -21,7 +21,6 @@ use smallvec::SmallVec;
 
 pub use self::command::{Command, Commands, ReceiverState, SegmentAge};
 use self::dormant_round::DormantTrees;
-pub use self::fetched::OverlayState;
 use self::flow::FlowController;
 pub use self::input::{Arrival, RoundInput};
 pub use self::requests::DownloadScheduler;

@@ -67,6 +67,8 @@ pub struct RoleAdvertisement {
 }
 
 pub struct Relay {
+    /// The stripes that a viewer takes from a CDN, and offers beside those of its [`Supply`].
+    pub sourced_stripes: StripeSet,
     pub allocator: UplinkAllocator,
     pub availability: Availability,
     pub neighbours: Neighbours,
@@ -104,6 +106,7 @@ impl Relay {
         let (is_origin, is_server) = (config.role == Role::Origin, config.role.is_open_server());
         let min_price = if is_server { MIN_SERVER_PRICE } else { 0 };
         Self {
+            sourced_stripes: StripeSet::EMPTY,
             is_origin,
             is_server,
             servers: RelayTable::default(),
@@ -235,6 +238,11 @@ impl Relay {
         random: &mut fastrand::Rng,
     ) {
         let Some(deadlines) = stream.get_deadlines(now) else { return };
+        let supply = Supply {
+            received: supply.received | self.sourced_stripes,
+            subscribable: supply.subscribable | self.sourced_stripes,
+            ..supply
+        };
         self.feedback.set_queue_delay(supply.queue_delay);
         self.feedback.set_delay_tolerance(endpoint.get_downlink_estimate(now).delay_tolerance);
         for id in self.feedback.take_due_receivers(now) {

@@ -8,7 +8,7 @@ use crate::delivery::StreamState;
 use crate::http::fetcher::FetchInput;
 use crate::http::{HttpFailure, RequestId};
 use crate::stream::Segment;
-use crate::wire::Pong;
+use crate::wire::{Pong, StripeSet};
 use crate::{Instant, Suite};
 
 impl Viewer {
@@ -23,6 +23,7 @@ impl Viewer {
             return;
         }
         if self.playback.is_ended() {
+            self.relay.sourced_stripes = StripeSet::EMPTY;
             return self.fetcher.stop_fetching();
         }
         let is_isolated = is_isolated(endpoint, now);
@@ -42,6 +43,7 @@ impl Viewer {
                 .collect(),
             spare_uplink: self.relay.get_spare(),
         });
+        self.relay.sourced_stripes = self.fetcher.get_sourced_stripes();
         endpoint.get_counters_mut().http = self.fetcher.get_counters();
     }
 
