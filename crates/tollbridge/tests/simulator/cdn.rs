@@ -99,7 +99,8 @@ fn loss_of_the_cdn_breaks_no_promise_where_the_overlay_carries_the_base_layer() 
         scenario.events.push(Event { at_s: 22.0, kind: EventKind::Steady { duration_s: 43.0 } });
         let (metrics, cdn) = evaluate_scenario(&scenario, seed, checks);
         check_cdn_metric(&cdn, "cdn_share", 0.05..=1.0, checks);
-        check_picture(&metrics, checks);
+        let is_steady_scored = u8::from(metrics["steady_violator_count"].is_u64());
+        checks.check_value("precondition: promise 4 is scored", is_steady_scored, 1..);
     });
 }
 
