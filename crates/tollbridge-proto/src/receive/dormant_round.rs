@@ -38,10 +38,10 @@ impl DormantTrees {
 }
 
 impl Receiver {
-    /// Makes the rounds dormant, with parents for at most `max_layer_count` layers.
-    pub fn start_dormancy(&mut self, max_layer_count: usize, random: &mut fastrand::Rng) {
+    /// Makes the rounds dormant, with parents for at most the present layers.
+    pub fn start_dormancy(&mut self, random: &mut fastrand::Rng) {
         self.dormant_trees = Some(Box::new(DormantTrees {
-            max_layer_count,
+            max_layer_count: self.subscriptions.layers.get_layer_count(),
             rooted: StripeSet::EMPTY,
             unrooted_since: [None; MAX_STRIPE_COUNT],
             bids: TokenBucket::new(BID_INTERVAL),
@@ -49,6 +49,11 @@ impl Receiver {
         self.flow.reset_stripe_state();
         self.downloads = super::DownloadScheduler::new(random.fork());
         self.subscriptions.layers.start_base_layer(0);
+    }
+
+    /// Replaces the limit on the layers of a dormant viewer.
+    pub fn set_dormant_layer_count(&mut self, layer_count: usize) {
+        self.dormant_trees.iter_mut().for_each(|trees| trees.max_layer_count = layer_count);
     }
 
     /// Ends the dormancy. The feed has returned with `first_chunk`.

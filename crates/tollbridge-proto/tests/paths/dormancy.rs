@@ -1,6 +1,6 @@
 //! Viewers that wait for the first chunk.
 
-use tollbridge_proto::{Bitrate, Phase, Role, ViewerLimits};
+use tollbridge_proto::{Bitrate, LAYER_COUNT, Phase, Role, ViewerLimits};
 
 use crate::network::{Network, PUBLISHER_ROLE};
 
@@ -74,4 +74,17 @@ fn viewer_that_declines_to_share_meets_no_viewer_while_it_waits() {
     let limits = ViewerLimits { relay: false, is_servers_only: true, ..Default::default() };
     let network = start_waiting_viewers(limits);
     assert_eq!([RELAY, LEAF].map(|index| network.get_status(index).neighbour_count), [1, 1]);
+}
+
+#[test]
+fn viewer_that_consents_late_in_a_wait_finds_parents_for_every_layer() {
+    let limits = ViewerLimits { relay: false, is_servers_only: true, ..Default::default() };
+    let mut network = start_waiting_viewers(limits);
+    network.nodes[ORIGIN].peer.set_fixed_budget(Some(Bitrate::from_kbps(20_000)));
+    network.run_for(300_000);
+    assert_eq!(network.get_status(LEAF).target_layer_count, 1);
+    network.nodes[LEAF].peer.set_limits(network.now, ViewerLimits::default());
+    network.run_for(5_000);
+    let status = network.get_status(LEAF);
+    assert_eq!((status.target_layer_count, status.neighbour_count), (LAYER_COUNT, 2));
 }

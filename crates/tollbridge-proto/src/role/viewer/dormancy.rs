@@ -8,8 +8,22 @@ use crate::wire::Pong;
 use crate::{Instant, LAYER_COUNT, Suite};
 
 impl Viewer {
-    /// Becomes dormant if no origin has had the feed for a playout delay.
     pub(super) fn update_dormancy<S: Suite>(
+        &mut self,
+        endpoint: &mut Endpoint<S>,
+        stream: &mut StreamState<S>,
+        now: Instant,
+    ) {
+        self.try_start_dormancy(endpoint, stream, now);
+        // A viewer that has played keeps its layers, since those fit its downlink.
+        if stream.is_dormant() && (!self.playback.has_started() || self.server.is_some()) {
+            let is_relay = self.relay.is_relaying_allowed(endpoint);
+            self.receiver.set_dormant_layer_count(if is_relay { LAYER_COUNT } else { 1 });
+        }
+    }
+
+    /// Becomes dormant if no origin has had the feed for a playout delay.
+    fn try_start_dormancy<S: Suite>(
         &mut self,
         endpoint: &mut Endpoint<S>,
         stream: &mut StreamState<S>,
@@ -31,12 +45,7 @@ impl Viewer {
         if stream.discard_borrowed_clock() {
             self.reset_stripe_state();
         }
-        let max_layer_count = match self.playback.has_started() {
-            true if self.server.is_none() => self.receiver.get_state().layer_count,
-            _ if self.relay.is_relaying_allowed(endpoint) => LAYER_COUNT,
-            _ => 1,
-        };
-        self.receiver.start_dormancy(max_layer_count, &mut self.random);
+        self.receiver.start_dormancy(&mut self.random);
         self.receiver.request_round(now);
         self.membership.set_dormant(now, true);
         self.relay.start_dormancy(endpoint, stream);

@@ -55,6 +55,10 @@ impl Viewer {
         }
         endpoint.set_servers_only(now, is_servers_only);
         self.membership.signalling = Signalling::default();
+        // A viewer that consents during a long wait starts its search at the full rate.
+        if stream.is_dormant() {
+            self.membership.discovery.set_dormant(now, true);
+        }
         let servers = endpoint.get_connections().iter().filter(|other| other.is_established());
         for id in servers.map(Connection::get_id).collect::<Vec<_>>() {
             self.relay.send_advertisement(endpoint, stream, now, id);
