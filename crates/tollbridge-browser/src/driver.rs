@@ -5,7 +5,7 @@ use tollbridge_proto::http::HttpSource;
 use tollbridge_proto::http_client::{ClientCommand, ClientResponse, HttpClient};
 use tollbridge_proto::session::{ParseTokenError, SecretKey, WIRE_VERSION};
 use tollbridge_proto::stream::MAX_BLOCK_BYTES;
-use tollbridge_proto::transport::{Carrier, Ticket, TransportProperties};
+use tollbridge_proto::transport::{Carrier, CpuLimiter, Ticket, TransportProperties};
 use tollbridge_proto::{
     Duration, Instant, Locator, Mechanisms, Peer, PeerConfig, Role, StandardSuite, Status,
     StreamManifest, ViewerLimits,
@@ -13,7 +13,6 @@ use tollbridge_proto::{
 
 use crate::address_families::select_addresses;
 use crate::connection_table::{ConnectionTable, Route};
-use crate::cpu_limiter::CpuLimiter;
 use crate::host::{ConnectionId, Host};
 use crate::origin_directory::{Listener, OriginDirectory};
 use crate::rtp::RtpSupport;

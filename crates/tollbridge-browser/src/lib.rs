@@ -8,7 +8,6 @@ mod address_families;
 mod bindings;
 mod connection;
 mod connection_table;
-mod cpu_limiter;
 mod driver;
 mod host;
 mod media_output;

@@ -179,3 +179,28 @@ fn records_do_not_depend_on_the_thread_count() {
     });
     assert_eq!(first, second);
 }
+
+/// Returns the mean rate in kbit/s that the first viewer grants from 20 to 29 s. It has 200 Mbit/s of
+/// uplink, and the 20 others relay nothing and need 98 Mbit/s.
+fn measure_granted_kbps(client: &str) -> u64 {
+    let classes = [format!("{client}\nloss = 0"), format!("{BROWSER}\nloss = 0\nrelay = false")];
+    let mut scenario = build_scenario(8_000, 0.0, &classes);
+    scenario.viewers = 21;
+    (scenario.classes[0].share, scenario.classes[1].share) = (1.0 / 21.0, 20.0 / 21.0);
+    scenario.classes[0].uplink_kbps = [200_000.0; 2].into();
+    let mut simulation = Simulation::new(&scenario, Options::default()).expect("the run starts");
+    let rates_kbps = (20..30).map(|time_s| {
+        simulation.run_until(convert_seconds(time_s.into())).expect("the scenario has no selector");
+        let viewers = simulation.list_states().filter(|state| state.role == PeerRole::Viewer);
+        let statuses = viewers.filter_map(|state| simulation.get_status(state.link));
+        statuses.map(|status| status.granted_kbps).sum::<u64>()
+    });
+    rates_kbps.sum::<u64>() / 10
+}
+
+#[test]
+fn cpu_time_limits_a_browser_to_about_50_mbps() {
+    let [native_kbps, browser_kbps] = [NATIVE, BROWSER].map(measure_granted_kbps);
+    assert!(native_kbps > 85_000, "the native relay grants {native_kbps} kbit/s");
+    assert!((35_000..60_000).contains(&browser_kbps), "the browser grants {browser_kbps} kbit/s");
+}

@@ -20,6 +20,7 @@
 mod address_policy;
 mod carrier;
 mod connection_properties;
+mod cpu_limiter;
 mod ice_nat_test;
 mod locator;
 mod properties;
@@ -33,6 +34,7 @@ pub(crate) use address_policy::AddressPolicy;
 pub use address_policy::{MIN_PEER_PORT, get_client_network, is_in_scope};
 pub use carrier::{Carrier, CarrierSelector, SendPlan};
 pub use connection_properties::{CarrierProperties, ConnectionProperties, Fingerprints};
+pub use cpu_limiter::CpuLimiter;
 pub use ice_nat_test::IceNatTest;
 pub use locator::Locator;
 pub use properties::{TransportId, TransportProperties, TransportSet};

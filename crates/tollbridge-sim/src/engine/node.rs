@@ -282,10 +282,7 @@ impl<P: SimulatedPeer> Node<P> {
                 let source = SourceState { has_chunk: true, ..SourceState::default() };
                 process.peer.record_source(process.clock.convert_to_local(now), source);
             }
-            (Command::SetLimits(limits), Some(process)) => {
-                let local_time = process.advance_peer_time(now);
-                process.peer.set_limits(local_time, limits);
-            }
+            (Command::SetLimits(limits), Some(process)) => process.set_limits(now, limits),
             (Command::ConnectCdn(setup), _) => self.connect_cdn(now, *setup),
             (Command::SetHttpTerms(terms), Some(process)) => {
                 downcast_peer(&mut process.peer).into_iter().for_each(|p| p.set_http_terms(terms));

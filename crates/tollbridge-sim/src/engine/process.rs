@@ -8,7 +8,9 @@ use tollbridge_netem::records::{
 use tollbridge_netem::{Fault, PlaintextHook, RunClock};
 use tollbridge_proto::stream::join_layer;
 use tollbridge_proto::transport::TransportId;
-use tollbridge_proto::{Duration, Event, Instant, LAYER_COUNT, PacketBuffer, Status, Transmit};
+use tollbridge_proto::{
+    Duration, Event, Instant, LAYER_COUNT, PacketBuffer, Status, Transmit, ViewerLimits,
+};
 
 use super::clock::Clock;
 use super::packet::Packet;
@@ -80,6 +82,7 @@ impl<P: SimulatedPeer> Process<P> {
             player: (row.role == PeerRole::Viewer)
                 .then(|| PlayerRecorder::new(&records.run, row.peer)),
         });
+        let limits = setup.config.limits;
         let mut peer = P::new(setup.config, setup.seed, clock.convert_to_local(now));
         Self {
             clock,
@@ -91,7 +94,7 @@ impl<P: SimulatedPeer> Process<P> {
             socket_buffer: None,
             runtime: Runtime::new(now, setup.runtime, clock, &mut peer),
             webrtc: (setup.webrtc.zip(downcast_peer(&mut peer)))
-                .map(|((kind, seed), peer)| Box::new(WebRtcTransport::new(kind, seed, peer))),
+                .map(|(end, peer)| Box::new(WebRtcTransport::new(now, end, limits, peer))),
             observer: observer.map(Box::new),
             hook: None,
             peer,
@@ -140,6 +143,13 @@ impl<P: SimulatedPeer> Process<P> {
         if let Runtime::Immediate = self.runtime {
             self.peer.handle_timeout(self.clock.convert_to_local(now));
         }
+    }
+
+    /// Replaces the user's limits.
+    pub fn set_limits(&mut self, now: Instant, limits: ViewerLimits) {
+        let limits = self.webrtc.as_mut().map_or(limits, |webrtc| webrtc.combine_limits(limits));
+        let local_time = self.advance_peer_time(now);
+        self.peer.set_limits(local_time, limits);
     }
 
     /// Starts or ends the peer's misbehaviour. `seed` determines its random values.

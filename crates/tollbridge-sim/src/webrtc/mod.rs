@@ -8,6 +8,7 @@ mod association;
 mod connection;
 mod frame;
 mod nat_test;
+mod worker_cpu;
 
 use std::collections::VecDeque;
 use std::net::{SocketAddr, SocketAddrV4};
@@ -21,7 +22,8 @@ use tollbridge_netem::scenario::Client;
 use tollbridge_proto::transport::{
     Carrier, ConnectionProperties, IceNatTest, Signal, TransportId, TransportProperties,
 };
-use tollbridge_proto::{Duration, Instant, Locator, Peer, Transmit};
+use tollbridge_proto::{Duration, Instant, Locator, Peer, Transmit, ViewerLimits};
+use worker_cpu::WorkerCpu;
 
 use crate::SimulatedSuite;
 
@@ -34,10 +36,10 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_VIEWER_CONNECTION_COUNT: usize = 256;
 /// A Chromium gives 48 connections an audio section, of which two are spares.
 const MAX_AUDIO_SECTION_COUNT: usize = 46;
-const MAX_ORIGIN_CONNECTION_COUNT: f64 = 32_768.0;
-/// A full-size origin accepts 5,000 connections per second, and 512 at once.
-const ACCEPT_INTERVAL_S: f64 = 0.000_2;
-const ACCEPT_BURST: Duration = Duration::from_millis(102);
+const MAX_ORIGIN_CONNECTION_COUNT: f64 = 131_072.0;
+/// A full-size origin accepts about 20,000 connections per second, and 512 at once.
+const ACCEPT_INTERVAL_S: f64 = 0.000_051;
+const ACCEPT_BURST: Duration = Duration::from_millis(26);
 
 /// The program at one end of the connections.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -67,6 +69,7 @@ enum PeerCall {
     SendSignal(Locator, Ticket),
     RemoveSessions(Locator),
     SetProperties(Locator, Option<ConnectionProperties>),
+    SetLimits,
 }
 
 /// What a packet from the link holds for the peer.
@@ -95,6 +98,10 @@ pub struct WebRtcTransport {
     candidate: Option<SocketAddrV4>,
     /// Only a browser has it.
     nat_test: Option<NatTest>,
+    /// Only a browser has it.
+    cpu: Option<WorkerCpu>,
+    /// The user's limits.
+    limits: ViewerLimits,
     outgoing: VecDeque<Outgoing>,
     peer_calls: Vec<PeerCall>,
     /// The connections whose buffered bytes the peer does not know.
@@ -106,7 +113,12 @@ pub struct WebRtcTransport {
 
 impl WebRtcTransport {
     /// Creates the transport, and announces it to `peer`.
-    pub fn new(kind: EndpointKind, seed: u64, peer: &mut Peer<SimulatedSuite>) -> Self {
+    pub fn new(
+        now: Instant,
+        (kind, seed): (EndpointKind, u64),
+        limits: ViewerLimits,
+        peer: &mut Peer<SimulatedSuite>,
+    ) -> Self {
         let channel = TransportProperties::WEBRTC;
         match kind.is_browser() {
             true => peer.set_transports(&[TransportProperties {
@@ -124,6 +136,8 @@ impl WebRtcTransport {
             ids: FxHashMap::default(),
             candidate: None,
             nat_test: kind.is_browser().then(NatTest::default),
+            cpu: kind.is_browser().then(|| WorkerCpu::new(now)),
+            limits,
             outgoing: VecDeque::new(),
             peer_calls: Vec::new(),
             unreported: Vec::new(),
@@ -131,6 +145,13 @@ impl WebRtcTransport {
             tick_at: Instant::ZERO,
             next_accept_at: Instant::ZERO,
         }
+    }
+
+    /// Replaces the user's limits, and returns them with a browser's limit for its CPU time.
+    pub fn combine_limits(&mut self, limits: ViewerLimits) -> ViewerLimits {
+        self.limits = limits;
+        let cpu_limit = self.cpu.as_ref().and_then(WorkerCpu::get_max_upload);
+        ViewerLimits { max_upload: limits.max_upload.into_iter().chain(cpu_limit).min(), ..limits }
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -143,6 +164,9 @@ impl WebRtcTransport {
             return;
         }
         self.tick_at = now + TICK_INTERVAL;
+        if self.cpu.as_mut().is_some_and(|cpu| cpu.run_tick(now)) {
+            self.peer_calls.push(PeerCall::SetLimits);
+        }
         if self.nat_test.as_mut().is_some_and(|test| test.poll_gathering(now)) {
             self.gather_candidates();
         }
@@ -209,6 +233,9 @@ impl WebRtcTransport {
         datagram: Vec<u8>,
     ) -> Option<Carrier> {
         self.unreported.push(transmit.destination);
+        if let Some(cpu) = &mut self.cpu {
+            cpu.record_datagram(transmit.wire_bytes);
+        }
         let id = self.find_or_dial(now, transmit.destination)?;
         let connection = self.connections.get_mut(&id)?;
         let overhead_bytes = (connection.reported_properties)
@@ -259,7 +286,7 @@ impl WebRtcTransport {
                 has_calls = true;
             }
         }
-        for call in self.peer_calls.drain(..) {
+        for call in std::mem::take(&mut self.peer_calls) {
             match call {
                 PeerCall::SendSignal(locator, ticket) => {
                     let payload = postcard::to_stdvec(&ticket).expect("every field has a size");
@@ -268,6 +295,9 @@ impl WebRtcTransport {
                 }
                 PeerCall::RemoveSessions(locator) => {
                     peer.remove_sessions(get_local_time(), |own| own == locator);
+                }
+                PeerCall::SetLimits => {
+                    peer.set_limits(get_local_time(), self.combine_limits(self.limits));
                 }
                 PeerCall::SetProperties(locator, properties) => {
                     peer.set_connection_properties(locator, properties);

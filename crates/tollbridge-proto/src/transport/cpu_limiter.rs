@@ -1,7 +1,7 @@
 //! Lowers the upload limit before relaying takes the CPU time that the page's own picture needs.
 //! See `journal/page-rtp.md`.
 
-use tollbridge_proto::{Bitrate, Duration, Instant};
+use crate::{Bitrate, Duration, Instant};
 
 const WINDOW: Duration = Duration::from_secs(2);
 /// The largest share of the time that the Worker spends in timeouts, in which it sends. That time
@@ -17,6 +17,7 @@ const MIN_LIMIT: Bitrate = Bitrate::from_kbps(5_000);
 /// A limit that has recovered to this rate is removed.
 const MAX_LIMIT: Bitrate = Bitrate::from_kbps(200_000);
 
+/// Derives a browser's upload limit from the time that its Worker spends in timeouts.
 #[derive(Debug)]
 pub struct CpuLimiter {
     limit: Option<Bitrate>,
@@ -28,6 +29,7 @@ pub struct CpuLimiter {
 }
 
 impl CpuLimiter {
+    /// Returns a limiter without a limit.
     pub fn new(now: Instant) -> Self {
         Self {
             limit: None,
@@ -38,10 +40,12 @@ impl CpuLimiter {
         }
     }
 
+    /// Returns the value for [`ViewerLimits::max_upload`](crate::ViewerLimits::max_upload).
     pub fn get_max_upload(&self) -> Option<Bitrate> {
         self.limit
     }
 
+    /// Records a datagram that the peer has sent.
     pub fn record_sent_bytes(&mut self, wire_bytes: usize) {
         self.sent_bytes += wire_bytes as u64;
     }
