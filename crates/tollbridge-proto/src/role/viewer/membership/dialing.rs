@@ -2,6 +2,7 @@
 
 use super::Membership;
 use crate::connection::{Endpoint, PeerKind};
+use crate::receive::Receiver;
 use crate::role::relay::Relay;
 use crate::session::{ALTERNATE_CLAIM_INTERVAL, Contact, SessionId};
 use crate::transport::{AddressPolicy, Locator, Signal, SignalError};
@@ -137,6 +138,23 @@ impl Membership {
         endpoint.connect(now, contact)
     }
 
+    /// Returns whether the viewer may look for offers to dial. Its budget does not apply while it
+    /// `lacks_suppliers`, or a parent for a stripe that it receives.
+    pub(super) fn may_dial<S: Suite>(
+        &mut self,
+        endpoint: &Endpoint<S>,
+        receiver: &Receiver,
+        now: Instant,
+        lacks_suppliers: bool,
+    ) -> bool {
+        let parents = receiver.list_parents();
+        self.dial_budget.refund_dials(|id| parents.contains(&id));
+        let lacks_parent = (receiver.get_state().unmet_need)
+            .is_some_and(|need| receiver.get_received_stripes().contains(need.stripe));
+        (lacks_suppliers || lacks_parent || self.dial_budget.has_dial(now))
+            && !has_pending_setups(endpoint, now)
+    }
+
     /// Opens a session to an offered peer, and has its `introducer` open that peer's NAT.
     fn follow_offer<S: Suite>(
         &mut self,
@@ -151,6 +169,7 @@ impl Membership {
             endpoint.mark_relay_server(id);
         } else if contact.locator.needs_signalling() {
             self.signalling.add_route(contact, introducer);
+            self.dial_budget.record_dial(now, id);
         } else if advertisement.reachability != Reachability::Open {
             let (key, transport) = (contact.key, contact.locator.get_transport());
             endpoint.send_message(
@@ -181,7 +200,7 @@ fn is_dialable_stranger<S: Suite>(endpoint: &Endpoint<S>, relay: &Relay, contact
 
 /// Returns whether the WebRTC dials of an earlier query may still succeed. They take several query
 /// intervals, and each further one costs the introducer its signals.
-pub(super) fn has_pending_setups<S: Suite>(endpoint: &Endpoint<S>, now: Instant) -> bool {
+fn has_pending_setups<S: Suite>(endpoint: &Endpoint<S>, now: Instant) -> bool {
     let pending = endpoint.get_connections().iter().filter(|other| {
         !other.is_established()
             && other.get_kind() == PeerKind::Viewer

@@ -9,7 +9,9 @@ use super::Viewer;
 use crate::allocation::Supplier;
 use crate::connection::{Connection, ConnectionEvent, Endpoint, PeerKind};
 use crate::delivery::{BaseLayer, StreamState};
-use crate::membership::{AddressMonitor, Discovery, OriginSelector, Signalling, Urgency};
+use crate::membership::{
+    AddressMonitor, DialBudget, Discovery, OriginSelector, Signalling, Urgency,
+};
 use crate::parameters::count_fitting_layers;
 use crate::receive::{Receiver, ReceiverState};
 use crate::role::relay::{ADVERTISEMENT_INTERVAL, Relay};
@@ -30,6 +32,7 @@ pub struct Membership {
     /// An origin with a session, which the next tick pings because of its answer to a probe.
     candidate: Option<PublicKey>,
     discovery: Discovery,
+    dial_budget: DialBudget,
     tester: ReachabilityTester,
     address: AddressMonitor,
     /// The origin that got the last claim to an alternate address, and when.
@@ -72,6 +75,7 @@ impl Membership {
             origins: OriginSelector::new(random.fork()),
             candidate: None,
             discovery: Discovery::new(random.fork()),
+            dial_budget: DialBudget::default(),
             tester: ReachabilityTester::default(),
             address: AddressMonitor::default(),
             alternate_claim: None,
@@ -207,7 +211,7 @@ impl Membership {
         if let Some(duration) = max_duration.filter(|_| !stream.is_dormant()) {
             self.origins.limit_primary_duration(now, duration);
         }
-        if !dialing::has_pending_setups(endpoint, now)
+        if self.may_dial(endpoint, receiver, now, suppliers.len() <= standby_count)
             && !is_window_closed
             && (!is_base_only || urgency != Urgency::None)
         {
@@ -273,6 +277,7 @@ impl Membership {
             } => {
                 self.standbys.retain(|standby| *standby != id);
                 self.signalling.remove_introducer(id);
+                self.dial_budget.remove_session(id);
                 if kind == PeerKind::Origin {
                     self.address.remove_origin(id);
                     self.alternate_claim.take_if(|(origin, _)| *origin == id);
