@@ -16,6 +16,9 @@ use crate::{Bitrate, CHUNK_DURATION, Duration, Instant};
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(130);
 /// What a congestion window at the source adds to that gap: about one long round trip.
 const WINDOW_STALL_TIMEOUT: Duration = Duration::from_millis(150);
+/// A holder gets no request for an enhancement segment that its congestion window would pass later
+/// than this. Further requests would delay its pushes, which causes more requests.
+const MAX_WINDOW_TIME: Duration = Duration::from_millis(450);
 /// The wait for reordered blocks after the last block.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(10);
 /// A declined segment waits this long, times the square of its failures, for the next request.
@@ -344,7 +347,7 @@ impl DownloadScheduler {
                 continue;
             }
             let Some(supplier) =
-                self.select_source(now, deadlines, (plan, chunk, is_pushed), suppliers)
+                self.select_source(now, deadlines, (plan, chunk, is_pushed), plans, suppliers)
             else {
                 // Credit would now make the parent push the rest of the backlog in one burst.
                 if self.link.is_catching_up
@@ -482,10 +485,24 @@ impl DownloadScheduler {
 
     /// Returns the time that `supplier` takes for the whole segments that it owes the viewer.
     fn compute_pending_time(&self, supplier: &Supplier<'_>) -> Duration {
-        let is_pending =
-            |other: &&Download| other.source == Some(supplier.id) && other.window_bytes > 0;
-        let bytes = self.downloads.iter().filter(is_pending).map(|other| other.pending_bytes).sum();
+        let bytes = self.iter_pending(supplier.id).map(|other| other.pending_bytes).sum();
         Bitrate::from_kbps(supplier.advertisement.budget_kbps.into()).get_transfer_time(bytes)
+    }
+
+    /// Returns the time that the congestion window of `supplier`, if it has one, needs for the whole
+    /// segments that it owes and for one chunk of its pushes. Under loss it passes about one segment
+    /// per round trip, whatever the uplink.
+    fn compute_window_time(&self, supplier: &Supplier<'_>, plans: &[StripePlan]) -> Duration {
+        if !supplier.has_window {
+            return Duration::ZERO;
+        }
+        let pushed_count = plans.iter().filter(|plan| plan.parent == Some(supplier.id)).count();
+        supplier.round_trip * (self.iter_pending(supplier.id).count() + pushed_count) as u64
+    }
+
+    /// Returns the whole segments that `id` has been asked for.
+    fn iter_pending(&self, id: SessionId) -> impl Iterator<Item = &Download> {
+        self.downloads.iter().filter(move |own| own.source == Some(id) && own.window_bytes > 0)
     }
 
     /// Returns the source that is sending the segment, or else the holder that costs least.
@@ -494,6 +511,7 @@ impl DownloadScheduler {
         now: Instant,
         deadlines: &Deadlines,
         (plan, chunk, is_pushed): (&StripePlan, u32, bool),
+        plans: &[StripePlan],
         suppliers: &'s mut [Supplier<'a>],
     ) -> Option<&'s mut Supplier<'a>> {
         let (need, horizon) = (&plan.need, deadlines.get_horizon());
@@ -555,21 +573,31 @@ impl DownloadScheduler {
             if failure_count == 0 && self.is_asked_first(supplier.id, plan, is_pushed && !is_owed) {
                 return Some(supplier);
             }
+            let window_time = self.compute_window_time(supplier, plans);
+            if need.stripe > 0
+                && !has_blocks
+                && window_time > Duration::ZERO
+                && window_time + response_time > slack.min(MAX_WINDOW_TIME)
+            {
+                continue;
+            }
             let silence = (supplier.silence - CHUNK_DURATION * 2) / silence_divisor;
             let response_weight = if self.link.is_catching_up || is_hole { 4.0 } else { 0.5 };
             let risk = response_time.scale_by(response_weight)
                 + silence
+                + window_time
                 + horizon / 3 * failure_count as u64;
             let idle_share = supplier.get_idle_share(need, age);
-            let cost = if prefers_idle && idle_share > 0.0 && response_time * 3 < slack {
-                // This is negative, and is the least in proportion to the share.
-                idle_share / self.random.f32().ln()
-            } else {
-                (risk + supplier.debt).as_millis() as f32
-                    + lag_weight * lag.as_millis() as f32
-                    + DELAY_MS_PER_PRICE * f32::from(advertisement.price) * (1.0 - urgency)
-                    + 50.0 * self.random.f32()
-            };
+            let cost =
+                if prefers_idle && idle_share > 0.0 && response_time * 3 + window_time < slack {
+                    // This is negative, and is the least in proportion to the share.
+                    idle_share / self.random.f32().ln()
+                } else {
+                    (risk + supplier.debt).as_millis() as f32
+                        + lag_weight * lag.as_millis() as f32
+                        + DELAY_MS_PER_PRICE * f32::from(advertisement.price) * (1.0 - urgency)
+                        + 50.0 * self.random.f32()
+                };
             if cheapest.as_ref().is_none_or(|(lowest, _)| cost < *lowest) {
                 cheapest = Some((cost, supplier));
             }
