@@ -19,6 +19,7 @@ pub struct DialBudget {
     repaid_at: Instant,
     /// The dialled sessions that have not been a parent.
     unused_ids: SmallVec<[SessionId; 8]>,
+    layer_count: usize,
 }
 
 impl DialBudget {
@@ -39,6 +40,13 @@ impl DialBudget {
         self.unused_ids.retain(|id| !is_parent(*id));
         let refund_count = (count - self.unused_ids.len()) as u64 * REFUND_COUNT;
         self.repaid_at = self.repaid_at - DIAL_INTERVAL * refund_count;
+    }
+
+    /// Records the number of received layers. The loss of one refills the budget.
+    pub fn record_layer_count(&mut self, layer_count: usize) {
+        if layer_count < std::mem::replace(&mut self.layer_count, layer_count) {
+            self.repaid_at = Instant::ZERO;
+        }
     }
 
     pub fn remove_session(&mut self, id: SessionId) {
@@ -73,5 +81,16 @@ mod tests {
         assert_eq!(count_dials(u64::MAX), 38);
         assert!((45..50).contains(&count_dials(10)), "{}", count_dials(10));
         assert_eq!(count_dials(2), 6_000);
+    }
+
+    #[test]
+    fn loss_of_a_layer_refills_the_budget() {
+        let (mut budget, now) = (DialBudget::default(), Instant::from_test_millis(0));
+        (0..20).for_each(|index| budget.record_dial(now, SessionId::from_index(index)));
+        let has_dial = [3, 4, 3].map(|layer_count| {
+            budget.record_layer_count(layer_count);
+            budget.has_dial(now)
+        });
+        assert_eq!(has_dial, [false, false, true]);
     }
 }

@@ -24,6 +24,8 @@ struct Viewer {
     plans: Vec<StripePlan>,
     advertisements: Vec<Advertisement>,
     window_bytes: Option<u64>,
+    /// Whether each supplier's connection has a congestion window.
+    has_windows: bool,
     now: Instant,
 }
 
@@ -49,6 +51,7 @@ impl Viewer {
             plans: stripes.iter().map(create_plan).collect(),
             advertisements: vec![Advertisement::for_idle_uplink(0); 2],
             window_bytes: Some(u64::MAX),
+            has_windows: false,
             now: START,
         }
     }
@@ -63,6 +66,7 @@ impl Viewer {
     fn schedule_after(&mut self, elapsed_ms: u64) -> Schedule {
         self.now += Duration::from_millis(elapsed_ms);
         let mut suppliers = Supplier::from_advertisements(&self.advertisements);
+        suppliers.iter_mut().for_each(|supplier| supplier.has_window = self.has_windows);
         let (deadlines, state) =
             (create_deadlines(self.now - START), (&self.store, &self.plans[..]));
         self.scheduler.schedule_requests(
@@ -97,6 +101,18 @@ impl Viewer {
         self.store.insert_segment(self.now, Arc::clone(get_segment(chunk, stripe)));
         self.scheduler.record_segment(self.now, chunk, stripe)
     }
+}
+
+#[test]
+fn congestion_window_limits_the_requests_for_enhancements_to_one_holder() {
+    let counts = [false, true].map(|has_windows| {
+        let mut viewer = Viewer { has_windows, ..Viewer::new(&[1, 2, 3, 4]) };
+        viewer.advertisements.truncate(1);
+        viewer.advertisements[0].budget_kbps = 1_000_000;
+        viewer.schedule_after(900).requests.len()
+    });
+    // The round trip is 50 ms.
+    assert!(counts[0] >= 16 && counts[1] == 8, "{counts:?}");
 }
 
 #[test]

@@ -139,7 +139,8 @@ impl Membership {
     }
 
     /// Returns whether the viewer may look for offers to dial. Its budget does not apply while it
-    /// `lacks_suppliers`, or a parent for a stripe that it receives.
+    /// `lacks_suppliers`, or a parent for a stripe that it receives. Nor does it to an open viewer,
+    /// since only such viewers can use the relays behind symmetric NATs.
     pub(super) fn may_dial<S: Suite>(
         &mut self,
         endpoint: &Endpoint<S>,
@@ -151,7 +152,9 @@ impl Membership {
         self.dial_budget.refund_dials(|id| parents.contains(&id));
         let lacks_parent = (receiver.get_state().unmet_need)
             .is_some_and(|need| receiver.get_received_stripes().contains(need.stripe));
-        (lacks_suppliers || lacks_parent || self.dial_budget.has_dial(now))
+        self.dial_budget.record_layer_count(receiver.get_state().layer_count);
+        let is_open = self.tester.get_reachability(now) == Reachability::Open;
+        (lacks_suppliers || lacks_parent || is_open || self.dial_budget.has_dial(now))
             && !has_pending_setups(endpoint, now)
     }
 
