@@ -550,17 +550,10 @@ impl DownloadScheduler {
         let is_owed = is_pushed && plan.parent_chunks.contains(chunk);
         let mut cheapest: Option<(f32, &mut Supplier<'a>)> = None;
         for supplier in suppliers {
-            let (advertisement, is_parent) =
-                (supplier.advertisement, plan.parent == Some(supplier.id));
+            let is_parent = plan.parent == Some(supplier.id);
             let response_time = supplier.round_trip + supplier.get_segment_time(need.rate);
-            let debt_limit = value::get_debt_limit(need.value, advertisement.lowest_value, horizon);
-            let debt_limit = match is_repair {
-                true => debt_limit.max(value::get_repair_debt_limit(horizon)),
-                false => debt_limit,
-            };
-            let Some(lag) = advertisement.get_lag(need.stripe).filter(|lag| *lag <= age) else {
-                continue;
-            };
+            let debt_limit = compute_debt_limit(plan, supplier, horizon, is_repair);
+            let Some(lag) = supplier.get_lag_within(need, age) else { continue };
             if !(is_parent || (plan.may_pull && supplier.debt < debt_limit))
                 || response_time.max(min_slack) > max_time
                 || self.backoff.is_backed_off(now, supplier.id, need.stripe)
@@ -574,11 +567,7 @@ impl DownloadScheduler {
                 return Some(supplier);
             }
             let window_time = self.compute_window_time(supplier, plans);
-            if need.stripe > 0
-                && !has_blocks
-                && window_time > Duration::ZERO
-                && window_time + response_time > slack.min(MAX_WINDOW_TIME)
-            {
+            if window_time > compute_max_window_time(plan, has_blocks, slack) - response_time {
                 continue;
             }
             let silence = (supplier.silence - CHUNK_DURATION * 2) / silence_divisor;
@@ -588,16 +577,18 @@ impl DownloadScheduler {
                 + window_time
                 + horizon / 3 * failure_count as u64;
             let idle_share = supplier.get_idle_share(need, age);
-            let cost =
-                if prefers_idle && idle_share > 0.0 && response_time * 3 + window_time < slack {
-                    // This is negative, and is the least in proportion to the share.
-                    idle_share / self.random.f32().ln()
-                } else {
-                    (risk + supplier.debt).as_millis() as f32
-                        + lag_weight * lag.as_millis() as f32
-                        + DELAY_MS_PER_PRICE * f32::from(advertisement.price) * (1.0 - urgency)
-                        + 50.0 * self.random.f32()
-                };
+            let cost = if prefers_idle
+                && idle_share > 0.0
+                && response_time * 3 + window_time < slack
+            {
+                // This is negative, and is the least in proportion to the share.
+                idle_share / self.random.f32().ln()
+            } else {
+                (risk + supplier.debt).as_millis() as f32
+                    + lag_weight * lag.as_millis() as f32
+                    + DELAY_MS_PER_PRICE * f32::from(supplier.advertisement.price) * (1.0 - urgency)
+                    + 50.0 * self.random.f32()
+            };
             if cheapest.as_ref().is_none_or(|(lowest, _)| cost < *lowest) {
                 cheapest = Some((cost, supplier));
             }
@@ -639,6 +630,24 @@ impl DownloadScheduler {
         });
         &mut self.downloads[index]
     }
+}
+
+/// Returns the debt up to which `supplier` accepts a request for a segment of `plan`.
+fn compute_debt_limit(
+    plan: &StripePlan,
+    supplier: &Supplier<'_>,
+    horizon: Duration,
+    is_repair: bool,
+) -> Duration {
+    let limit =
+        value::get_debt_limit(plan.need.value, supplier.advertisement.lowest_value, horizon);
+    if is_repair { limit.max(value::get_repair_debt_limit(horizon)) } else { limit }
+}
+
+/// Returns the time within which a holder's congestion window must pass a segment of `plan`. The base
+/// layer and repairs have no such limit.
+fn compute_max_window_time(plan: &StripePlan, has_blocks: bool, slack: Duration) -> Duration {
+    if plan.need.stripe == 0 || has_blocks { Duration::MAX } else { slack.min(MAX_WINDOW_TIME) }
 }
 
 impl Download {
