@@ -10,6 +10,8 @@ const WINDOW: Duration = Duration::from_secs(2);
 const MAX_LOAD: f64 = 0.25;
 /// The limit rises while the load is below this.
 const RECOVERY_LOAD: f64 = 0.2;
+/// A reduction aims at this load, and lowers the rate at least by this factor.
+const TARGET_LOAD: f64 = 0.225;
 const REDUCTION_FACTOR: f64 = 0.8;
 const RECOVERY_FACTOR: f64 = 1.05;
 /// Relaying at this rate costs less than receiving the stream, so a lower limit would gain little.
@@ -24,7 +26,8 @@ pub struct CpuLimiter {
     window_start: Instant,
     busy_time: Duration,
     sent_bytes: u64,
-    /// Whether the previous window exceeded [`MAX_LOAD`]. A single stall lowers nothing.
+    /// Whether the previous window exceeded [`MAX_LOAD`]. A single stall lowers nothing. Nor
+    /// does the window after a reduction, in which the peer still serves the children that it hands over.
     was_overloaded: bool,
 }
 
@@ -59,16 +62,18 @@ impl CpuLimiter {
         }
         let load = self.busy_time.as_secs_f64() / elapsed.as_secs_f64();
         let is_overloaded = load > MAX_LOAD;
-        let limit = if is_overloaded && self.was_overloaded {
+        let is_reduced = is_overloaded && self.was_overloaded;
+        let limit = if is_reduced {
             let sent_rate = Bitrate::from_transfer(self.sent_bytes, elapsed);
-            let reduced = sent_rate.scale_by(REDUCTION_FACTOR).max(MIN_LIMIT);
+            let reduced =
+                sent_rate.scale_by(REDUCTION_FACTOR.min(TARGET_LOAD / load)).max(MIN_LIMIT);
             Some(self.limit.map_or(reduced, |limit| limit.min(reduced)))
         } else if load < RECOVERY_LOAD {
             self.limit.map(|own| own.scale_by(RECOVERY_FACTOR)).filter(|own| *own < MAX_LIMIT)
         } else {
             self.limit
         };
-        *self = Self { limit, was_overloaded: is_overloaded, ..Self::new(now) };
+        *self = Self { limit, was_overloaded: is_overloaded && !is_reduced, ..Self::new(now) };
     }
 }
 

@@ -108,6 +108,9 @@ fn congestion_window_limits_the_requests_for_enhancements_to_one_holder() {
     let counts = [false, true].map(|has_windows| {
         let mut viewer = Viewer { has_windows, ..Viewer::new(&[1, 2, 3, 4]) };
         viewer.advertisements.truncate(1);
+        for chunk in 0..5 {
+            viewer.receive_segment(chunk, 0);
+        }
         viewer.advertisements[0].budget_kbps = 1_000_000;
         viewer.schedule_after(900).requests.len()
     });
