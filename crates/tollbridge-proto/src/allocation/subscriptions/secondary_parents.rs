@@ -70,8 +70,7 @@ impl Subscriptions {
         }
         let parent = context.find_supplier(self.parents.get_parent(stripe)?.id)?;
         let horizon = context.deadlines.get_horizon();
-        let max_cost = self.parents.get_max_cost(now, need, horizon, &context.suppliers)?
-            + self.parents.get_vacancy_discount(now, stripe);
+        let max_cost = self.parents.get_max_cost(now, need, horizon, &context.suppliers)?;
         let first_chunk = self.get_first_missing_chunk(context, stripe, requested_chunk);
         let is_allowed = |id| {
             let is_backup = stripe == 0 && self.backup.is_some_and(|backup| backup.id == id);

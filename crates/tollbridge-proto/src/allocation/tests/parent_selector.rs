@@ -178,21 +178,6 @@ fn working_parent_is_left_only_for_a_large_gain_and_not_at_once() {
 }
 
 #[test]
-fn only_a_move_to_a_much_cheaper_free_slot_is_undamped() {
-    for (parent_price, spare_kbps, expected) in
-        [(1_100, 10_000, Some(EXPENSIVE)), (800, 10_000, None), (1_100, 0, None)]
-    {
-        let mut viewer = Viewer::with_parent();
-        viewer.now += Duration::from_secs(60);
-        viewer.advertisements = [parent_price, 0].map(Advertisement::for_idle_uplink).to_vec();
-        let other = &mut viewer.advertisements[1];
-        (other.spare_kbps, other.lowest_value) = (spare_kbps, Some(0));
-        other.set_lag(STRIPE, Duration::from_millis(600));
-        assert_eq!(viewer.place_bid(), expected, "price {parent_price}, spare {spare_kbps}");
-    }
-}
-
-#[test]
 fn base_layer_moves_only_to_a_similar_lag_soon_after_a_forced_move() {
     let deadlines =
         Deadlines { stream_time: Duration::from_secs(60), playout_delay: PLAYOUT_DELAY };
