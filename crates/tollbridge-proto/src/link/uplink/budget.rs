@@ -5,9 +5,9 @@ use super::model::{convert_to_bitrate, convert_to_bytes_per_ms, convert_to_milli
 use crate::{Bitrate, Duration, Instant};
 
 /// The share of an exactly known capacity that is admitted. Repairs and keyframes use the rest.
-const ADMITTED_SHARE: f32 = 0.985;
+const ADMITTED_SHARE: f32 = 0.995;
 /// Admission assumes a rate this many standard errors below the estimate.
-const ADMISSION_ERROR_COUNT: f32 = 0.6;
+const ADMISSION_ERROR_COUNT: f32 = 0.3;
 /// A larger error than this counts less with each update in demand, by this factor, down to this
 /// value. Light traffic fits a deep bucket at any rate, so only admitting more can resolve it.
 pub const MAX_LASTING_ERROR: f32 = 0.25;
