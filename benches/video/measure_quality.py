@@ -3,7 +3,8 @@
 
 Every stream has 25 frames/s and a keyframe each second, and is scored at 1080p after bicubic
 upscaling. A rendition gets its rate less that of the audio, at the best of three heights. The
-layering penalty is a prefix's rate over the rate at which a rendition reaches the same score.
+layering penalty is a prefix's rate over the rate at which a rendition reaches the same score. Both
+rates are measured, and include the audio.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import itertools
 import math
 import os
 import re
+import statistics
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +20,10 @@ from functools import partial
 from pathlib import Path
 
 RATES_KBPS = [300, 700, 1400, 2600, 4500]
+# The renditions extend beyond the layers, so that no score is extrapolated far.
+RENDITION_KBPS = [150, *RATES_KBPS, 8000]
 AUDIO_KBPS = 24
+CHUNKS_PER_SECOND = 5
 HEIGHTS = [360, 540, 720, 1080]
 CODEC_OPTIONS = {
     "VP9": "-c:v libvpx-vp9 -deadline realtime -cpu-used 7 -lag-in-frames 0",
@@ -32,7 +37,19 @@ def score_stream(arguments: argparse.Namespace, stream_path: Path) -> float:
     prepare = "settb=1/25,setpts=N,setparams=colorspace=bt709:range=tv,scale=1920:1080"
     graph = f"[0:v]{prepare}[test];[1:v]{prepare}[source];[test][source]libvmaf=n_subsample=7"
     # Decoding in a separate process keeps the graph from restarting when the resolution changes.
-    decode = [*FFMPEG, "-i", str(stream_path), "-an", "-s", "1920x1080", "-f", "yuv4mpegpipe", "-"]
+    decode = [
+        *FFMPEG,
+        "-i",
+        str(stream_path),
+        "-an",
+        "-fps_mode",
+        "passthrough",
+        "-s",
+        "1920x1080",
+        "-f",
+        "yuv4mpegpipe",
+        "-",
+    ]
     score = [
         arguments.vmaf_ffmpeg,
         "-i",
@@ -53,23 +70,44 @@ def score_stream(arguments: argparse.Namespace, stream_path: Path) -> float:
     return float(match[1])
 
 
-def encode_layers(arguments: argparse.Namespace, height: int, directory: Path) -> list[Path]:
-    """Runs the product's encoder, which prints its rates and speed, and returns the prefixes."""
+def encode_layers(arguments: argparse.Namespace, height: int, directory: Path) -> list[float]:
+    """Runs the product's encoder, which writes each prefix, and returns their rates."""
     decode = [*FFMPEG, "-i", arguments.clip, "-vf", f"scale=-2:{height}", "-f", "rawvideo", "-"]
     print(f"{height}p on {arguments.cores} cores:", flush=True)
     with subprocess.Popen(decode, stdout=subprocess.PIPE) as decoder:
         command = [arguments.encoder, str(height), "25", str(arguments.cores)]
         command += [str(arguments.speed_level), directory]
+        command += [arguments.h264] if arguments.h264 else []
         start = os.times()
         subprocess.run(command, stdin=decoder.stdout, check=True)
         end = os.times()
     system_s = end.children_system - start.children_system
     print(f"{end.children_user - start.children_user + system_s:.1f} s of CPU time", flush=True)
-    return [directory / f"layer{layer}" for layer in range(len(RATES_KBPS))]
+    lines = (directory / "sizes.csv").read_text().split()
+    layers = zip(*(map(int, line.split(",")) for line in lines), strict=True)
+    rates = (statistics.mean(sizes) * CHUNKS_PER_SECOND / 125 for sizes in layers)
+    return list(itertools.accumulate(rates))
 
 
-def score_rendition(arguments: argparse.Namespace, directory: Path, codec: str, kbps: int) -> float:
-    """Returns the best score of `codec` at `kbps`, with a buffer of one second."""
+def measure_kbps(path: Path) -> float:
+    command = [
+        "ffprobe",
+        "-v",
+        "error",
+        "-show_entries",
+        "packet=size",
+        "-of",
+        "csv=p=0",
+        str(path),
+    ]
+    sizes = re.findall(r"\d+", subprocess.check_output(command, text=True))
+    return statistics.mean(map(int, sizes)) * 25 / 125
+
+
+def score_rendition(
+    arguments: argparse.Namespace, directory: Path, codec: str, kbps: int
+) -> tuple[float, float]:
+    """Returns the best score of `codec` at `kbps` with a buffer of 1 s, and its true rate."""
     rate = f"{kbps - AUDIO_KBPS}k"
     scores = []
     for height in HEIGHTS[:3] if kbps < 1000 else HEIGHTS[1:]:
@@ -77,13 +115,13 @@ def score_rendition(arguments: argparse.Namespace, directory: Path, codec: str, 
         options = f"{CODEC_OPTIONS[codec]} -vf scale=-2:{height} -threads 1 -g 25 -keyint_min 25"
         options += f" -b:v {rate} -minrate {rate} -maxrate {rate} -bufsize {rate}"
         subprocess.run([*FFMPEG, "-i", arguments.clip, *options.split(), path], check=True)
-        scores.append(score_stream(arguments, path))
+        scores.append((score_stream(arguments, path), measure_kbps(path) + AUDIO_KBPS))
     return max(scores)
 
 
-def get_penalty(kbps: int, score: float, rendition_scores: list[float]) -> float:
+def get_penalty(kbps: float, score: float, renditions: list[tuple[float, float]]) -> float:
     """Interpolates the renditions' log rate over their scores, and extrapolates at both ends."""
-    segments = list(itertools.pairwise(zip(rendition_scores, RATES_KBPS, strict=True)))
+    segments = list(itertools.pairwise(renditions))
     enclosing = (segment for segment in segments if score <= segment[1][0])
     (low_score, low_kbps), (high_score, high_kbps) = next(enclosing, segments[-1])
     fraction = (score - low_score) / (high_score - low_score)
@@ -99,6 +137,7 @@ def main() -> None:
     parser.add_argument("clip", help="a 16:9 clip in YUV 4:2:0 at 25 frames/s")
     parser.add_argument("--vmaf-ffmpeg", default="ffmpeg", help="an ffmpeg built with libvmaf")
     parser.add_argument("--encoder", default="target/release/examples/encode_layers")
+    parser.add_argument("--h264", metavar="TOLLBRIDGE_INGEST", help="encode H.264 layers with it")
     parser.add_argument("--heights", type=int, nargs="+", choices=HEIGHTS, default=HEIGHTS)
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--speed-level", type=int, choices=range(8), default=0)
@@ -110,15 +149,18 @@ def main() -> None:
         renditions = {}
         for codec in arguments.codecs:
             score_rate = partial(score_rendition, arguments, Path(name), codec)
-            renditions[codec] = list(pool.map(score_rate, RATES_KBPS))
-            rows.append(format_row(f"Single-layer {codec}", renditions[codec]))
+            renditions[codec] = list(pool.map(score_rate, RENDITION_KBPS))
+            rows.append(
+                format_row(f"Single-layer {codec}", [score for score, _ in renditions[codec][1:-1]])
+            )
         for height in arguments.heights:
-            paths = encode_layers(arguments, height, Path(name))
+            rates = encode_layers(arguments, height, Path(name))
+            paths = [Path(name) / f"layer{layer}" for layer in range(len(rates))]
             scores = list(pool.map(partial(score_stream, arguments), paths))
             rows.append(format_row(f"Layers, {height}p", scores))
-            for codec, rendition_scores in renditions.items():
-                pairs = zip(RATES_KBPS, scores, strict=True)
-                penalties = [get_penalty(kbps, score, rendition_scores) for kbps, score in pairs]
+            for codec, points in renditions.items():
+                pairs = zip(rates, scores, strict=True)
+                penalties = [get_penalty(kbps, score, points) for kbps, score in pairs]
                 rows.append(format_row(f"Penalty against {codec}, {height}p", penalties, 2))
     print("\n".join(rows))
 

@@ -1,7 +1,7 @@
 // The operator's page `/device-test`, which plays the broadcast over each path in turn.
 
 import { createElement, getElement, setText } from "../player/dom.js";
-import { isWebmSupported } from "../player/media-buffer.js";
+import { isMp4Supported, isWebmSupported } from "../player/media-buffer.js";
 import { TollbridgePlayer } from "../player/player-element.js";
 import { getOptionalPlatform, getRtpSupport } from "./rtp-support.js";
 import { createPeerSource } from "./source.js";
@@ -38,8 +38,9 @@ async function startPlayer(path) {
   player.setAttribute("sharing-consent", "denied");
   if (token) player.setAttribute("token", token);
   if (path === "hls") player.setAttribute("mode", "hls");
-  else if (!isWebmSupported()) throw new Error("The browser cannot play VP9 in WebM.");
-  else if (path === "rtp" && !getRtpSupport([], path).maxConnectionCount) {
+  else if (!isWebmSupported() && !isMp4Supported()) {
+    throw new Error("The browser can play neither VP9 in WebM nor H.264 in MP4.");
+  } else if (path === "rtp" && !getRtpSupport([], path).maxConnectionCount) {
     throw new Error("The browser has no RTCRtpScriptTransform.");
   } else {
     const options = { originUrls: [originUrl], token: token ?? null, forcedPath: path };

@@ -85,6 +85,17 @@ export class HlsSource {
 
   close() {}
 
+  /** Returns whether an origin remuxes the layers, which shows that they are H.264. */
+  hasH264Layers() {
+    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+    const fetchVariants = async (/** @type {URL} */ url) => {
+      const response = await fetch(url, { signal });
+      if (!response.ok) throw new Error(`${url.pathname} has HTTP status ${response.status}`);
+      return /^layer0\//m.test(await response.text());
+    };
+    return Promise.any(this.#playlistUrls.map(fetchVariants)).catch(() => false);
+  }
+
   /** Moves the first origin that has the broadcast to the front, and returns the phase. */
   async #selectOrigin() {
     let failurePhase = "unreachable";

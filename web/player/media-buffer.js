@@ -12,9 +12,9 @@ import { waitForEvent } from "./events.js";
 
 /** @type {StreamFormat} */
 const WEBM = { type: 'video/webm; codecs="vp9,opus"', startSeconds: 0, decodeSeconds: 0 };
-/** @type {StreamFormat} High profile at level 4.2, and AAC-LC. A decoder holds back two frames. */
+/** @type {StreamFormat} High profile at level 3.2, and AAC-LC. A decoder holds back two frames. */
 const MP4 = {
-  type: 'video/mp4; codecs="avc1.64002a,mp4a.40.2"',
+  type: 'video/mp4; codecs="avc1.640020,mp4a.40.2"',
   startSeconds: CHUNK_S,
   decodeSeconds: 0.08,
 };

@@ -2,7 +2,7 @@
 
 import { hasNativeHlsPlayer } from "./hls-playback.js";
 import { HlsSource } from "./hls-source.js";
-import { isWebmSupported } from "./media-buffer.js";
+import { isMp4Supported, isWebmSupported } from "./media-buffer.js";
 import { importPeerModule } from "./module-import.js";
 import { CONSENT_ATTRIBUTE, isValidSiteConsent } from "./sharing-choice.js";
 import { SourceError } from "./source.js";
@@ -23,7 +23,9 @@ export async function selectSource(element, signal, showFailure) {
   const { originUrls, token, mode } = parseAttributes(element);
   const fallback = createHlsSource(element);
   const canRunPeer = globalThis.WebAssembly && globalThis.Worker && "any" in AbortSignal;
-  if (mode !== "auto" || !isWebmSupported() || !canRunPeer) return fallback;
+  if (mode !== "auto" || !canRunPeer) return fallback;
+  if (!isWebmSupported() && !(isMp4Supported() && (await fallback.hasH264Layers())))
+    return fallback;
   for (let attempt = 0; ; attempt++) {
     try {
       const { createPeerSource } = await importPeerModule();

@@ -7,8 +7,9 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Broadcast, killNode } from "../../player/test/broadcast.js";
-import { launchBrowser } from "../../player/test/browser.js";
-import { startPublicOrigin, TEST_OPTIONS, waitUntil } from "./pages.js";
+import { assertMovingPictures, launchBrowser, openBrowserPage } from "../../player/test/browser.js";
+import { installManagedMediaSource } from "../../player/test/managed-media-source.js";
+import { startPublicOrigin, TEST_OPTIONS, waitForStatus, waitUntil } from "./pages.js";
 import { launchUndrivenBrowser, startReportingSite } from "./reporting-site.js";
 
 const OPTIONS = ["--codec", "h264", "--max-height", "360", "--max-cores", "2"];
@@ -127,3 +128,34 @@ for (const name of /** @type {const} */ (["chromium", "firefox"])) {
     await assertLipSync("after a takeover");
   });
 }
+
+test("a browser without VP9 is a peer on ManagedMediaSource", TEST_OPTIONS, async (context) => {
+  const broadcast = await Broadcast.create(context);
+  const { publicUrl } = await startPublicOrigin(broadcast);
+  await broadcast.startPublisher("test", broadcast.directory, OPTIONS);
+  const viewer = await broadcast.startViewer();
+  const { page, errors } = await openBrowserPage(context);
+  await page.addInitScript(`(${installManagedMediaSource})();
+    ManagedMediaSource.isTypeSupported = (type) => type.startsWith("video/mp4");`);
+  await page.goto(viewer.url);
+  await assertMovingPictures(page);
+  const response = await fetch(`${viewer.url}live.webm`);
+  assert.equal(response.status, 415);
+  assert.equal(await response.text(), "the stream has H.264 video; read /live.mp4\n");
+
+  // A new connection continues the same buffer.
+  const getBuffer = () =>
+    page.$eval("video", ({ src, buffered }) => ({ src, rangeCount: buffered.length }));
+  const { src } = await getBuffer();
+  await Promise.all([page.waitForRequest("**/live.mp4"), page.dispatchEvent("body", "freeze")]);
+  await page.dispatchEvent("body", "resume");
+  await assertMovingPictures(page);
+  assert.deepEqual(await getBuffer(), { src, rangeCount: 1 });
+  assert.match(errors.shift() ?? "", /^playback failed: AbortError/);
+
+  await waitUntil(async () => (await fetch(`${publicUrl}hls/live.m3u8`)).ok, Boolean);
+  await page.goto(`${publicUrl}watch`);
+  await assertMovingPictures(page);
+  await waitForStatus(page, (status) => status.transport === "webrtc");
+  assert.deepEqual(errors, []);
+});
