@@ -33,18 +33,7 @@ Its best package had no SCTP sender, and assumed 12 bytes of overhead. RTP and t
 
 Origins' event loops are about 45 % busy in the steady period, and up to 90 % in a join.
 
-**The first picture.** It took 2.0 to 3.1 s at p95 on four development seeds, before origins left a [rush of joins](../docs/allocation.md#rushes-of-joins) to the relays. A browser reaches
-a relay later than a native viewer. The first 24 s of seed 391001 show the trade-off, in one run each:
-
-| A viewer counts as joining for | First picture p95, s | Efficiency of these 24 s |
-|---|---|---|
-| Before the rule (439f054) | 3.1 | 0.76 |
-| 1.5 s, as built | 6.1 | 0.77 |
-| 0.8 s | 5.9 | 0.74 |
-| 0.4 s | 3.4 | 0.74 |
-| Never | 3.1 | 0.73 |
-
-Unlimited CPU time at the origins changes nothing, and native viewers take 2.7 s. A shorter time would also give up the protection in a rush of browsers, which was not measured.
+The first picture has since been [fixed](browser-joins.md), and so have two kinds of [violator](sctp-windows.md).
 
 ## What each change gains
 
@@ -121,20 +110,37 @@ Four runs of 1,000 viewers, seeds 390001 to 390004, had two violators of promise
 A viewer now leaves out the top layer if its acknowledgements would take over 65 % of the uplink. On eight new seeds of `data-channels-on-narrow-uplinks.toml`, that takes the violators from 40 to 1, and the
 efficiency from 0.865 to 0.902. A cap on every layer left 9 of 26 in four runs, probably because a dip of the estimate then cost two layers.
 
-**A collapse on the data channel is open, and the rules for a window make it worse.** Of the seven violators of promise 3 on the new seeds, six had a downlink of 400 kbit/s at the time. To make the kind frequent, take that scenario with
-uplinks of 400 to 1,500 kbit/s, downlinks of 5 to 15 Mbit/s and the default layers, and collapse half of the DSL downlinks to 400 kbit/s at 15 s for 15 s. Of 120 such viewers in 20 runs of 42 s:
+## Set-ups, and other ceilings
 
-| Build | Violators of promise 3 | Efficiency |
-|---|---|---|
-| 767cf0d, whose browsers all use the channel | 25 | 0.916 |
-| Without the rules for a window | 8 | 0.917 |
-| With them | 40 | 0.954 |
-| Without discounting held packets | 30 | 0.951 |
-| Without spreading | 32 | 0.935 |
-| Without the longer wait for a block | 49 | 0.949 |
+In the steady period of the short scenarios, relays that are not behind symmetric NATs grant 0.92 of their uplink, and viewers play 0.98 of what is granted. So the loss is in the bytes beside the media.
+These runs have audio sections on every connection, and four seeds each:
 
-On RTP and on UDP there was none in ten runs. One suspected cause is that a collapse stalls every sender's window, so the receiver discounts the delay that would reveal it. Believing a window only within 250 ms of a punctual packet
-took a later build from 38 violators to 30, which 20 runs do not establish. It is commit c83ae0f, reverted by the next.
+| Change | Efficiency | Steady | Granted, over that uplink | Cone relays' uplink for the transport |
+|---|---|---|---|---|
+| The limit of 48 audio sections, as in the product | 0.873 | 0.908 | 0.946 | 0.038 |
+| None | 0.883 | 0.916 | 0.948 | 0.035 |
+| Ceiling: set-ups, checks and RTCP take no bytes | 0.903 | 0.931 | 0.968 | 0.018 |
+| Offers and parents cost 400 more unless both or neither end lacks RTP | 0.882 | 0.917 | | 0.032 |
+| No discount for held packets | 0.881 | 0.913 | | |
+| A connection closes with its session | 0.883 | 0.915 | 0.951 | 0.035 |
+| That, and a dial per 8 s | 0.884 | 0.916 | 0.953 | 0.033 |
+| That, and a dial per 20 s | 0.885 | 0.919 | 0.958 | 0.030 |
+
+Per viewer, the relays' acknowledgements take 40 kbit/s, checks of open connections 15, set-ups 16, and RTCP 2. I had assumed that the search for cheaper parents caused the dials. It causes 5 a minute. A viewer
+that lacks its next layer, as most do where uplink is scarce, dialled 25 a minute, of which 1.6 became parents; during the ramp, a quarter did.
+
+A viewer now has a budget of dials, which a new parent refunds. With `--match-faults`, four seeds of 400 viewers each gained: 0.868 to 0.874, and 0.922 to 0.932 in the steady period. Open viewers lost by it
+(0.79 to 0.74 of their fair layer, and one violator), as did the 10 s after a partition. Open viewers are therefore exempt, and the loss of a layer refills the budget; those two rules were not measured alone.
+
+Symmetric relays use a quarter of their uplink, but only open viewers can take it, and most of those already play the top layer. Moving the rest of their stripes there would gain at most 0.02.
+Letting such a relay forward its next layer without unmet demand changed nothing (0.827 in five runs of 100 viewers).
+
+## A browser's CPU
+
+The model charges a Worker 45 µs per datagram, which is a quarter of its time at the [measured](page-rtp.md#cpu-time) 50 Mbit/s, and runs the page's limiter on that. No generated uplink is faster.
+
+It showed a bug in the limiter. A lower limit takes effect after a handover of 2 s, and the limiter lowered it again every 2 s, which restarted the handover. A relay of 96 Mbit/s kept
+every child while its budget fell to zero, and then granted 6 Mbit/s for 13 s. The limiter now takes one proportional step, and skips the next window.
 
 ## Wrong guesses
 
