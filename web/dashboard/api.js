@@ -31,7 +31,7 @@
  *
  * @typedef {Record<"recent_skip_count" | "viewer_budget_kbps" | "viewer_granted_kbps"
  *     | "origin_budget_kbps" | "origin_granted_kbps" | "viewer_media_kbps" | "origin_count"
- *     | "missing_origin_count", number> & {layer_counts: number[]}} Audience
+ *     | "missing_origin_count" | "sampling_interval", number> & {layer_counts: number[]}} Audience
  *
  * @typedef {object} Relay
  * @property {string} address

@@ -26,10 +26,10 @@ const TILES = [
     key: "viewer_count",
     title: "Audience",
     ...COUNT,
-    formatDetail: ({ viewers: { native, webrtc, http, hls } }) =>
+    formatDetail: ({ audience, viewers: { native, webrtc, http, hls } }) =>
       Object.entries({ native, WebRTC: webrtc, HTTP: http, HLS: hls })
         .map(([name, count]) => `${formatCount(count)}\u00a0${name}`)
-        .join(", "),
+        .join(", ") + formatSamplingError(native + webrtc, audience.sampling_interval),
   },
   {
     key: "no_picture_count",
@@ -64,6 +64,16 @@ const TILES = [
       `${formatRate(Math.max(0, audience.viewer_budget_kbps - audience.viewer_granted_kbps))} of it at viewers`,
   },
 ];
+
+/**
+ * Returns twice the standard error of `peerCount`, if the origins count one peer in `interval`.
+ * @param {number} peerCount
+ * @param {number} interval
+ */
+function formatSamplingError(peerCount, interval) {
+  const error = Math.round(2 * Math.sqrt(peerCount * (interval - 1)));
+  return interval > 1 ? `; sampled, ±\u00a0${formatCount(error)}` : "";
+}
 
 export function createTiles() {
   const sections = TILES.map(({ key, title }) =>

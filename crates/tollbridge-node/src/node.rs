@@ -148,6 +148,11 @@ impl<S: DatagramSocket> Node<S> {
         self.handle.clone()
     }
 
+    /// See [`Peer::set_sample_size`].
+    pub fn set_sample_size(&mut self, sample_size: u32) {
+        self.peer.set_sample_size(sample_size);
+    }
+
     /// At an origin, restores the ends in `store`, and saves each later end before confirming it.
     /// Call it before the node runs.
     pub fn set_end_store(&mut self, store: EndStore) {

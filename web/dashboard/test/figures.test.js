@@ -66,6 +66,7 @@ const OVERVIEW = {
     viewer_media_kbps: 117_000_000,
     origin_count: 10,
     missing_origin_count: 0,
+    sampling_interval: 5,
   },
 };
 
@@ -92,7 +93,7 @@ test("the dashboard formats its figures, and shows each state of the node", asyn
   const values = ["40,500", "200", "0.5 %", "3.2 Gbit/s", "97.5 %", "69.5 Gbit/s"];
   assert.deepEqual(await listTexts(".value"), values);
   assert.deepEqual(await listTexts("#tiles .detail"), [
-    "9,000 native, 30,000 WebRTC, 1,000 HTTP, 500 HLS",
+    "9,000 native, 30,000 WebRTC, 1,000 HTTP, 500 HLS; sampled, ± 790",
     "150 without a supplier",
     "10,000 in the last 10 s",
     "4 Gbit/s of 9.5 Gbit/s granted",

@@ -190,6 +190,7 @@ fn add_audience_metrics(metrics: &Metrics, status: &Status) -> Result<()> {
         ("audience_recent_skips", "Chunks that viewers skipped in the last 10 s.", audience.recent_skip_count.into()),
         ("audience_origins", "Origins that the audience metrics cover.", audience.origin_count.into()),
         ("audience_missing_origins", "Origins that the audience metrics lack, with their viewers.", audience.missing_origin_count.into()),
+        ("audience_sampling_interval", "The audience metrics are estimates from one viewer in this many.", audience.sampling_interval.max(1).into()),
         ("audience_origin_sent_bytes_per_second", "Measured rate of all that origins send.", convert_rate(audience.origin_sent_kbps)),
     ];
     for (name, help, value) in totals {

@@ -12,6 +12,7 @@ mod overview;
 mod readers;
 mod streams;
 mod tokens;
+mod unnumbered_skips;
 
 use std::io;
 use std::net::SocketAddr;

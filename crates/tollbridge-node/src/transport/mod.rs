@@ -113,6 +113,7 @@ impl Transports {
         threads: Option<&ServerThreads>,
     ) -> io::Result<Self> {
         use tollbridge_proto::Role;
+        use tollbridge_proto::audience::MAX_SAMPLE_SIZE;
 
         let mut transports = Self::default();
         if let role @ (Role::Origin | Role::Relay | Role::Viewer) = node.get_role()
@@ -122,6 +123,8 @@ impl Transports {
             let mut transport =
                 webrtc::NativeTransport::new(stream_key, role.is_open_server(), threads);
             transport.start_shards(socket, threads.map_or(0, |own| own.shard_count))?;
+            // The other half is for newcomers, and for the viewers that need an origin.
+            peer.set_sample_size(MAX_SAMPLE_SIZE.min(transport.get_capacity() as u32 / 2));
             transports.add_transport(transport, peer);
         }
         Ok(transports)

@@ -3,6 +3,7 @@
 pub mod aggregation;
 mod encoding;
 mod layer_rates;
+mod sample_size;
 mod sampling;
 #[cfg(test)]
 mod tests;
@@ -12,7 +13,8 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 pub use layer_rates::LayerRateController;
-pub use sampling::{DEFAULT_SAMPLE_SIZE, SamplingInterval, SamplingRank};
+pub use sample_size::MAX_SAMPLE_SIZE;
+pub use sampling::{SamplingInterval, SamplingRank};
 
 use crate::LAYER_COUNT;
 

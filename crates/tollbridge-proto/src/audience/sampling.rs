@@ -5,11 +5,10 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::AudienceSummary;
+use super::sample_size::SampleSize;
 use crate::session::PublicKey;
 use crate::{Duration, Instant};
 
-/// The sampled viewers of one origin, at most. They take a quarter of its WebRTC connections.
-pub const DEFAULT_SAMPLE_SIZE: u32 = 8_192;
 /// The sampling interval falls only as far as the sample then fills this share of its size.
 const HYSTERESIS_SHARE: f64 = 0.7;
 /// The time in which the viewers that a lower interval adds to the sample return to an origin.
@@ -73,36 +72,27 @@ impl Default for SamplingInterval {
 ///
 /// Viewers move between origins, so all must use the same one. Each proposes one in its share, and
 /// applies the greatest proposal, which the publisher's total carries.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct SamplingController {
-    sample_size: f64,
+    sample_size: SampleSize,
     proposed: SamplingInterval,
     /// The announced intervals that exceed all later ones, each with the time of its last use.
     recent: VecDeque<(Instant, SamplingInterval)>,
 }
 
-impl Default for SamplingController {
-    fn default() -> Self {
-        Self {
-            sample_size: DEFAULT_SAMPLE_SIZE.into(),
-            proposed: SamplingInterval::ALL,
-            recent: VecDeque::new(),
-        }
-    }
-}
-
 impl SamplingController {
     /// Sets the number of sampled viewers that one origin has at most.
     pub fn set_sample_size(&mut self, sample_size: u32) {
-        self.sample_size = sample_size.max(1).into();
+        self.sample_size = SampleSize::new(sample_size);
     }
 
-    /// Follows `summary`, which covers all origins that a publisher reaches.
-    pub fn update_intervals(&mut self, now: Instant, summary: &AudienceSummary) {
+    /// Follows `summary`, which covers all origins that a publisher reaches, and the event loop's `load`.
+    pub fn update_intervals(&mut self, now: Instant, summary: &AudienceSummary, load: f64) {
         let announced = SamplingInterval::from_summary(summary);
         let viewer_count = summary.get_viewer_count() as f64 / summary.origin_count.max(1) as f64;
+        let sample_size = self.sample_size.update_size(now, load, viewer_count);
         let [min, max] = [1.0, HYSTERESIS_SHARE].map(|share| {
-            SamplingInterval::from((viewer_count / (self.sample_size * share)).ceil() as u16)
+            SamplingInterval::from((viewer_count / (sample_size * share)).ceil() as u16)
         });
         self.proposed = announced.clamp(min, max);
         self.recent.retain(|&(time, other)| other > announced && now - time < RETURN_DURATION);

@@ -25,17 +25,22 @@ const MAX_VISIT_INTERVAL: Duration = Duration::from_secs(1_200);
 /// The sustained interval, and the burst, of the visits that other viewers can cause.
 const REQUESTED_VISIT_INTERVAL: Duration = Duration::from_secs(20);
 const REQUESTED_VISIT_BURST: usize = 2;
+/// Scarce relays are this many times as likely as other viewers to stay, so that origins can offer them.
+const SCARCE_RELAY_WEIGHT: u32 = 8;
 
 /// The state of a viewer at one tick.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct DetachmentInput {
     /// Whether the viewer needs an origin whatever its neighbours do, as its supplier for example.
     pub needs_origin: bool,
+    /// Whether it is an open relay with a neighbour behind a symmetric NAT. Such viewers reach no other
+    /// relay, and seldom have a neighbour that could offer them one.
+    pub is_scarce_relay: bool,
     /// Whether it lacks base segments or a parent for them, before the last chunk.
     pub is_base_missing: bool,
     /// Whether the neighbours report a stall of the feed that explains that.
     pub is_feed_stalled: bool,
-    /// Whether no packet arrives from anybody.
+    /// Whether it has lost contact with most of its neighbours.
     pub is_isolated: bool,
     /// Whether its downlink holds several layers for which it finds no supplier.
     pub lacks_layers: bool,
@@ -62,6 +67,7 @@ pub struct Detachment {
     jitter: f64,
     /// Since when the base layer is missing, without a stall that explains it.
     missing_since: Option<Instant>,
+    is_isolated: bool,
     is_visit_requested: bool,
     /// Whether the viewer looks for an origin until one answers.
     is_visit_due: bool,
@@ -77,6 +83,7 @@ impl Detachment {
             answered_at: Instant::ZERO,
             jitter: 0.0,
             missing_since: None,
+            is_isolated: false,
             is_visit_requested: false,
             is_visit_due: false,
             requested_visits: TokenBucket::new(REQUESTED_VISIT_INTERVAL),
@@ -91,6 +98,11 @@ impl Detachment {
     /// Returns whether the viewer has detached, and no origin has answered since.
     pub fn has_detached(&self) -> bool {
         !matches!(self.state, State::Attached(_))
+    }
+
+    /// See [`DetachmentInput::is_isolated`].
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated
     }
 
     /// Returns the interval of the last answer.
@@ -125,6 +137,7 @@ impl Detachment {
     pub fn update_state(&mut self, now: Instant, input: &DetachmentInput) {
         let is_unexplained = input.is_base_missing && !input.is_feed_stalled;
         self.missing_since = is_unexplained.then(|| self.missing_since.unwrap_or(now));
+        self.is_isolated = input.is_isolated;
         let previous = self.state;
         self.state = match previous {
             State::Attached(_) if !self.may_detach(input) => State::Attached(now),
@@ -147,7 +160,7 @@ impl Detachment {
 
     fn may_detach(&self, input: &DetachmentInput) -> bool {
         let has_need =
-            input.needs_origin || self.missing_since.is_some() || self.is_visit_requested;
+            self.needs_origin(input) || self.missing_since.is_some() || self.is_visit_requested;
         !has_need
             && !self.is_sampled(self.get_sampling_interval())
             && input.relayed.route_count >= MIN_ROUTE_COUNT
@@ -172,10 +185,15 @@ impl Detachment {
             false => SHARED_FAILURE_DELAY.scale_by(1.0 + self.jitter),
         };
         self.is_visit_due
-            || input.needs_origin
+            || self.needs_origin(input)
             || input.is_isolated
             || input.relayed.route_count <= MIN_ROUTE_COUNT - 2
             || self.missing_since.is_some_and(|since| now - since >= delay)
+    }
+
+    fn needs_origin(&self, input: &DetachmentInput) -> bool {
+        let factor = self.get_sampling_interval().get_factor().div_ceil(SCARCE_RELAY_WEIGHT);
+        input.needs_origin || (input.is_scarce_relay && self.is_sampled((factor as u16).into()))
     }
 
     fn is_sampled(&self, interval: SamplingInterval) -> bool {

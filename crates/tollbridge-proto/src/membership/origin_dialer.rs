@@ -112,9 +112,9 @@ impl OriginDialer {
         self.throttle = Some(throttle);
     }
 
-    /// Makes the next attempt a dial, for a viewer that returns to origins which are known to answer.
-    pub fn prepare_return(&mut self) {
-        self.direct_dial_count = 1;
+    /// Makes the next attempt of a returning viewer a dial, unless a partition may hide most origins.
+    pub fn prepare_return(&mut self, is_isolated: bool) {
+        self.direct_dial_count = usize::from(!is_isolated);
     }
 
     /// Returns the attempts to make now. An urgent search may first probe every origin twice. A

@@ -78,8 +78,8 @@ impl<S: Suite> Peer<S> {
         self.endpoint.get_sessions_mut().scale_budget(factor);
     }
 
-    /// At an origin, replaces [`DEFAULT_SAMPLE_SIZE`](crate::audience::DEFAULT_SAMPLE_SIZE): the number
-    /// of viewers that keep a session without needing one.
+    /// At an origin, replaces [`MAX_SAMPLE_SIZE`](crate::audience::MAX_SAMPLE_SIZE): the most
+    /// viewers that keep a session without needing one.
     pub fn set_sample_size(&mut self, sample_size: u32) {
         if let RoleState::Origin(origin) = &mut self.role {
             origin.set_sample_size(sample_size);

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use tollbridge_netem::records::OriginLoadRow;
-use tollbridge_proto::audience::DEFAULT_SAMPLE_SIZE;
+use tollbridge_proto::audience::MAX_SAMPLE_SIZE;
 use tollbridge_proto::inbox::{
     BusiestThread, INBOX_CAPACITY, INPUT_SLICE, Inbox, InputClass, MAX_READ_COUNT, QueuedInput,
     get_send_slice,
@@ -82,7 +82,7 @@ impl EventLoop {
     pub fn new(now: Instant, cpu: OriginCpu, clock: Clock, peer: &mut Origin) -> Self {
         peer.set_worker_count(cpu.worker_count);
         peer.scale_handshake_budget(cpu.factor * f64::from(cpu.worker_count));
-        peer.set_sample_size((f64::from(DEFAULT_SAMPLE_SIZE) * cpu.factor).ceil() as u32);
+        peer.set_sample_size((f64::from(MAX_SAMPLE_SIZE) * cpu.factor).ceil() as u32);
         Self {
             cpu,
             clock,

@@ -197,11 +197,11 @@ fn get_clock_error_ms(run: &BaseLayerRun, link: LinkId, time_s: f64) -> u64 {
     run.get_status(link).stream_time_ms.unwrap().abs_diff((time_s * 1e3) as u64)
 }
 
-/// On fibre, the round trips leave a smaller error than the drift of minutes. One origin samples about
+/// On fibre and without a queue at the origin, the round trips leave a smaller error than the drift of minutes. One origin samples about
 /// one viewer in eight, so the others stay away for about 1,000 s.
 fn start_long_run(seed: u64, checks: &mut Checks) -> BaseLayerRun {
     let mut scenario = build_fiber_audience(seed, 32, 600.0);
-    (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 1_000.0);
+    (scenario.origins.count, scenario.origins.uplink_kbps) = (1, 50_000.0);
     start_run(&scenario, 4, checks)
 }
 

@@ -34,6 +34,10 @@ pub struct Arguments {
     #[arg(long, env = "TOLLBRIDGE_MAX_UPLOAD", value_name = "RATE")]
     #[arg(value_parser = parse_rate_setting)]
     max_upload: Option<Bitrate>,
+    /// The most viewers that keep a session without needing one [default: 65536, or half of the WebRTC connections]
+    #[arg(long, env = "TOLLBRIDGE_SAMPLE_SIZE", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    sample_size: Option<u32>,
     #[cfg(feature = "public")]
     #[command(flatten)]
     public: PublicOptions,
@@ -70,6 +74,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     let (mut node, service) =
         arguments.node.start_node(config, port, ServerNames::new(&descriptor, None))?;
+    if let Some(sample_size) = arguments.sample_size {
+        node.set_sample_size(sample_size);
+    }
     let [stream_id, origin_id] = [descriptor.verifying_key.0, key.0].map(format_key_prefix);
     let end_path = get_state_directory().join(format!("end-{stream_id}-{origin_id}.toml"));
     node.set_end_store(EndStore::open(end_path));

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod broadcast;
+mod detachment;
 mod faults;
 mod files;
 mod harness;

@@ -65,6 +65,10 @@ impl SharedDirectory {
 }
 
 impl Directory {
+    pub fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
     #[cfg(test)]
     pub fn get_connection_count(&self) -> usize {
         self.entries.len()

@@ -22,6 +22,8 @@ pub struct OriginAggregator {
     /// The uplink of the relay servers that this origin counts.
     pub relay_uplinks: AudienceSummary,
     sampling: SamplingController,
+    /// The share of the time for which the origin's event loop works.
+    pub loop_load: f64,
     /// By publisher, because a standby publisher sums the audience too.
     totals: SummaryTable,
     summary: AudienceSummary,
@@ -100,7 +102,7 @@ impl OriginAggregator {
         });
         // Origins that followed their own shares would diverge, so without a total the interval stays.
         if origin_count == 1 || self.totals.iter_summaries().any(|total| total.origin_count > 0) {
-            self.sampling.update_intervals(now, &self.summary);
+            self.sampling.update_intervals(now, &self.summary, self.loop_load);
             self.viewers.set_interval(self.sampling.get_counted_interval());
         }
     }

@@ -7,11 +7,11 @@ use crate::audience::SamplingInterval;
 use crate::connection::{Connection, DORMANT_SILENCE_ALLOWANCE, Endpoint, PeerKind};
 use crate::delivery::{BaseLayer, RecoveryState, StreamState};
 use crate::membership::{Detachment, DetachmentInput, OriginSummaries, RelayedState};
-use crate::parameters::BASE_LATE_TIMEOUT;
+use crate::parameters::{BASE_LATE_TIMEOUT, BASE_MISS_TIMEOUT};
 use crate::session::SessionId;
 use crate::stream::get_chunk_time;
-use crate::wire::{Message, OriginSummary, Pong, RelayedReading};
-use crate::{Duration, Instant, PeerConfig, Role, Suite};
+use crate::wire::{Message, OriginSummary, Pong, Reachability, RelayedReading};
+use crate::{Bitrate, Duration, Instant, PeerConfig, Role, Suite};
 
 /// The interval between a detached viewer's pings to a neighbour. Two clocks drift by 2 ms in it.
 const NEIGHBOUR_PING_INTERVAL: Duration = Duration::from_secs(10);
@@ -225,12 +225,14 @@ impl Viewer {
             needs_origin: !self.playback.has_started()
                 || self.playback.has_announced_end()
                 || self.receiver.list_parents().iter().any(is_origin),
+            is_scarce_relay: self.is_scarce_relay(endpoint, now),
             is_base_missing,
             is_feed_stalled: is_base_missing
                 && base.is_interrupted()
                 && relayed.stalled_at.is_some_and(|time| now - time < base.age + HOP_AGE),
             is_isolated: is_base_missing
-                && endpoint.get_silence(now) > BASE_LATE_TIMEOUT + allowance,
+                && (endpoint.get_silence(now) > BASE_LATE_TIMEOUT + allowance
+                    || self.has_lost_most_parents(endpoint, now)),
             lacks_layers: lacks_several_layers(endpoint, stream, &self.receiver, now),
             // After the last chunk, the neighbours exit.
             relayed: match is_last_chunk_held {
@@ -238,6 +240,25 @@ impl Viewer {
                 false => relayed,
             },
         }
+    }
+
+    /// See [`DetachmentInput::is_scarce_relay`].
+    fn is_scarce_relay<S: Suite>(&self, endpoint: &Endpoint<S>, now: Instant) -> bool {
+        let mut ids = endpoint.get_connections().iter().map(Connection::get_id);
+        self.membership.get_reachability(now) == Reachability::Open
+            && self.relay.get_uplink_sample().budget > Bitrate::ZERO
+            && ids.any(|id| self.relay.neighbours.is_behind_symmetric_nat(id))
+    }
+
+    /// Returns whether three quarters of several parents have fallen silent, as in a partition.
+    fn has_lost_most_parents<S: Suite>(&self, endpoint: &Endpoint<S>, now: Instant) -> bool {
+        let mut parents = self.receiver.list_parents();
+        parents.sort_unstable();
+        parents.dedup();
+        let connections = parents.iter().filter_map(|&id| endpoint.get_connections().get(id));
+        let silent_count =
+            connections.filter(|parent| parent.get_silence(now) > BASE_MISS_TIMEOUT).count();
+        silent_count > 1 && 4 * silent_count >= 3 * parents.len()
     }
 
     fn build_origin_summary<S: Suite>(

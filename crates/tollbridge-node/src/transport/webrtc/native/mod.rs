@@ -176,6 +176,11 @@ impl NativeTransport {
         }
     }
 
+    /// Returns the most connections that the transport holds.
+    pub fn get_capacity(&self) -> usize {
+        self.directory.lock().get_capacity()
+    }
+
     /// Moves the work of all connections to `shard_count` threads, unless that is 0. There must be
     /// no connection yet.
     pub fn start_shards(

@@ -79,7 +79,7 @@ impl Membership {
 
     /// Follows the viewer's `detachment`. `has_relayed_stall` says that its neighbours report a stall.
     pub fn apply_detachment(&mut self, detachment: &Detachment, has_relayed_stall: bool) {
-        self.origins.set_detached(detachment.is_detached());
+        self.origins.set_detached(detachment.is_detached(), detachment.is_isolated());
         self.origins.set_relayed_stall(has_relayed_stall);
         self.tester.allow_test_gap(detachment.get_max_absence());
     }
