@@ -378,10 +378,7 @@ impl Subscriptions {
         let needs: SmallVec<[Need; 8]> = stripes.clone().map(compute_need).collect();
         let lacks_parent =
             |stripe: &usize| context.mechanisms.push && !self.parents.has_working_parent(*stripe);
-        if self.layers.is_reserving()
-            || self.layers.is_next_layer_fetched()
-            || !(0..stripes.start).any(|stripe| lacks_parent(&stripe))
-        {
+        if self.layers.is_reserving() || !(0..stripes.start).any(|stripe| lacks_parent(&stripe)) {
             // A backlog would fill the downlink's queue before a failed trial can be noticed.
             let min_chunk = match context.is_capped {
                 _ if context.uplink_delay > Duration::ZERO => context.predict_bid_arrival_chunk(),

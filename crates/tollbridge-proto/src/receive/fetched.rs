@@ -20,11 +20,6 @@ impl Receiver {
         }
     }
 
-    #[expect(dead_code, reason = "it gained nothing; see `journal/http-holder.md`")]
-    pub fn set_fetched_layer_count(&mut self, layer_count: usize) {
-        self.subscriptions.layers.set_fetched_layer_count(layer_count);
-    }
-
     /// Records a segment that HTTP has delivered, and so the overlay has not.
     pub fn record_fetched_segment(&mut self, now: Instant, segment: &Segment) {
         let (chunk, stripe) = (segment.get_chunk(), segment.get_stripe());
