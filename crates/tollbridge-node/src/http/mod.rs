@@ -12,7 +12,6 @@ mod overview;
 mod readers;
 mod streams;
 mod tokens;
-mod unnumbered_skips;
 
 use std::io;
 use std::net::SocketAddr;

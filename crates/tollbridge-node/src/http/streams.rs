@@ -11,7 +11,6 @@ use tollbridge_media::chunk_line::{PayloadEncoding, format_played_line, format_s
 use tollbridge_media::{StreamMuxer, VideoCodec};
 use tollbridge_proto::stream::join_layer;
 
-use super::unnumbered_skips::add_unnumbered_skips;
 use crate::{ChunkReader, ChunkReport, NodeHandle};
 
 #[derive(Deserialize)]
@@ -19,8 +18,6 @@ use crate::{ChunkReader, ChunkReport, NodeHandle};
 pub(super) struct ChunksQuery {
     #[serde(default)]
     payload: PayloadEncoding,
-    #[serde(default)]
-    unnumbered: bool,
 }
 
 pub(super) async fn get_chunks(
@@ -28,8 +25,7 @@ pub(super) async fn get_chunks(
     Query(query): Query<ChunksQuery>,
 ) -> Response {
     let encode_report = move |report| Some(format_line(&report, query.payload).into_bytes());
-    let response = stream_reports(node.read_chunks(), "application/x-ndjson", encode_report);
-    if query.unnumbered { add_unnumbered_skips(node, response) } else { response }
+    stream_reports(node.read_chunks(), "application/x-ndjson", encode_report)
 }
 
 pub(super) async fn get_webm(State(node): State<NodeHandle>) -> Response {

@@ -1,8 +1,6 @@
-//! An audience that exceeds its origin's sample, and a viewer that reaches no origin.
+//! An audience that exceeds its origin's sample.
 
-use std::io::{BufRead, BufReader};
-
-use serde_json::{Value, json};
+use serde_json::Value;
 use tollbridge_proto::Phase;
 
 use crate::harness::{NodeProcess, Stream, wait_until};
@@ -48,21 +46,4 @@ fn detached_viewers_play_are_counted_and_learn_of_a_revocation_and_the_end() {
     for (viewer, _) in &mut viewers {
         assert!(viewer.wait_for_exit().success());
     }
-}
-
-#[test]
-fn viewer_that_no_origin_has_answered_reports_unnumbered_skips_until_its_first_chunk() {
-    let stream = Stream::create(&["127.0.0.1"], "");
-    let viewer = stream.start_viewer("");
-    let response = viewer.send_request("GET", "/chunks?unnumbered=true&payload=sha256", &[], "");
-    let mut lines = (BufReader::new(response.into_body().into_reader()).lines())
-        .map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
-    let mut player = Player::read_digests(&viewer);
-    let skip = json!({ "skip": "disconnected" });
-    assert!(lines.by_ref().take(3).all(|line| line == skip));
-
-    let _servers = (stream.start_origin(0, ""), stream.start_publisher(""));
-    let first_chunk = u64::from(player.read_line().unwrap().chunk);
-    let chunks = lines.skip_while(|line| *line == skip).map(|line| line["chunk"].as_u64());
-    assert!(chunks.take(10).eq((first_chunk..first_chunk + 10).map(Some)));
 }
