@@ -180,11 +180,13 @@ impl Subscriptions {
         self.backup.take_if(|backup| backup.id == id);
     }
 
-    /// Returns the stripe to ask for offers of: the unmet one, or one with an expensive parent.
+    /// Returns the stripe to ask for offers of: the unmet one unless `skips_unmet`, or one with an
+    /// expensive parent.
     /// `get_price` returns a neighbour's price. With `has_masks`, it may ask for secondary parents.
     pub fn select_query_need(
         &self,
         has_masks: bool,
+        skips_unmet: bool,
         get_price: impl Fn(SessionId) -> u16,
         random: &mut fastrand::Rng,
     ) -> Option<Need> {
@@ -198,7 +200,7 @@ impl Subscriptions {
                 || expensive.is_none_or(|other| get_price(&other) < unmet.value)
                 || random.bool()
         };
-        self.unmet.filter(is_preferred).or_else(|| {
+        self.unmet.filter(|_| !skips_unmet).filter(is_preferred).or_else(|| {
             // A subtree size of 0 asks for secondary parents.
             let need = expensive?;
             let is_secondary = has_masks

@@ -24,6 +24,8 @@ const BASE_QUERY_INTERVAL: Duration = Duration::from_millis(400);
 const IDLE_QUERY_INTERVAL: Duration = Duration::from_millis(2_500);
 /// An offer with spare uplink shortens the wait for the next query by this factor.
 const VACANCY_INTERVAL_FACTOR: f64 = 0.3;
+/// After this many queries without an offer, nobody may hold the stripe that a viewer lacks.
+const MAX_UNANSWERED_QUERY_COUNT: u32 = 4;
 
 /// A dormant viewer's intervals grow by their own length in this time, since each query may cost two
 /// connections.
@@ -49,6 +51,8 @@ pub struct Discovery {
     interval_factor: f64,
     /// The neighbours that were queried last, each with the offers that may still be followed.
     pending: SmallVec<[(SessionId, u8); 2]>,
+    /// The queries since the last offer that was followed.
+    unanswered_count: u32,
     origin_queries: TokenBucket,
     origin_queried_at: Option<Instant>,
     throttle: Throttle,
@@ -62,6 +66,7 @@ impl Discovery {
             queried_at: Instant::ZERO,
             interval_factor: 1.0,
             pending: SmallVec::new(),
+            unanswered_count: 0,
             origin_queries: TokenBucket::new(ORIGIN_QUERY_INTERVAL),
             origin_queried_at: None,
             throttle: Throttle::NONE,
@@ -133,6 +138,13 @@ impl Discovery {
         is_allowed
     }
 
+    /// Returns whether the next query should name a stripe that the viewer has. That is every second
+    /// one, once several have yielded no offer.
+    pub fn needs_other_stripe(&self) -> bool {
+        self.unanswered_count >= MAX_UNANSWERED_QUERY_COUNT
+            && self.unanswered_count.is_multiple_of(2)
+    }
+
     /// Records a query to `id`, and returns the number of offers to ask for.
     pub fn record_query(&mut self, now: Instant, id: SessionId, urgency: Urgency) -> u8 {
         let follow_count = match urgency {
@@ -140,6 +152,7 @@ impl Discovery {
             Urgency::None => 1,
         };
         self.queried_at = now;
+        self.unanswered_count = self.unanswered_count.wrapping_add(1);
         self.pending.truncate(1);
         self.pending.insert(0, (id, follow_count));
         // One offer may be of a neighbour that the viewer has already.
@@ -150,6 +163,7 @@ impl Discovery {
     pub fn accept_offer(&mut self, id: SessionId, is_vacant: bool) -> bool {
         let entry = self.pending.iter_mut().find(|(other, count)| *other == id && *count > 0);
         let is_accepted = entry.map(|(_, count)| *count -= 1).is_some();
+        self.unanswered_count = if is_accepted { 0 } else { self.unanswered_count };
         if is_accepted && is_vacant {
             self.interval_factor = self.interval_factor.min(VACANCY_INTERVAL_FACTOR);
         }

@@ -230,10 +230,11 @@ impl Receiver {
     /// See [`Subscriptions::select_query_need`].
     pub fn select_query_need(
         &self,
+        skips_unmet: bool,
         get_price: impl Fn(SessionId) -> u16,
         random: &mut fastrand::Rng,
     ) -> Option<Need> {
-        self.subscriptions.select_query_need(self.mechanisms.masks, get_price, random)
+        self.subscriptions.select_query_need(self.mechanisms.masks, skips_unmet, get_price, random)
     }
 
     /// Returns the command that tells `id` its share of `capacity`, if bursts overflow the

@@ -35,6 +35,7 @@ pub struct Node {
 }
 
 pub struct Network {
+    pub layout: Layout,
     pub now: Instant,
     pub nodes: Vec<Node>,
     next_chunk: u32,
@@ -47,6 +48,7 @@ impl Network {
     pub fn new() -> Self {
         let source = SyntheticSource::new(1, Duration::from_secs(1), 1.0);
         let mut network = Self {
+            layout: Layout::new([200, 400, 600, 800, 1_000]).unwrap(),
             now: Instant::ZERO,
             nodes: Vec::new(),
             next_chunk: 0,
@@ -126,7 +128,7 @@ impl Network {
             && let SigningPermission::Start(epoch) | SigningPermission::Continue(epoch) =
                 state.permission
         {
-            let layout = Layout::new([200, 400, 600, 800, 1_000]).unwrap();
+            let layout = self.layout;
             let header = ChunkHeader { epoch, ..self.source.build_header(self.next_chunk, layout) };
             publisher.publish_chunk(
                 self.now,

@@ -123,3 +123,27 @@ fn servers_only_viewers_leave_a_full_origin_to_the_base_layer_of_a_later_viewer(
     network.run_for(SETTLING_DURATION);
     assert_playback(&network, viewer, 1);
 }
+
+/// The relay's uplink is too small to outbid the leaf at the origin, and both lack the same layer.
+#[test]
+fn leaf_finds_a_small_relay_that_consents_after_its_join() {
+    for origin_kbps in (1_900..=2_400).step_by(100) {
+        let mut network = Network::new();
+        network.layout = tollbridge_proto::stream::Layout::default();
+        let max_upload = Some(Bitrate::from_kbps(origin_kbps));
+        let limits = ViewerLimits { max_upload, ..ViewerLimits::default() };
+        network.nodes[ORIGIN].peer.set_limits(network.now, limits);
+        // Over UDP, the test of the relay's NAT would introduce the two.
+        let relay = network.add_node(Role::Viewer, &[CHANNEL]);
+        set_servers_only(&mut network, relay, true);
+        network.run_for(Duration::from_secs(5));
+        let leaf = network.add_node(Role::Viewer, &[UDP, CHANNEL]);
+        let limits = ViewerLimits { relay: false, ..ViewerLimits::default() };
+        network.nodes[leaf].peer.set_limits(network.now, limits);
+        network.run_for(Duration::from_secs(10));
+        network.nodes[relay].peer.set_fixed_budget(Some(Bitrate::from_kbps(750)));
+        set_servers_only(&mut network, relay, false);
+        network.run_for(Duration::from_secs(20));
+        assert_eq!(list_addressed_viewers(&network, leaf), [relay], "{origin_kbps} kbit/s");
+    }
+}

@@ -222,9 +222,17 @@ impl Membership {
             let prefers_open = self.get_reachability(now) == Reachability::Open
                 && unmet_need.is_some_and(|need| need.stripe > 0);
             let state = (urgency, prefers_open);
+            // Moving a stripe to a first relay frees the origin's uplink, and has that relay's measured.
+            let is_origin = |other: &Supplier<'_>| {
+                endpoint.get_connections()[other.id].get_kind() == PeerKind::Origin
+            };
+            let skips_unmet = self.discovery.needs_other_stripe()
+                && urgency == Urgency::Enhancement
+                && !endpoint.is_servers_only()
+                && suppliers.iter().all(is_origin);
             if let Some(id) =
                 self.discovery.poll_query(now, state, self.origins.get_primary(), &recent)
-                && let Some(need) = receiver.select_query_need(get_price, random)
+                && let Some(need) = receiver.select_query_need(skips_unmet, get_price, random)
             {
                 self.send_query(
                     endpoint,
