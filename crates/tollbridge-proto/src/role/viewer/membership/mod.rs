@@ -222,14 +222,7 @@ impl Membership {
             let prefers_open = self.get_reachability(now) == Reachability::Open
                 && unmet_need.is_some_and(|need| need.stripe > 0);
             let state = (urgency, prefers_open);
-            // Moving a stripe to a first relay frees the origin's uplink, and has that relay's measured.
-            let is_origin = |other: &Supplier<'_>| {
-                endpoint.get_connections()[other.id].get_kind() == PeerKind::Origin
-            };
-            let skips_unmet = self.discovery.needs_other_stripe()
-                && urgency == Urgency::Enhancement
-                && !endpoint.is_servers_only()
-                && suppliers.iter().all(is_origin);
+            let skips_unmet = self.skips_unmet_need(endpoint, urgency, &suppliers);
             if let Some(id) =
                 self.discovery.poll_query(now, state, self.origins.get_primary(), &recent)
                 && let Some(need) = receiver.select_query_need(skips_unmet, get_price, random)
@@ -342,6 +335,21 @@ impl Membership {
                 && !is_needed
                 && other.get_opened_at() < min_opened_at
         });
+    }
+
+    /// Returns whether a viewer that knows no relay should ask for a stripe that it has. Moving one to a
+    /// relay frees the origin's uplink, and gives that relay the demand at which it measures its own.
+    fn skips_unmet_need<S: Suite>(
+        &self,
+        endpoint: &Endpoint<S>,
+        urgency: Urgency,
+        suppliers: &[Supplier<'_>],
+    ) -> bool {
+        let get_kind = |other: &Supplier<'_>| endpoint.get_connections()[other.id].get_kind();
+        self.discovery.needs_other_stripe()
+            && urgency == Urgency::Enhancement
+            && !endpoint.is_servers_only()
+            && suppliers.iter().all(|other| get_kind(other) == PeerKind::Origin)
     }
 
     fn send_query<S: Suite>(
