@@ -19,7 +19,15 @@ pub(super) async fn get_metrics(
     let status = node.get_status().await;
     let is_healthy = check_health(node.get_role(), &status, None).is_ok();
     let (ingest, overview) = (node.get_ingest_status(), monitor.borrow().get_overview().clone());
-    match format_metrics(node.get_role(), &status, ingest.as_ref(), &overview, is_healthy) {
+    let listener_bytes =
+        [node.get_http_status(), node.get_hls_status()].map(|own| own.sent_byte_count);
+    match format_metrics(
+        node.get_role(),
+        &status,
+        ingest.as_ref(),
+        &overview,
+        (is_healthy, listener_bytes),
+    ) {
         Ok(text) => ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
@@ -30,7 +38,7 @@ fn format_metrics(
     status: &Status,
     ingest: Option<&IngestStatus>,
     overview: &Overview,
-    is_healthy: bool,
+    (is_healthy, listener_bytes): (bool, [u64; 2]),
 ) -> Result<String> {
     let metrics = Metrics(Registry::new_custom(Some("tollbridge".into()), None)?);
     let labels = [("role", get_role_name(role)), ("version", env!("CARGO_PKG_VERSION"))];
@@ -40,6 +48,7 @@ fn format_metrics(
     add_feed_metrics(&metrics, status)?;
     add_link_metrics(&metrics, status)?;
     add_counters(&metrics, &status.counters)?;
+    add_http_metrics(&metrics, role, status, listener_bytes)?;
     add_load_metrics(&metrics, &status.load)?;
     let help = "The number of the newest signed update that the node holds, or 0.";
     metrics.add_sample("update_number", help, &[], status.update_number as f64)?;
@@ -53,6 +62,35 @@ fn format_metrics(
         add_overview_metrics(&metrics, overview)?;
     }
     TextEncoder::new().encode_to_string(&metrics.0.gather())
+}
+
+/// `listener_bytes` are those below `/media/` and `/hls/`.
+fn add_http_metrics(
+    metrics: &Metrics,
+    role: Role,
+    status: &Status,
+    listener_bytes: [u64; 2],
+) -> Result<()> {
+    let http = status.counters.http;
+    if role == Role::Origin {
+        let help = "Bytes of media that the public listener has sent to caches and viewers.";
+        for (route, byte_count) in ["media", "hls"].into_iter().zip(listener_bytes) {
+            metrics.add_sample(
+                "listener_sent_bytes_total",
+                help,
+                &[("route", route)],
+                byte_count as f64,
+            )?;
+        }
+    } else if role == Role::Viewer {
+        for (source, byte_count) in [("cdn", http.cdn_bytes), ("origin", http.origin_bytes)] {
+            let (help, labels) = ("Bytes of HTTP bodies received.", [("source", source)]);
+            metrics.add_sample("http_received_bytes_total", help, &labels, byte_count as f64)?;
+        }
+        let help = "HTTP requests that failed, timed out, or had a wrong answer.";
+        metrics.add_sample("http_failures_total", help, &[], http.failure_count as f64)?;
+    }
+    Ok(())
 }
 
 fn add_stream_metrics(metrics: &Metrics, status: &Status) -> Result<()> {

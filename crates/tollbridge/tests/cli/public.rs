@@ -164,6 +164,14 @@ fn viewer_without_udp_plays_from_a_listener_and_is_counted_there() {
     let viewer = NodeProcess::start(command);
     viewer.wait_for_status("the viewer plays two layers", |status| status.played_layer_count >= 2);
     assert_eq!(viewer.get_status().neighbour_count, 0);
+    for (node, name) in [
+        (&viewer, "tollbridge_http_received_bytes_total{source=\"origin\"} "),
+        (&origin.node, "tollbridge_listener_sent_bytes_total{route=\"media\"} "),
+    ] {
+        let metrics = node.get_text("/metrics").1;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        assert!(value.parse::<f64>().unwrap() > 10_000.0, "{name}{value}");
+    }
     wait_until("the origin counts the client", || {
         let metrics = origin.node.get_text("/metrics").1;
         metrics.contains("tollbridge_audience_clients{transport=\"http\"} 1\n")
