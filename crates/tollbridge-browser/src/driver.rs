@@ -127,7 +127,7 @@ impl<H: Host> Driver<H> {
         if self.peer.is_drained() || !self.directory.poll_refresh(now, is_http_working) {
             return Vec::new();
         }
-        let urls = self.http.iter_base_urls(HttpSource::Origin);
+        let urls = self.http.iter_listener_urls();
         urls.take(if is_http_working { 1 } else { usize::MAX }).cloned().collect()
     }
 

@@ -76,8 +76,11 @@ impl HttpFetcher {
         let urls = self.own_urls.iter().map(ListenerUrl::as_str).chain(announced);
         self.client.set_base_urls(peer, HttpSource::Cdn, urls);
         // On a stream without a CDN, the user's URLs lead to the origins, whose own terms apply.
-        let listeners = self.own_urls.iter().filter(|_| self.announced_urls.is_none());
-        self.client.set_base_urls(peer, HttpSource::Origin, listeners.map(ListenerUrl::as_str));
+        self.client.set_base_urls(
+            peer,
+            HttpSource::Origin,
+            self.own_urls.iter().map(ListenerUrl::as_str),
+        );
     }
 }
 

@@ -78,6 +78,10 @@ pub struct HttpClient {
     has_tokens: bool,
     /// The base URLs by source, each with the one in use at the front. They end with a slash.
     base_urls: [VecDeque<String>; 2],
+    /// The URLs of [`HttpSource::Origin`] as they were set, with those that are also the CDN's.
+    listener_urls: Vec<String>,
+    /// False once an origin has stated that the stream has no CDN.
+    is_cdn_offered: bool,
     commands: VecDeque<ClientCommand>,
     next_id: u32,
     sent: BTreeMap<u32, Fetch>,
@@ -99,6 +103,8 @@ impl HttpClient {
             is_immediate,
             has_tokens,
             base_urls: Default::default(),
+            listener_urls: Vec::new(),
+            is_cdn_offered: true,
             commands: VecDeque::new(),
             next_id: 0,
             sent: BTreeMap::new(),
@@ -112,34 +118,31 @@ impl HttpClient {
     }
 
     /// Sets the base URLs of `source`, in the order of their use. The one in use stays so, if it is
-    /// among them.
+    /// among them. A URL of both sources counts as the CDN's, so that its terms and its counter apply,
+    /// unless the stream has no CDN.
     pub fn set_base_urls<S: Suite>(
         &mut self,
         peer: &mut Peer<S>,
         source: HttpSource,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) {
-        let mut new_urls = VecDeque::new();
+        let mut new_urls = Vec::new();
         for url in urls.into_iter().map(|url| normalize_base_url(url.as_ref())) {
             if !new_urls.contains(&url) {
-                new_urls.push_back(url);
+                new_urls.push(url);
             }
         }
-        let old_urls = &mut self.base_urls[source as usize];
-        let index = new_urls.iter().position(|url| Some(url) == old_urls.front());
-        new_urls.rotate_left(index.unwrap_or(0));
-        *old_urls = new_urls;
-        let has_urls = |source: HttpSource| !self.base_urls[source as usize].is_empty();
-        peer.set_http_sources(HttpSources {
-            has_cdn: has_urls(HttpSource::Cdn),
-            has_origin: has_urls(HttpSource::Origin),
-            is_immediate: self.is_immediate,
-        });
+        match source {
+            HttpSource::Cdn => self.replace_urls(source, new_urls.into()),
+            HttpSource::Origin => self.listener_urls = new_urls,
+        }
+        self.update_sources(peer);
     }
 
-    /// Returns the base URLs of `source`, the one in use first.
-    pub fn iter_base_urls(&self, source: HttpSource) -> impl Iterator<Item = &String> {
-        self.base_urls[source as usize].iter()
+    /// Returns the base URLs of all listeners, with the one in use first.
+    pub fn iter_listener_urls(&self) -> impl Iterator<Item = &String> {
+        let own_urls = &self.base_urls[HttpSource::Origin as usize];
+        own_urls.iter().chain(self.listener_urls.iter().filter(|url| !own_urls.contains(url)))
     }
 
     /// Returns the next instruction.
@@ -148,6 +151,10 @@ impl HttpClient {
         now: Instant,
         peer: &mut Peer<S>,
     ) -> Option<ClientCommand> {
+        let is_cdn_offered = peer.get_http_terms().is_none_or(|terms| terms.cdn_layer_count > 0);
+        if std::mem::replace(&mut self.is_cdn_offered, is_cdn_offered) != is_cdn_offered {
+            self.update_sources(peer);
+        }
         while self.commands.is_empty() {
             match peer.poll_http_command()? {
                 HttpCommand::Fetch { id, source, name } => {
@@ -205,6 +212,25 @@ impl HttpClient {
         if self.is_unauthorized && status.neighbour_count == 0 && !is_final {
             status.phase = Phase::Unauthorized;
         }
+    }
+
+    fn update_sources<S: Suite>(&mut self, peer: &mut Peer<S>) {
+        let cdn_urls = &self.base_urls[HttpSource::Cdn as usize];
+        let is_direct = |url: &&String| !(self.is_cdn_offered && cdn_urls.contains(url));
+        let direct_urls = self.listener_urls.iter().filter(is_direct).cloned().collect();
+        self.replace_urls(HttpSource::Origin, direct_urls);
+        let has_urls = |source: HttpSource| !self.base_urls[source as usize].is_empty();
+        peer.set_http_sources(HttpSources {
+            has_cdn: has_urls(HttpSource::Cdn),
+            has_origin: has_urls(HttpSource::Origin),
+            is_immediate: self.is_immediate,
+        });
+    }
+
+    fn replace_urls(&mut self, source: HttpSource, mut urls: VecDeque<String>) {
+        let old_urls = &mut self.base_urls[source as usize];
+        urls.rotate_left(urls.iter().position(|url| Some(url) == old_urls.front()).unwrap_or(0));
+        *old_urls = urls;
     }
 
     fn start_fetch<S: Suite>(&mut self, now: Instant, peer: &mut Peer<S>, fetch: Fetch) {

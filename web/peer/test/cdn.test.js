@@ -114,6 +114,12 @@ test("without UDP, viewers play through one cache", TEST_OPTIONS, async (context
     await assertPlaying(lines);
     const skips = lines.slice(startIndex).filter((line) => line.skip);
     assert.ok(skips.length <= MAX_SKIP_COUNT, JSON.stringify(skips));
+    for (const { counters } of [
+      await waitForStatus(page, Boolean),
+      await waitForNode(native, Boolean),
+    ]) {
+      assert.equal(counters.http.origin_bytes, 0, "the cache's bytes have evaded its terms");
+    }
     await killNode(cdn.origins[1]);
     const visitor = await page.context().browser()?.newPage();
     assert.ok(visitor);
@@ -234,3 +240,13 @@ test(
     await waitForStatus(page, (status) => status.phase === "revoked");
   },
 );
+
+test("the cache uses an origin as soon as all have restarted", TEST_OPTIONS, async (context) => {
+  const broadcast = await Broadcast.create(context, 3);
+  const { origins, url } = await startCachedOrigins(context, broadcast);
+  await Promise.all(origins.map(killNode));
+  assert.equal((await fetch(`${url}health`)).status, 502);
+  await broadcast.startOrigin(2, ["--public", new URL(origins[2].publicUrl).host]);
+  await waitUntil(() => fetch(`${origins[2].publicUrl}health`).catch(() => null), Boolean);
+  assert.equal((await fetch(`${url}health`)).status, 200);
+});

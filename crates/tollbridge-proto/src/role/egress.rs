@@ -98,10 +98,6 @@ impl<S: Suite> Peer<S> {
         pong.other_feeds.iter().any(|other| other.has_feed)
     }
 
-    pub(crate) fn get_http_counters(&self) -> crate::http::HttpCounters {
-        self.endpoint.get_counters().http
-    }
-
     /// Returns whether a drain has started.
     pub fn is_draining(&self) -> bool {
         self.drain_deadline.is_some()

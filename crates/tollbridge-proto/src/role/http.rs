@@ -42,6 +42,16 @@ impl<S: Suite> Peer<S> {
         }
     }
 
+    pub(crate) fn get_http_counters(&self) -> crate::http::HttpCounters {
+        self.endpoint.get_counters().http
+    }
+
+    /// At a viewer, returns the terms of the last state.
+    pub(crate) fn get_http_terms(&self) -> Option<HttpTerms> {
+        let RoleState::Viewer(viewer) = &self.role else { return None };
+        viewer.fetcher.get_terms()
+    }
+
     /// At an origin, sets what viewers may fetch.
     pub fn set_http_terms(&mut self, terms: HttpTerms) {
         if let RoleState::Origin(origin) = &mut self.role {

@@ -103,6 +103,10 @@ impl Fetcher {
         self.requests.poll_command()
     }
 
+    pub fn get_terms(&self) -> Option<super::HttpTerms> {
+        self.states.get_terms()
+    }
+
     pub fn get_counters(&self) -> HttpCounters {
         self.counters
     }
