@@ -45,6 +45,9 @@ pub(super) async fn guard_request(
         (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")], reason).into_response()
     } else if !request.body().is_end_stream() {
         (StatusCode::PAYLOAD_TOO_LARGE, "a request must have no body\n").into_response()
+    } else if request.uri().path().contains(['%', '\\']) {
+        // A cache may decode such a path and resolve `..`, and store the answer under another route.
+        (StatusCode::BAD_REQUEST, "a path must contain neither % nor \\\n").into_response()
     } else if request.method() == Method::OPTIONS {
         (StatusCode::NO_CONTENT, PREFLIGHT_HEADERS).into_response()
     } else {

@@ -58,6 +58,38 @@ fn sixty_fans_behind_one_address_load_the_player() {
     }
 }
 
+#[test]
+fn requests_are_limited_by_the_address_that_a_proxy_forwards() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = PublicOrigin::start(&stream, 0, "");
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let agent = config.build().new_agent();
+    let fetch_status = |client_ip| {
+        let request = agent.get(format!("{}other", origin.url));
+        let mut response = request.header("x-forwarded-for", client_ip).call().unwrap();
+        response.body_mut().read_to_vec().unwrap();
+        response.status().as_u16()
+    };
+    let admitted_count = (0..20_000).position(|_| fetch_status("192.0.2.1") == 429);
+    assert!(admitted_count >= Some(1_000), "{admitted_count:?} requests were admitted");
+    assert!((0..20).all(|_| fetch_status("192.0.2.2") == 404));
+}
+
+/// nginx stores the answer to the first of these paths as `/peer/source.js`.
+#[test]
+fn path_that_a_cache_would_normalize_to_another_is_refused() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    let origin = PublicOrigin::start(&stream, 0, "");
+    for (path, expected) in [
+        ("player/retry-1%2F..%2F..%2Fpeer/source.js", 400),
+        ("player/retry-1\\..\\..\\peer/source.js", 400),
+        ("media/access/..%2F..%2Fwatch", 400),
+        ("player/retry-1/source.js?name=%2F", 200),
+    ] {
+        assert_eq!(origin.fetch_path(path).status(), expected, "{path}");
+    }
+}
+
 /// Returns the epoch and the newest chunk, from the body of `start`.
 fn find_live_edge(origin: &PublicOrigin) -> (u64, u32) {
     let mut body = Vec::new();
