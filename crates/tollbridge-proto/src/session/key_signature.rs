@@ -1,4 +1,7 @@
 //! Ed25519 signatures by an X25519 session key, with the conversion of keys that XEdDSA specifies.
+//!
+//! Any XEdDSA verifier accepts them. Unlike in XEdDSA, the nonce is deterministic, so signing needs no
+//! random numbers, and verification rejects keys of small order and non-canonical signatures.
 
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, MontgomeryPoint, Scalar};
@@ -45,5 +48,35 @@ mod tests {
             assert!(!verify_signature(&own, b"other state", &signature));
             assert!(!verify_signature(&other, b"state", &signature));
         }
+    }
+
+    /// The crate `xeddsa` 1.1.0 has made these signatures. The second key has a negative Edwards point.
+    #[test]
+    fn signature_of_another_xeddsa_implementation_verifies() {
+        for (key_byte, text) in [
+            (
+                1,
+                "beba3e75afa8fe2e09f791dd8d32348ac8ee47dbb621de54236871ce7b90a072\
+                 fc1fadb8daaa57be0e6a0eff6e5eb0b115abcfbd2f1dd12c8916213fff4bb30f",
+            ),
+            (
+                3,
+                "2a3451b6706604dcb1125eb70c9b851551dc90d797dd47917d7726fd51ab7892\
+                 3ab28a0821987492773c307e3aceefddfd5a4b96df0c4855781f95dddc374e0d",
+            ),
+        ] {
+            let parse_byte = |index| u8::from_str_radix(&text[2 * index..][..2], 16).unwrap();
+            let key = StandardSuite::derive_public_key(&SecretKey([key_byte; 32]));
+            assert!(verify_signature(&key, b"state", &std::array::from_fn(parse_byte)));
+        }
+    }
+
+    /// Two signatures with one nonce would reveal the key.
+    #[test]
+    fn nonce_depends_on_the_key_and_the_message() {
+        let get_commitment =
+            |byte, message| sign_message(&SecretKey([byte; 32]), message)[..32].to_vec();
+        assert_ne!(get_commitment(1, b"state"), get_commitment(1, b"other"));
+        assert_ne!(get_commitment(1, b"state"), get_commitment(2, b"state"));
     }
 }
