@@ -92,5 +92,6 @@ mod tests {
         sent.sort_by_key(|entry| entry.1);
         expected.sort_by_key(|entry| entry.1);
         assert_eq!(sent, expected);
+        assert!((0..2).all(|index| sent.iter().any(|entry| entry.0 == index)), "a thread is idle");
     }
 }

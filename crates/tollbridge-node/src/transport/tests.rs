@@ -60,13 +60,16 @@ fn wait_for_carrier(origin: &mut Node, client: &mut TestClient, expected: Carrie
     let deadline = read_clock() + Duration::from_secs(30);
     // The origin answers a session's packet without a session with a short reset.
     let datagrams = vec![LARGEST_DATAGRAM.to_vec(), vec![0xff; 40]];
+    // Of the two, only the largest is malformed, so this counter shows its arrival.
+    let count_arrivals = |origin: &Node| origin.get_status().counters.dropped_datagram_count;
+    let initial_count = count_arrivals(origin);
     loop {
         assert!(read_clock() < deadline, "the carrier is not {expected:?}: {:?}", client.selector);
         origin.send_raw_datagram(client.get_locator(), &LARGEST_DATAGRAM);
         let has_answer =
             client.exchange_datagrams(datagrams.clone()).contains(&LARGEST_DATAGRAM.to_vec());
         let carriers = [client.selector.get_send_carrier(), client.selector.get_receive_carrier()];
-        if has_answer && carriers == [expected; 2] {
+        if has_answer && count_arrivals(origin) > initial_count && carriers == [expected; 2] {
             return;
         }
         origin.get_handle().wake_loop();

@@ -99,10 +99,13 @@ fn busy_origins_throttle_waiting_viewers_which_keep_their_sessions_and_recover()
             run_with_load(&mut network, ORIGINS, 1, [load, 0.0]);
             assert!(VIEWERS.into_iter().all(|viewer| network.get_phase(viewer) == Phase::Waiting));
         }
-        // The others also renew their subscriptions at an origin.
-        VIEWERS.map(|viewer| count_origin_datagrams(&network, viewer)).min().unwrap()
+        VIEWERS.map(|viewer| count_origin_datagrams(&network, viewer)).collect::<Vec<_>>()
     };
-    let [idle, busy, recovered] = [0.7, 1.0, 0.3].map(|load| count_datagrams(60, load));
+    let counts = [0.7, 1.0, 0.3].map(|load| count_datagrams(60, load));
+    let [idle, busy, _] = counts.each_ref().map(|own| own.iter().sum::<u64>());
+    assert!(busy * 10 < idle * 9, "datagrams of each viewer in 60 s: {counts:?}");
+    // A child of an origin also renews its subscriptions there.
+    let [idle, busy, recovered] = counts.map(|own| own.into_iter().min().unwrap());
     // Pings are 2 s apart. Under a throttle they are 4 s apart, and carry fewer of the reports.
     let is_expected = idle <= 40 && busy * 5 < idle * 4 && recovered * 5 > idle * 4;
     assert!(is_expected, "{idle}, {busy} and {recovered} datagrams in 60 s");

@@ -76,10 +76,44 @@ fn congestion_at_the_present_rate_postpones_the_probe() {
 #[test]
 fn wait_for_a_failed_layer_grows_unless_the_estimate_has_headroom() {
     let mut viewer = Viewer::new();
-    for (estimate_kbps, expected_s) in [(3_000, 25), (3_000, 50), (3_000, 100), (3_500, 2)] {
+    let cases = [(3_000, 25), (3_000, 50), (3_000, 100), (3_000, 100), (3_500, 2)];
+    for (estimate_kbps, expected_s) in cases {
         viewer.fail_upgrade(Some(3_000));
         assert_eq!(viewer.measure_wait_s(Some(estimate_kbps)), expected_s);
     }
+}
+
+#[test]
+fn only_lasting_headroom_ends_the_wait() {
+    for (headroom_ms, expected) in [(1_500, false), (2_500, true)] {
+        let (mut viewer, mut is_allowed) = (Viewer::new(), false);
+        viewer.fail_upgrade(Some(3_000));
+        while viewer.now - START < Duration::from_secs(12) {
+            let has_headroom = (viewer.now - START).as_millis() % 3_000 < headroom_ms;
+            viewer.update(LOW_KBPS, Some(if has_headroom { 3_900 } else { 2_950 }), false);
+            is_allowed |= viewer.budget.get_upgrade_limit().as_kbps() >= HIGH_KBPS;
+        }
+        assert_eq!(is_allowed, expected, "headroom for {headroom_ms} ms in every 3 s");
+    }
+}
+
+#[test]
+fn failure_delays_no_lower_layer() {
+    let mut viewer = Viewer::new();
+    viewer.fail_upgrade(Some(3_000));
+    // A drop during the overload would be a failure of the lower layer.
+    while viewer.now - START < Duration::from_secs(3) {
+        viewer.update(LOW_KBPS, Some(3_000), false);
+    }
+    viewer.update(700, Some(3_000), false);
+    assert!((LOW_KBPS..HIGH_KBPS).contains(&viewer.budget.get_upgrade_limit().as_kbps()));
+}
+
+#[test]
+fn upgrade_after_congestion_needs_no_estimate() {
+    let mut viewer = Viewer::new();
+    viewer.update(LOW_KBPS, None, true);
+    assert_eq!(viewer.measure_wait_s(None), 2);
 }
 
 #[test]
