@@ -11,7 +11,7 @@ import { getRtpSupport } from "./rtp-support.js";
 
 /** Bounds the base layer of some seconds. */
 const MAX_START_BYTES = 8 << 20;
-/** A peer in one of these has closed its sessions for good. */
+/** A peer in one of these has closed its sessions permanently. */
 const FINAL_PHASES = ["displaced", "revoked", "ended"];
 
 /**

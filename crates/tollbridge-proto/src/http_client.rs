@@ -234,7 +234,7 @@ impl HttpClient {
     }
 
     fn start_fetch<S: Suite>(&mut self, now: Instant, peer: &mut Peer<S>, fetch: Fetch) {
-        if peer.is_token_refused_for_good() {
+        if peer.is_token_refusal_final() {
             return;
         }
         if !self.has_tokens || !fetch.name.has_media() {

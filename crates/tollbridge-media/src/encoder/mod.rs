@@ -2,7 +2,7 @@
 //!
 //! A child process decodes the feed into a buffer. A worker thread takes 200 ms from that
 //! buffer for each chunk number, so the feed's own clock never decides when a chunk is published.
-//! [`Encoder`] is that whole pipeline; Its codec stage, which reads no feed, is [`ChunkEncoder`] for
+//! [`Encoder`] is that whole pipeline. Its codec stage, which reads no feed, is [`ChunkEncoder`] for
 //! VP9 and [`ProcessEncoder`] for H.264.
 
 mod activity;

@@ -13,7 +13,7 @@ pub(super) const CHUNK_COUNTS: [u32; 3] = [4, 2, 1];
 /// A resource that every origin serves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ResourceName {
-    /// `segments/EPOCH/CHUNK-COUNT/PART`, which has one content for good.
+    /// `segments/EPOCH/CHUNK-COUNT/PART`, whose content is immutable.
     Segments(SegmentRange),
     /// `start`: the base segments from the last keyframe at or before the playout position.
     Start,

@@ -18,7 +18,8 @@ use crate::stream::{Digest, HashDomain, StreamCrypto, Timeline, VerifyingKey};
 
 /// The consecutive chunks that have one key.
 const PERIOD_CHUNK_COUNT: u32 = 20;
-/// The periods of a grant after the current one. A refused viewer's keys end within 12 s.
+/// The periods of a grant after the current one. A refused viewer's keys end within 12 s, and open
+/// `start` for 3 s more.
 const FUTURE_PERIOD_COUNT: u32 = 2;
 
 /// What the keys are derived from. Every publisher derives it from the feed key, and only servers

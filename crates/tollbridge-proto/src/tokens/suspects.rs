@@ -1,4 +1,4 @@
-//! The neighbours that, by another viewer's word, the origins do not admit.
+//! The neighbours that the origins do not admit, according to an answer that a viewer has relayed.
 
 use super::neighbour_checker::CHECK_INTERVAL;
 use super::{MAX_CHECKED_COUNT, TokenUse};

@@ -1,4 +1,4 @@
-//! Sends the requests that are due, and gives up those that are late.
+//! Sends the requests that are due, and cancels those that time out.
 
 use super::planner::Planner;
 use super::requests::Request;

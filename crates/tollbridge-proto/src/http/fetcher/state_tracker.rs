@@ -1,4 +1,4 @@
-//! When a viewer asks for the stream's state, and which answers it believes.
+//! When a viewer asks for the stream's state, and which answers it accepts.
 
 use super::requests::Request;
 use crate::clock::ClockReport;

@@ -137,7 +137,7 @@ impl<S: Suite> Peer<S> {
     }
 
     /// Returns whether this viewer is displaced or revoked.
-    pub(crate) fn is_token_refused_for_good(&self) -> bool {
+    pub(crate) fn is_token_refusal_final(&self) -> bool {
         matches!(&self.tokens, Tokens::Viewer(tokens) if tokens.get_refusal().is_some())
     }
 
