@@ -44,7 +44,21 @@ The last two changes save bytes and load in a long wait, and cost quality after 
 | 60 real processes | 0 s | 0.97 | |
 | 40 real processes, 90 % of them on WebRTC | 0 s | 0.94 | |
 
-In the gated test of an outage, 150 of 200 viewers join without a feed. Without dormancy, 2 to 18 lacked a picture 1 s after its return, and now none does. No real browser has been measured.
+In the gated test of an outage, 150 of 200 viewers join without a feed. Without dormancy, 2 to 18 lacked a picture 1 s after its return, and now none does.
+
+## Real browsers
+
+Headless Chromium and Firefox waited beside native viewers, on virtual links without delay or loss. Each case ran once, with up to 22 viewers. Every running viewer played the first chunk without a skip, at five layers or,
+after a fault or without consent, at one to four for some seconds. The cases were waits of 1 and 4 minutes, hidden tabs, tokens, a publisher without input, an outage of a minute with joins, and the next broadcast.
+Native viewers also had two relays or an origin crash, or both origins restart, 0.3 s before the publisher started.
+
+| Waiting with tokens, counted at a router for 3 minutes | Neighbours | MB an hour, sent / received |
+|---|---|---|
+| Native relays | 9 to 11 | 4.2 to 4.7 / 3.9 to 4.4 |
+| Native viewer that does not relay | 8 | 2.0 / 2.1 |
+| Chromium in a hidden tab | 7 | 5.2 / 3.8 |
+| The same without consent | 1 | 0.7 / 0.6 |
+| Firefox | 20 | 11.9 / 12.3 |
 
 ## What failed
 
