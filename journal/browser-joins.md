@@ -31,6 +31,10 @@ chunks, so a share of the answers starts nobody, and still takes the seeds' upli
 
 On twelve new seeds of the rush, kept rose from 0.91 (worst 0.53) to 0.95 (0.73), and p99 fell from 5.8 to 4.5 s. Native viewers keep 0.997.
 
+That figure varies by build. A later one kept only 0.91 on twelve seeds (worst 0.63), and 0.99 with half the urgent share, which took the first picture of `browser-joins.toml` from 3.1 to 3.9 s.
+After the downlink got its single budget, the full share kept 0.98 on 23 seeds (worst 0.83), and 0.92 to 1.00 in six replicates of the test; I did not trace why. Declining urgent requests above a debt of 600 ms
+gave 0.99 for 0.4 s of first picture, and a limit on all demand of a quarter of the budget gave nothing for 0.7 s. Neither was kept.
+
 ## The slowest newcomers
 
 In the rush of `--match-faults`, at 640 joins a second, 7 of 1,500 newcomers still took over 7 s, and one in four runs broke promise 3. Each had a parent, and had requested a keyframe

@@ -22,7 +22,7 @@ In `data-channel-collapses.toml`, 40 of 120 collapsed viewers broke promise 3. T
 | (1) to (3) | 1 | 6 to 7 |
 | **(1) to (4): no discount below a quarter of the subscribed rate** | | 3 |
 
-Efficiency stays at 0.96. `maxPacketLifeTime` would empty the buffer too, but [collapsed Chromium's throughput](studies/browser-transport.md).
+On new seeds, 30 of 90 became 1 of 180. Efficiency stays at 0.96. `maxPacketLifeTime` would empty the buffer too, but [collapsed Chromium's throughput](studies/browser-transport.md).
 
 Whatever makes another flow harder to detect also hurts a viewer beside a real one. These are 20 runs of nine such viewers behind a download and 600 ms of buffer:
 
@@ -54,6 +54,8 @@ The cause was the choice of holders, which knew only their uplinks. One late str
 | **One, and no request beyond 450 ms** | 0.959 | 3 |
 | Alone: 2.5 times the cost for sharing a parent | 0.902 | 22 |
 | With 700 ms: that, or dispersion samples from held packets | 0.955, 0.952 | 8, 9 |
+
+On ten new seeds, efficiency rose from 0.835 to 0.952, and the violators fell from 64 to 6.
 
 ## Idle connections
 
