@@ -1,4 +1,9 @@
 const TIMEOUT_MS = 20_000;
+/** More than the peer requests within a playout delay of 10 s. */
+const MAX_RECENT_URL_COUNT = 128;
+
+/** @type {string[]} */
+let recentUrls = [];
 
 /**
  * Requests the manifest from the public listener at the base URL `url`.
@@ -19,8 +24,12 @@ export async function fetchListener(url) {
  * @returns {Promise<import("./messages.js").Resource>}
  */
 export async function fetchResource(url, { maxBytes, authorization, signal }) {
+  // The peer repeats a request after an invalid body, which the browser's cache would return again.
+  const cache = recentUrls.includes(url) ? "reload" : "default";
+  recentUrls = [url, ...recentUrls].slice(0, MAX_RECENT_URL_COUNT);
   try {
-    const response = await fetch(url, { signal, headers: authorization ? { authorization } : {} });
+    const headers = new Headers(authorization ? { authorization } : {});
+    const response = await fetch(url, { signal, cache, headers });
     let byteCount = 0;
     const limiter = new TransformStream({
       transform(part, controller) {

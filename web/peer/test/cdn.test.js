@@ -250,3 +250,35 @@ test("the cache uses an origin as soon as all have restarted", TEST_OPTIONS, asy
   await waitUntil(() => fetch(`${origins[2].publicUrl}health`).catch(() => null), Boolean);
   assert.equal((await fetch(`${url}health`)).status, 200);
 });
+
+test(
+  "an origin that is cut off from the feed withholds its state",
+  TEST_OPTIONS,
+  async (context) => {
+    const broadcast = await Broadcast.create(context, 3);
+    const { origins } = await startCachedOrigins(context, broadcast);
+    const publisher = await broadcast.startPublisher("synthetic", undefined, LOW_RATES);
+    await Promise.all(
+      origins.map((origin) => waitForNode(origin, ({ phase }) => phase === "live")),
+    );
+    const fetchStatuses = () =>
+      Promise.all(
+        ["health", "media/state/0"].map(
+          async (path) => (await fetch(origins[0].publicUrl + path)).status,
+        ),
+      );
+    const waitForStatuses = (/** @type {string} */ expected) =>
+      waitUntil(fetchStatuses, (statuses) => statuses.join() === expected);
+    await waitForStatuses("200,200");
+    // Origins ping each other at the latest during a stall.
+    publisher.child.kill("SIGSTOP");
+    await sleep(3_000);
+    assert.deepEqual(await fetchStatuses(), [200, 200]);
+    const others = origins.slice(1);
+    for (const { child } of others) child.kill("SIGSTOP");
+    await waitForStatuses("503,404").finally(() => {
+      for (const { child } of [publisher, ...others]) child.kill("SIGCONT");
+    });
+    await waitForStatuses("200,200");
+  },
+);

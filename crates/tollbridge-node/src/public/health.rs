@@ -18,7 +18,7 @@ async fn get_health(State(node): State<NodeHandle>) -> (StatusCode, &'static str
     match node.access_peer(|peer, now| (peer.is_draining(), peer.is_cut_off(now))).await {
         Ok((false, false)) => (StatusCode::OK, "ok\n"),
         Ok((false, true)) => {
-            (StatusCode::SERVICE_UNAVAILABLE, "this origin has no feed, and another has it\n")
+            (StatusCode::SERVICE_UNAVAILABLE, "this origin has no feed, and another may have it\n")
         }
         Ok((true, _)) | Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
     }

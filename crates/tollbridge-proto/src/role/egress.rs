@@ -11,6 +11,8 @@ use crate::{Bitrate, Duration, Instant, LAYER_COUNT, MeshReport, PlaylistReport,
 const MAX_IDLE_QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// After congestion, the measured budget of a busy origin replaces the user's limit for this long.
 const CONGESTION_MEMORY: Duration = Duration::from_secs(60);
+/// An origin without the feed hears from each reachable server several times within this duration.
+const MAX_SERVER_SILENCE: Duration = Duration::from_secs(2);
 /// The inverse of the share of the user's limit that admission leaves to no child.
 const FILE_RESERVE_DIVISOR: u64 = 64;
 /// The inverse of the share of the uplink for which enhancements over HTTP displace the overlay's.
@@ -91,11 +93,23 @@ impl<S: Suite> Peer<S> {
         matches!(&self.role, RoleState::Origin(origin) if origin.has_feed_ended(now))
     }
 
-    /// At an origin, returns whether it lacks the feed while another origin has it.
+    /// At an origin, returns whether it lacks the feed while another origin has it, or while it has
+    /// lost its contact to the publishers and to the other origins during a broadcast.
     pub fn is_cut_off(&self, now: Instant) -> bool {
         let RoleState::Origin(origin) = &self.role else { return false };
         let pong = origin.feed.build_viewer_pong(&self.stream, now, Duration::ZERO);
-        pong.other_feeds.iter().any(|other| other.has_feed)
+        if !pong.is_feed_stalled || pong.other_feeds.iter().any(|other| other.has_feed) {
+            return pong.is_feed_stalled;
+        }
+        let has_publisher = (origin.iter_publishers())
+            .filter_map(|id| self.endpoint.get_connections().get(id))
+            .any(|connection| connection.get_silence(now) < MAX_SERVER_SILENCE);
+        let others = origin.feed.build_mesh_report(now, Duration::ZERO).origins;
+        pong.newest_chunk > 0
+            && !pong.has_ended
+            && !has_publisher
+            && others.iter().any(|other| !other.has_exited)
+            && others.iter().all(|other| other.age > MAX_SERVER_SILENCE)
     }
 
     /// Returns whether a drain has started.

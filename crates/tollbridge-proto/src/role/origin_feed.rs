@@ -69,6 +69,10 @@ impl OriginFeed {
         udp_silence: Duration,
     ) -> MeshReport {
         self.playlist = playlist;
+        self.build_mesh_report(now, udp_silence)
+    }
+
+    pub fn build_mesh_report(&self, now: Instant, udp_silence: Duration) -> MeshReport {
         self.selector.build_mesh_report(now, udp_silence)
     }
 

@@ -8,6 +8,7 @@ mod pacer;
 mod responses;
 mod routes;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::Router;
@@ -35,6 +36,7 @@ struct Media {
     responses: Mutex<responses::ResponseTable>,
     /// Absent on an open stream, and until a server has sent it.
     access_secret: Mutex<Option<AccessSecret>>,
+    is_cut_off: AtomicBool,
     pacer: Arc<MediaPacer>,
     /// Signals a request that has started to wait.
     new_request: Notify,
@@ -51,6 +53,7 @@ pub(super) fn build_router<S: DatagramSocket>(
         catalog: Mutex::new(node.get_peer_mut().create_catalog().expect("the node is an origin")),
         responses: Mutex::default(),
         access_secret: Mutex::default(),
+        is_cut_off: AtomicBool::default(),
         pacer,
         new_request: Notify::new(),
     });
@@ -76,6 +79,7 @@ async fn update_catalog(media: Arc<Media>, terms: HttpTerms) -> Result<(), NodeS
         let shared = media.clone();
         let update = media.node.access_peer(move |peer, now| {
             peer.set_http_terms(terms);
+            shared.is_cut_off.store(peer.is_cut_off(now), Ordering::Relaxed);
             let is_updated =
                 shared.catalog.try_lock().map(|mut own| peer.update_catalog(now, &mut own)).is_ok();
             (is_updated, peer.get_token_ledger_mut().and_then(|ledger| ledger.get_access_secret()))

@@ -56,7 +56,10 @@ impl MediaPacer {
         let retained = (SMOOTHING_TIME - elapsed).as_secs_f64() * state.client_count;
         let requested = std::mem::take(&mut state.base_duration).as_secs_f64();
         state.client_count = (retained + requested) / SMOOTHING_TIME.max(elapsed).as_secs_f64();
-        self.bodies.add_egress(now, egress)
+        // States need no key and are not paced, so a flood of them could displace the overlay.
+        let max_rate = state.allowance.map_or(Bitrate::ZERO, |allowance| allowance.rate);
+        let total = self.bodies.add_egress(now, egress);
+        Egress { current_rate: total.current_rate.min(egress.current_rate + max_rate), ..total }
     }
 
     pub fn get_status(&self) -> HlsStatus {
@@ -163,6 +166,16 @@ mod tests {
             assert_eq!(enhancement_share == 1.0, expected_layer_count == 5);
             assert_eq!(pacer.get_layer_count(), expected_layer_count);
         }
+    }
+
+    #[test]
+    fn states_take_at_most_the_allowance_from_the_overlay() {
+        let pacer = create_pacer(1_000, 500);
+        for _ in 0..2_000 {
+            pacer.pace_body(Instant::ZERO, &ResourceName::State { chunk: 0 }, vec![0; 500].into());
+        }
+        let egress = pacer.add_egress(Instant::ZERO + CHUNK_DURATION, Egress::default());
+        assert_eq!(egress.current_rate, Bitrate::from_kbps(1_000));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The handlers of the resources, with their cache headers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
@@ -43,6 +44,10 @@ fn parse_name(text: &str) -> Result<ResourceName, Rejection> {
 }
 
 async fn serve_resource(media: &Media, name: ResourceName) -> Result<Response, Rejection> {
+    // A cache would share this origin's stall with the whole audience. After a 404 it asks another.
+    if !matches!(name, ResourceName::Segments(_)) && media.is_cut_off.load(Ordering::Relaxed) {
+        return Err(Rejection::new(StatusCode::NOT_FOUND, "this origin is cut off from the feed"));
+    }
     let mut answers =
         lock_mutex(&media.responses).look_up(read_clock(), &lock_mutex(&media.catalog), name);
     if *answers.borrow() == Answer::Pending {

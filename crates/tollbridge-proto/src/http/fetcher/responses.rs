@@ -12,6 +12,9 @@ use crate::session::PublicKey;
 use crate::stream::{InsertOutcome, Segment};
 use crate::{Duration, Instant, Suite};
 
+/// A base segment that has arrived within this time outweighs an origin's report of an earlier stall.
+const MAX_BASE_AGE: Duration = Duration::from_secs(1);
+
 /// What a response has delivered.
 #[derive(Debug, Default)]
 pub struct Delivery {
@@ -110,6 +113,10 @@ impl Fetcher {
         state: Option<HttpState>,
         stream: &StreamState<S>,
     ) -> Option<Pong> {
+        if state.as_ref().is_some_and(|state| is_outdated_stall(now, &state.pong, stream)) {
+            self.requests.change_server(request.source);
+            return None;
+        }
         let (own_clock, is_authentic) = (stream.get_clock().get_report(now), state.is_some());
         let pong = state.and_then(|state| self.states.accept_state(now, request, state, own_clock));
         match &pong {
@@ -140,4 +147,13 @@ impl Fetcher {
         self.counters.failure_count += 1;
         self.requests.record_failure(now, request, retry_after);
     }
+}
+
+/// Returns whether the origin of `pong` has stalled before chunks that still reach the viewer.
+fn is_outdated_stall<S: Suite>(now: Instant, pong: &Pong, stream: &StreamState<S>) -> bool {
+    let newest_header = stream.get_store().get_newest_header();
+    pong.is_feed_stalled
+        && !pong.has_ended
+        && stream.get_base_age(now) < MAX_BASE_AGE
+        && newest_header.is_some_and(|header| header.chunk > pong.newest_chunk)
 }

@@ -10,6 +10,9 @@ use crate::stream::{HashDomain, Layout};
 use crate::{Bitrate, CHUNK_DURATION, Duration, Instant, Suite};
 
 /// With the request for the state, these fit the six connections of a browser over HTTP/1.1.
+const MAX_MEDIA_REQUEST_COUNT: usize = 5;
+/// Two requests carry the base layer only while a response takes less than 0.8 s, so a viewer without
+/// another path also uses the connections that the enhancements leave.
 const MAX_BASE_REQUEST_COUNT: usize = 2;
 const MAX_ENHANCEMENT_REQUEST_COUNT: usize = 3;
 /// The time beyond its expected duration after which a request has failed. It covers the 500 ms for
@@ -70,7 +73,8 @@ impl Fetcher {
         deadlines: Deadlines,
     ) {
         while self.count_requests(|request| request.name == ResourceName::Start) == 0
-            && self.count_requests(Request::is_base) < MAX_BASE_REQUEST_COUNT
+            && (self.count_requests(Request::is_base) < MAX_BASE_REQUEST_COUNT
+                || (input.is_isolated && self.has_free_connection()))
             && let Some(range) = self.create_planner(input, deadlines).plan_base()
         {
             let timeout = self.compute_timeout(input.now, source);
@@ -88,6 +92,7 @@ impl Fetcher {
     ) {
         let now = input.now;
         while self.count_requests(Request::is_enhancement) < MAX_ENHANCEMENT_REQUEST_COUNT
+            && self.has_free_connection()
             && self.budget_spent_until <= now
             && let Some(range) = self.create_planner(input, deadlines).plan_enhancement(layer_count)
         {
@@ -141,6 +146,10 @@ impl Fetcher {
         self.count_requests(Request::is_enhancement) > 1
             && self.count_requests(|request| request.is_enhancement() && self.is_late(now, request))
                 > 0
+    }
+
+    fn has_free_connection(&self) -> bool {
+        self.count_requests(|request| request.name.has_media()) < MAX_MEDIA_REQUEST_COUNT
     }
 
     fn is_late(&self, now: Instant, request: &Request) -> bool {
