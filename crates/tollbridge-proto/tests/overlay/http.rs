@@ -102,7 +102,7 @@ fn viewer_without_udp_skips_nothing_while_its_only_server_answers_1200_ms_late()
 
 #[test]
 fn states_of_a_stalled_origin_do_not_stop_a_viewer_that_receives_later_chunks() {
-    let stalled_origin = Some(start_swarm());
+    let stalled_origin = Some(Swarm::new());
     let counters =
         run_with_faulty_listener(&mut start_without_udp(), 20, Duration::ZERO, stalled_origin);
     assert_eq!(counters.skipped_chunk_count, 0);
