@@ -256,6 +256,20 @@ mod tests {
     }
 
     #[test]
+    fn file_of_release_767cf0d_names_its_broadcast() {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../tollbridge/tests/released/767cf0d/tollbridge/end-5887d5ba9732e7ee-8b155cb3ce0ad322.toml"
+        );
+        let ends = EndStore::open(path.into()).read_ends(&HostTime::read_clocks()).unwrap();
+        let fields: Vec<_> = (ends.iter())
+            .map(|end| (end.number, end.timeline, end.stream_time.as_micros(), end.last_chunk))
+            .collect();
+        let timeline = Some(Timeline(2_981_927_935));
+        assert_eq!(fields, [(1_799_584_527_902_801, timeline, 177_910_565_176, 889_554)]);
+    }
+
+    #[test]
     fn corrupt_file_is_ignored_until_a_save_replaces_it() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("end.toml");

@@ -18,6 +18,7 @@ use harness::{NodeProcess, TIMEOUT, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/e71ec7e");
 const LIMITS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/d4570e1");
+const STATE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/767cf0d");
 /// The port of the first origin in each descriptor.
 const OPEN_STREAM_PORT: u16 = 23917;
 const TOKEN_STREAM_PORT: u16 = 23919;
@@ -29,11 +30,15 @@ struct Fixtures(TempDir);
 
 impl Fixtures {
     fn copy() -> Self {
-        let directory = TempDir::new().unwrap();
-        let source = format!("{FIXTURE_DIRECTORY}/.");
-        let status = Command::new("cp").args(["-R", &source]).arg(directory.path()).status();
+        let fixtures = Self(TempDir::new().unwrap());
+        fixtures.add_directory(FIXTURE_DIRECTORY);
+        fixtures
+    }
+
+    fn add_directory(&self, directory: &str) {
+        let source = format!("{directory}/.");
+        let status = Command::new("cp").args(["-R", &source]).arg(self.0.path()).status();
         assert!(status.unwrap().success());
-        Self(directory)
     }
 
     fn read_file(&self, name: &str) -> String {
@@ -191,6 +196,25 @@ fn tokens_and_fresh_state_carry_a_restricted_broadcast() {
     for viewer in viewers.map(|arguments| fixtures.start_node(&arguments)) {
         wait_for_playback(&viewer, 1);
     }
+}
+
+#[test]
+fn stored_revocation_and_quota_count_still_apply() {
+    let (fixtures, _lock) = (Fixtures::copy(), lock_port(TOKEN_STREAM_PORT));
+    fixtures.add_directory(STATE_DIRECTORY);
+    let descriptor = "test-only-token/stream.toml";
+    let origin =
+        fixtures.start_node(&format!("origin {descriptor} --key test-only-token/origin-0.key"));
+    let _publisher = fixtures.start_node(&format!("publish {descriptor} --source synthetic"));
+    let token = fixtures.run_command(&format!("token {descriptor}"));
+    let viewer = fixtures.start_node(&format!(
+        "view {descriptor} --max-layer 0 --token {token} --upload-quota 5GB --limits-file limits.toml"
+    ));
+    assert!(viewer.get_status().quota_used_bytes >= 83_312);
+    wait_for_playback(&viewer, 1);
+    // The checksum is the one that the released origin reported.
+    let expected = json!({"tokens": {"revoked_count": 1, "revoked_checksum": 229_368_452}});
+    assert_includes(&get_json(&origin, "/status"), &expected, "status");
 }
 
 #[test]
