@@ -13,6 +13,17 @@ records one bug: who found it, its cause, the fix and the test.
 | [RTP at the native end](native-rtp.md) | What does a browser cost an origin, and which library carries it? |
 | [RTP in the page](page-rtp.md) | How does a page choose its carrier, and what limits its memory and CPU time? |
 | [The web audience](web-audience.md) | What does the core need for an audience of browsers? Revises "The browser model". |
+| [Browsers in a rush of joins](browser-joins.md) | What does an origin owe a newcomer that no relay has reached? |
+| [Data channels on collapsed and lossy links](sctp-windows.md) | Why did they break promises 3 and 4? |
+| [Kick-off](kick-off.md) | How do the trees exist without a feed? |
+| [Leaving the origin](leaving-the-origin.md) | What does a viewer cost an origin, and how does it play without one? |
+| [An origin's shards](origin-shards.md) | How do an origin's connections use several cores? |
+| [Adding servers](added-servers.md) | How do relays and origins join a running match, and how many does a web audience need? |
+| [HTTP as a holder](http-holder.md) | What does a viewer fetch from a CDN, and when? |
+| [HTTP delivery](http-delivery.md) | How does a cache share restricted segments, and how soon does a page have a picture? Revises "Browser transports". |
+| [H.264 layers](h264-layers.md) | How does x264's public interface encode droppable layers with B frames, and what do they gain? |
+| [The downlink's budget](downlink-budget.md) | When does a viewer probe for a layer, and how do several viewers divide one link? |
+| [Convergence](convergence.md) | Which changes put idle uplink to use sooner? |
 | [The origins' seeds](origin-seeds.md) | How do viewers keep their layers through a rush of joins? |
 | [Overload and retries](overload-retries.md) | How does an origin's overload end by itself? Revises "Origin overload" and "Origin CPU limit". |
 | [The receive path's interfaces](receive-interfaces.md) | Which values go into and out of the receive path? Revises "The viewer's components". |
