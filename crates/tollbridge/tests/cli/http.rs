@@ -127,7 +127,7 @@ fn each_role_serves_its_page_and_only_its_own_routes() {
     assert!(origin.get_text("/").1.contains("dashboard.js"));
     let script = origin.send_request("GET", "/dashboard/dashboard.js", &[], "");
     assert_eq!(script.headers()["content-type"], "text/javascript; charset=utf-8");
-    for path in ["/chunks", "/limits", "/../player/index.html"] {
+    for path in ["/chunks", "/live.webm", "/../player/index.html"] {
         assert_eq!(origin.get_text(path).0, 404, "{path}");
     }
     assert_eq!(viewer.get_text("/chunks?payload=md5").0, 400);
