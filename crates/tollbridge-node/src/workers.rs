@@ -37,10 +37,20 @@ pub(crate) struct WorkerQueue {
     busy_us: AtomicU64,
 }
 
+/// A join that is further along goes first. Otherwise a rush of browsers fills the workers with
+/// DTLS handshakes, while the key exchanges of those that have a connection expire.
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    UrgentKeyExchange,
+    KeyExchange,
+    #[cfg_attr(not(feature = "webrtc"), allow(dead_code))]
+    DtlsHandshake,
+}
+
 #[derive(Default)]
 struct Queue {
-    urgent_jobs: VecDeque<Job>,
-    other_jobs: VecDeque<Job>,
+    /// By [`Priority`], each with the time of its submission.
+    jobs: [VecDeque<(Instant, Job)>; 3],
     is_closed: bool,
 }
 
@@ -78,8 +88,10 @@ impl Workers {
     pub(crate) fn submit_job(&mut self, job: KeyExchange<StandardSuite>) {
         self.pending_count += 1;
         let sender = self.result_sender.clone();
+        let priority =
+            if job.is_urgent() { Priority::UrgentKeyExchange } else { Priority::KeyExchange };
         // The node may have stopped.
-        self.jobs.push_job(job.is_urgent(), Box::new(move |now| _ = sender.send(job.run(now))));
+        self.jobs.push_job(priority, Box::new(move |now| _ = sender.send(job.run(now))));
     }
 
     /// Returns the next result of a key exchange.
@@ -96,17 +108,17 @@ impl Drop for Workers {
 }
 
 impl WorkerQueue {
-    pub(crate) fn push_job(&self, is_urgent: bool, job: Job) {
-        let mut queue = self.lock_queue();
-        if is_urgent { &mut queue.urgent_jobs } else { &mut queue.other_jobs }.push_back(job);
-        drop(queue);
+    pub(crate) fn push_job(&self, priority: Priority, job: Job) {
+        self.lock_queue().jobs[priority as usize].push_back((read_clock(), job));
         self.has_changed.notify_one();
     }
 
-    /// Returns the number of jobs that wait for a thread.
+    /// Returns for how long the oldest job of a DTLS handshake has waited at `now`.
     #[cfg_attr(not(feature = "webrtc"), expect(dead_code))]
-    pub(crate) fn get_waiting_count(&self) -> usize {
-        self.lock_queue().other_jobs.len()
+    pub(crate) fn get_dtls_delay(&self, now: Instant) -> Duration {
+        let queue = self.lock_queue();
+        let oldest = queue.jobs[Priority::DtlsHandshake as usize].front();
+        oldest.map_or(Duration::ZERO, |(submitted_at, _)| now - *submitted_at)
     }
 
     fn lock_queue(&self) -> MutexGuard<'_, Queue> {
@@ -129,13 +141,29 @@ impl WorkerQueue {
     fn wait_for_job(&self) -> Option<Job> {
         let mut queue = self.lock_queue();
         while !queue.is_closed {
-            if let Some(job) =
-                queue.urgent_jobs.pop_front().or_else(|| queue.other_jobs.pop_front())
-            {
+            if let Some((_, job)) = queue.jobs.iter_mut().find_map(VecDeque::pop_front) {
                 return Some(job);
             }
             queue = self.has_changed.wait(queue).ok()?;
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_exchanges_overtake_waiting_dtls_handshakes() {
+        let (queue, (sender, numbers)) = (WorkerQueue::default(), mpsc::channel());
+        let priorities =
+            [Priority::DtlsHandshake, Priority::KeyExchange, Priority::UrgentKeyExchange];
+        for (number, priority) in priorities.into_iter().cycle().take(6).enumerate() {
+            let sender = sender.clone();
+            queue.push_job(priority, Box::new(move |_| sender.send(number).unwrap()));
+        }
+        (0..6).for_each(|_| queue.wait_for_job().unwrap()(Instant::ZERO));
+        assert_eq!(Vec::from_iter(numbers.try_iter()), [2, 5, 1, 4, 0, 3]);
     }
 }

@@ -8,7 +8,7 @@ use tollbridge_webrtc::{
 };
 
 use crate::transport::demultiplexer::is_dtls;
-use crate::workers::WorkerQueue;
+use crate::workers::{Priority, WorkerQueue};
 
 /// The packets that one handshake takes, retransmissions included. It bounds the cost of forged ones.
 const MAX_PACKET_COUNT: usize = 48;
@@ -169,7 +169,7 @@ impl JobQueue {
             let _ = sender.send(job);
         };
         match &self.workers {
-            Some(workers) => workers.push_job(false, Box::new(|_| run_job())),
+            Some(workers) => workers.push_job(Priority::DtlsHandshake, Box::new(|_| run_job())),
             None => run_job(),
         }
     }

@@ -43,8 +43,8 @@ const CONNECTION_BYTES: u64 = 24 << 10;
 /// A viewer starts at most 5,000 connections per second.
 const VIEWER_ACCEPT_INTERVAL: Duration = Duration::from_micros(200);
 const ACCEPT_BURST_COUNT: usize = 512;
-/// With this many jobs, the workers are behind: one needs about 100 ms for them.
-const MAX_WAITING_JOB_COUNT: usize = 1_024;
+/// While a handshake's job has waited this long, the workers are behind.
+const MAX_JOB_DELAY: Duration = Duration::from_millis(100);
 /// It exceeds a page's, so that the page is the first to close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -236,7 +236,7 @@ impl NativeTransport {
         let Some(vacancy) = self.directory.lock().find_vacancy(locator) else { return false };
         let is_admitted = self.accepts.has_token(now, ACCEPT_BURST_COUNT)
             && (self.workers.as_ref())
-                .is_none_or(|workers| workers.get_waiting_count() < MAX_WAITING_JOB_COUNT)
+                .is_none_or(|workers| workers.get_dtls_delay(now) < MAX_JOB_DELAY)
             && peer.admit_transport_handshake(now);
         if is_admitted {
             self.accepts.take_token(now, ACCEPT_BURST_COUNT);
