@@ -55,8 +55,16 @@ struct PacketList<H> {
 
 impl<H> QueueWriter<H> {
     pub fn is_full(&self) -> bool {
+        self.get_weight() >= self.capacity_bytes
+    }
+
+    #[cfg_attr(not(feature = "webrtc"), expect(dead_code))]
+    pub fn is_half_full(&self) -> bool {
+        self.get_weight() >= self.capacity_bytes / 2
+    }
+
+    fn get_weight(&self) -> usize {
         self.counters.queued_bytes.load(Ordering::Relaxed) + self.list.get_weight()
-            >= self.capacity_bytes
     }
 
     /// Appends an entry, even to a full queue.

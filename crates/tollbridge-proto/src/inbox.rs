@@ -21,7 +21,7 @@ pub const INBOX_CAPACITY: usize = 16_384;
 /// The datagrams of one session that may wait.
 const SESSION_CAPACITY: usize = 64;
 /// The inverse of the share of the capacity, and of the turns, that unknown senders have.
-const UNKNOWN_DIVISOR: usize = 8;
+pub const UNKNOWN_DIVISOR: usize = 8;
 /// A session's datagram that has waited for this long has been repeated or superseded.
 const MAX_SESSION_AGE: Duration = Duration::from_secs(1);
 /// The peer is overloaded while a session waits this long for its turn.

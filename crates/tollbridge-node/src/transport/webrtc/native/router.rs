@@ -17,7 +17,8 @@ pub(super) type RoutedPacket = (Arrival, Option<Locator>);
 /// A connection stays on the shard of its locator, whichever address its packets come from.
 pub(super) struct Router {
     pub directory: SharedDirectory,
-    pub shards: Vec<(QueueWriter<RoutedPacket>, Thread)>,
+    /// For each shard, the queue of its connections and that of all other senders.
+    pub shards: Vec<([QueueWriter<RoutedPacket>; 2], Thread)>,
 }
 
 impl PacketRouter for Router {
@@ -30,15 +31,16 @@ impl PacketRouter for Router {
             if locator.is_some() || is_stun(packet) {
                 let address = locator.map_or(arrival.source, Locator::get_address);
                 let index = select_thread(address, self.shards.len());
-                self.shards[index].0.offer_entry((arrival, locator), packet);
+                self.shards[index].0[usize::from(locator.is_none())]
+                    .offer_entry((arrival, locator), packet);
             }
         }
         true
     }
 
     fn flush_packets(&mut self) {
-        for (packets, thread) in &mut self.shards {
-            if packets.flush() {
+        for (queues, thread) in &mut self.shards {
+            if queues.each_mut().map(QueueWriter::flush).contains(&true) {
                 thread.unpark();
             }
         }

@@ -143,11 +143,15 @@ impl ThreadedShards {
                 }
             };
             let (packet_writer, packets) = create_queue(INPUT_CAPACITY_BYTES / shard_count);
+            let (unknown_writer, unknown_packets) =
+                create_queue(INPUT_CAPACITY_BYTES / shard_count / 4);
             let (output_writer, outputs) = create_queue(INPUT_CAPACITY_BYTES / shard_count);
             let counters = Arc::<ShardCounters>::default();
             let mut thread = ShardThread {
                 shard,
                 packets,
+                unknown_packets,
+                turn_count: 0,
                 packet_output,
                 outputs: output_writer,
                 changes: BTreeMap::new(),
@@ -156,7 +160,7 @@ impl ThreadedShards {
                 max_upload: None,
             };
             let inputs = QueueThread::start("shard", move |inputs| thread.run_iteration(inputs))?;
-            router.shards.push((packet_writer, inputs.get_thread()));
+            router.shards.push(([packet_writer, unknown_writer], inputs.get_thread()));
             handles.push(ShardHandle { inputs, outputs, batches, counters });
         }
         let router = match socket.as_udp_socket() {

@@ -207,3 +207,25 @@ fn connection_limit_follows_the_shards_and_the_memory() {
         assert!(SETUP_TIMEOUT.as_micros() / accept_interval.as_micros() < capacity as u64);
     }
 }
+
+#[test]
+fn first_checks_leave_room_for_the_datagrams_of_connections() {
+    let mut server = EchoServer::start((3, true));
+    let mut client = server.connect_client(true);
+    let check = stun::encode_check([1; 12], ("aaaaaaaa", "cccc"), &ORIGIN_PASSWORD, true);
+    let sockets = [(); 50].map(|()| ClientSocket::bind("127.0.0.1:0").unwrap());
+    // Each shard gets about twice what its queue to the stalled event loop holds.
+    for _ in 0..400 {
+        sockets.iter().for_each(|socket| _ = socket.send_to(&check, server.address).unwrap());
+        sleep_until(read_clock() + Duration::from_millis(2));
+    }
+    sleep_until(read_clock() + Duration::from_millis(300));
+    client.exchange_datagrams(vec![vec![0xfd]]);
+    sleep_until(read_clock() + Duration::from_millis(300));
+
+    let deadline = read_clock() + TIMEOUT;
+    while !client.exchange_datagrams(Vec::new()).contains(&vec![0xfd]) {
+        assert!(read_clock() < deadline, "the checks have displaced the datagram");
+        server.run_once();
+    }
+}

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use tollbridge_proto::inbox::MAX_TURN_DELAY;
+use tollbridge_proto::inbox::{MAX_TURN_DELAY, UNKNOWN_DIVISOR};
 use tollbridge_proto::{Bitrate, Duration, Instant, Locator};
 
 use super::router::RoutedPacket;
@@ -61,6 +61,9 @@ pub(super) struct ShardCounters {
 pub(super) struct ShardThread {
     pub shard: Shard,
     pub packets: QueueReader<RoutedPacket>,
+    /// Those of no connection. A rush of them must not displace the viewers that play.
+    pub unknown_packets: QueueReader<RoutedPacket>,
+    pub turn_count: usize,
     pub packet_output: PacketOutput,
     pub outputs: QueueWriter<Output>,
     /// The latest change of each connection, while `outputs` is full.
@@ -82,6 +85,7 @@ impl ShardThread {
         for event in self.shard.update_connections(send, now, self.max_upload) {
             match event {
                 Event::Change(change) => _ = self.changes.insert(change.locator, change),
+                Event::FirstCheck(..) if self.outputs.is_half_full() => {}
                 _ => self.outputs.offer_entry(Output::Event(event.into()), &[]),
             }
         }
@@ -97,11 +101,14 @@ impl ShardThread {
         let is_behind = next_arrival.is_some_and(|time| now - time > MAX_TURN_DELAY);
         let counters = &self.counters;
         counters.is_behind.store(is_behind, Ordering::Relaxed);
-        counters.dropped_count.store(self.packets.get_dropped_count(), Ordering::Relaxed);
+        let dropped_count =
+            self.packets.get_dropped_count() + self.unknown_packets.get_dropped_count();
+        counters.dropped_count.store(dropped_count, Ordering::Relaxed);
         counters.send_us.fetch_add((sent_at - started_at).as_micros(), Ordering::Relaxed);
         counters.busy_us.fetch_add((read_clock() - started_at).as_micros(), Ordering::Relaxed);
         match next_arrival {
             Some(_) => Instant::ZERO,
+            None if !self.unknown_packets.is_empty() => Instant::ZERO,
             None if !self.changes.is_empty() => started_at + TIMER_TICK,
             None => self.shard.connections.poll_timeout().max(started_at + TIMER_TICK),
         }
@@ -134,9 +141,12 @@ impl ShardThread {
     /// Returns the time of its end.
     fn handle_packets(&mut self, started_at: Instant) -> Instant {
         let mut now = started_at;
-        while now - started_at < RECEIVE_SLICE
-            && let Some(((arrival, locator), packet)) = self.packets.pop_entry()
-        {
+        while now - started_at < RECEIVE_SLICE {
+            self.turn_count += 1;
+            let mut queues = [&mut self.packets, &mut self.unknown_packets];
+            queues.rotate_left(usize::from(self.turn_count.is_multiple_of(UNKNOWN_DIVISOR)));
+            let entry = queues.into_iter().find_map(QueueReader::pop_entry);
+            let Some(((arrival, locator), packet)) = entry else { break };
             if let PacketOutput::Socket(sender) = &mut self.packet_output {
                 sender.record_arrival(arrival);
             }
