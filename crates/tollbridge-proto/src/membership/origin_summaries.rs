@@ -13,8 +13,10 @@ const MAX_DISTANCE: u8 = 4;
 const SUMMARY_LIFETIME: Duration = Duration::from_millis(3_500);
 /// A report of a stall outlasts a throttled origin's ping interval, and [`MAX_DISTANCE`] hops.
 const STALL_LIFETIME: Duration = Duration::from_secs(10);
-/// The summaries that are kept. A relay with more neighbours keeps the newest.
+/// The summaries that are kept. A relay with more neighbours keeps those of the oldest.
 const CAPACITY: usize = 64;
+/// The oldest neighbours, which share a viewer's own token checks.
+const OLD_ROUTE_COUNT: usize = 8;
 /// A neighbour with this many more chunks shows that the feed has continued without the viewer.
 const MIN_LEAD_CHUNK_COUNT: u32 = 3;
 
@@ -41,17 +43,22 @@ pub struct RelayedState {
 /// can therefore send only its own neighbours to the origins, and not the audience.
 #[derive(Debug, Default)]
 pub struct OriginSummaries {
-    /// Each with its sender and its arrival time, oldest first.
+    /// Each with its sender and its arrival time, in the order of the senders' first summaries.
     entries: Vec<(SessionId, Instant, OriginSummary)>,
 }
 
 impl OriginSummaries {
     pub fn set_summary(&mut self, now: Instant, id: SessionId, summary: OriginSummary) {
-        self.remove_neighbour(id);
-        if self.entries.len() == CAPACITY {
-            self.entries.remove(0);
+        if let Some(entry) = self.entries.iter_mut().find(|(other, ..)| *other == id) {
+            *entry = (id, now, summary);
+            return;
         }
-        self.entries.push((id, now, summary));
+        if self.entries.len() == CAPACITY {
+            self.entries.retain(|&(_, received_at, _)| now - received_at < SUMMARY_LIFETIME);
+        }
+        if self.entries.len() < CAPACITY {
+            self.entries.push((id, now, summary));
+        }
     }
 
     pub fn remove_neighbour(&mut self, id: SessionId) {
@@ -81,20 +88,30 @@ impl OriginSummaries {
         state
     }
 
-    /// Returns one of the `count` neighbours that are nearest to an origin.
+    /// Returns one of the `count` neighbours that are nearest to an origin, and of those the oldest.
     pub fn select_route(
         &self,
         now: Instant,
         count: usize,
         random: &mut fastrand::Rng,
     ) -> Option<SessionId> {
-        let mut routes: SmallVec<[_; CAPACITY]> = (self.iter_current(now))
-            .filter(|(.., summary)| summary.distance < MAX_DISTANCE)
-            .map(|&(id, _, summary)| (summary.distance, random.u8(..), id))
-            .collect();
-        routes.sort_unstable();
+        let mut routes: SmallVec<[_; CAPACITY]> = self.iter_routes(now).collect();
+        routes.sort_by_key(|&(_, distance)| distance);
         routes.truncate(count);
-        random.choice(routes.iter()).map(|&(.., id)| id)
+        random.choice(routes.iter()).map(|&(id, _)| id)
+    }
+
+    /// Returns one of the oldest neighbours with a route. A new one gains nothing by a false distance.
+    pub fn select_old_route(&self, now: Instant, random: &mut fastrand::Rng) -> Option<SessionId> {
+        let routes: SmallVec<[_; OLD_ROUTE_COUNT]> =
+            self.iter_routes(now).take(OLD_ROUTE_COUNT).collect();
+        random.choice(routes.iter()).map(|&(id, _)| id)
+    }
+
+    /// Returns the neighbours that lead to an origin, each with its distance, oldest first.
+    fn iter_routes(&self, now: Instant) -> impl Iterator<Item = (SessionId, u8)> {
+        let routes = self.iter_current(now).map(|&(id, _, summary)| (id, summary.distance));
+        routes.filter(|&(_, distance)| distance < MAX_DISTANCE)
     }
 
     fn iter_current(

@@ -119,3 +119,16 @@ fn only_newer_chunks_of_a_neighbour_contradict_a_stall() {
         assert_eq!(summaries.compute_state(now, 50).stalled_at.is_some(), expected);
     }
 }
+
+#[test]
+fn new_neighbours_that_claim_an_origin_do_not_capture_the_token_checks() {
+    let (mut summaries, mut random) = (OriginSummaries::default(), fastrand::Rng::with_seed(1));
+    let now = Instant::from_test_millis(100_000);
+    for index in 0..200 {
+        let summary = OriginSummary { distance: u8::from(index < 4), ..OriginSummary::default() };
+        summaries.set_summary(now, SessionId::from_index(index), summary);
+    }
+    let routes = (0..100).map(|_| summaries.select_old_route(now, &mut random).unwrap());
+    let old_count = routes.filter(|id| id.get_index() < 4).count();
+    assert!(old_count >= 35, "the four old neighbours get {old_count} of 100 checks");
+}

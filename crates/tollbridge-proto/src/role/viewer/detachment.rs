@@ -15,7 +15,7 @@ use crate::{Bitrate, Duration, Instant, PeerConfig, Role, Suite};
 
 /// The interval between a detached viewer's pings to a neighbour. Two clocks drift by 2 ms in it.
 const NEIGHBOUR_PING_INTERVAL: Duration = Duration::from_secs(10);
-/// The neighbours that share a viewer's own questions, so that no single one can withhold the answers.
+/// The neighbours that share a viewer's pings, so that no single one sets its clock.
 const ROUTE_CHOICE_COUNT: usize = 3;
 /// Added to the age of a stall at each hop, so that its report expires even in a loop.
 const HOP_AGE: Duration = Duration::from_millis(500);
@@ -78,11 +78,13 @@ impl OriginRelay {
         self.summaries.remove_neighbour(id);
     }
 
-    /// Returns the neighbour to send a question for the origins to. One that `is_forwarded` takes a
+    /// Returns the neighbour to send a token check to. One that `is_forwarded` takes a
     /// shortest route, so it cannot circle.
     pub fn select_route(&mut self, now: Instant, is_forwarded: bool) -> Option<SessionId> {
-        let count = if is_forwarded { 1 } else { ROUTE_CHOICE_COUNT };
-        self.summaries.select_route(now, count, &mut self.random)
+        match is_forwarded {
+            true => self.summaries.select_route(now, 1, &mut self.random),
+            false => self.summaries.select_old_route(now, &mut self.random),
+        }
     }
 
     /// Handles a ping, its answer or a summary from the neighbour `id`.
@@ -129,7 +131,7 @@ impl OriginRelay {
     fn send_due_ping<S: Suite>(&mut self, endpoint: &mut Endpoint<S>, now: Instant) {
         if self.has_detached()
             && now - self.pinged_at >= NEIGHBOUR_PING_INTERVAL
-            && let Some(id) = self.select_route(now, false)
+            && let Some(id) = self.summaries.select_route(now, ROUTE_CHOICE_COUNT, &mut self.random)
         {
             (self.pinged_at, self.pinged_id) = (now, Some(id));
             endpoint.send_message(now, id, &Message::Ping { sent_at: now - Instant::ZERO });
