@@ -128,21 +128,23 @@ fn throttled_viewers_play_every_layer_and_survive_the_loss_of_their_origin() {
 #[test]
 fn throttled_relay_that_opens_its_stripes_sends_its_origins_only_pings() {
     let mut network = start_broadcast();
-    let set_max_layer_count = |network: &mut Network, max_layer_count| {
+    run_with_load(&mut network, ORIGINS, 12, [1.0, 0.1]);
+    network.datagram_counts.clear();
+    run_with_load(&mut network, ORIGINS, 4, [1.0, 0.1]);
+    // It is no child of an origin. The others keep their layers, so it need not become one.
+    let viewer = VIEWERS.min_by_key(|&viewer| count_origin_datagrams(&network, viewer)).unwrap();
+    let mut run_with_limit = |max_layer_count| {
         let (now, limits) =
             (network.now, ViewerLimits { max_layer_count, ..ViewerLimits::default() });
-        VIEWERS.for_each(|viewer| network.get_node(viewer).peer.set_limits(now, limits));
+        network.get_node(viewer).peer.set_limits(now, limits);
+        network.datagram_counts.clear();
+        run_with_load(&mut network, ORIGINS, 12, [1.0, 0.1]);
+        assert_eq!(network.get_status(viewer).played_layer_count, max_layer_count);
+        count_origin_datagrams(&network, viewer)
     };
-    set_max_layer_count(&mut network, 1);
-    run_with_load(&mut network, ORIGINS, 20, [1.0, 0.1]);
-    network.datagram_counts.clear();
-    set_max_layer_count(&mut network, LAYER_COUNT);
-    run_with_load(&mut network, ORIGINS, 12, [1.0, 0.1]);
-    let count_datagrams = |viewer| count_origin_datagrams(&network, viewer);
-    // The others are children of an origin.
-    let viewer = VIEWERS.min_by_key(|&viewer| count_datagrams(viewer)).unwrap();
-    assert_eq!(network.get_status(viewer).played_layer_count, LAYER_COUNT);
-    assert!(count_datagrams(viewer) <= 3, "{} datagrams in 12 s", count_datagrams(viewer));
+    run_with_limit(1);
+    let datagram_count = run_with_limit(LAYER_COUNT);
+    assert!(datagram_count <= 3, "{datagram_count} datagrams in 12 s");
 }
 
 #[test]
