@@ -26,7 +26,8 @@ const MAX_VISIT_INTERVAL: Duration = Duration::from_secs(1_200);
 const REQUESTED_VISIT_INTERVAL: Duration = Duration::from_secs(20);
 const REQUESTED_VISIT_BURST: usize = 2;
 /// Scarce relays are this many times as likely as other viewers to stay, so that origins can offer them.
-const SCARCE_RELAY_WEIGHT: u32 = 8;
+/// All of them stay up to 260,000 viewers per origin.
+const SCARCE_RELAY_WEIGHT: u32 = 32;
 
 /// The state of a viewer at one tick.
 #[derive(Debug, Clone, Copy, Default)]

@@ -62,8 +62,8 @@ fn viewer_detaches_only_outside_the_sample_and_without_a_need() {
         (2, STABLE, None),
         (3, DetachmentInput { needs_origin: true, ..STABLE }, None),
         (3, DetachmentInput { is_base_missing: true, ..STABLE }, None),
-        (16, DetachmentInput { is_scarce_relay: true, ..STABLE }, None),
-        (17, DetachmentInput { is_scarce_relay: true, ..STABLE }, Some(3_000)),
+        (64, DetachmentInput { is_scarce_relay: true, ..STABLE }, None),
+        (65, DetachmentInput { is_scarce_relay: true, ..STABLE }, Some(3_000)),
         (3, with_routes(2, 1), None),
         (3, with_routes(5, 3), None),
     ] {
