@@ -57,6 +57,7 @@ Of a chunk's time, 22 ms are serial: 8 for the pictures' transfer, 4 for AAC and
 
 In the simulator, on four audiences of 200 viewers, the sizes of 38 s of football give a `quality_efficiency` of 0.874, and those of VP9 0.884, with no broken gate.
 The keyframe chunks are 1.83 times the mean against 1.62, and the enhancement layers use 95 % of their rates against 96 %.
+Limiting a chunk to 32 % of a second brought the keyframe chunks to 1.66, but the layers then used 92 to 95 %, the efficiency was 0.868, and the penalty rose by 0.02. It was not kept.
 
 ## Rate control
 It is the prototype's, with these corrections.

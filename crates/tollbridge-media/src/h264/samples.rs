@@ -8,9 +8,11 @@ use crate::payload::CHUNK_MS;
 /// Ticks per second.
 pub(crate) const TIMESCALE: u32 = 90_000;
 pub(crate) const CHUNK_TICKS: u32 = TIMESCALE / 1000 * CHUNK_MS as u32;
-/// H.264 outputs every frame, so replayed anchors get this much of their chunk's start in total. Of
-/// frames that are less than 1 ms apart Chromium presents the first, so it is 1.5 ms.
+/// H.264 outputs every frame, so replayed anchors take this much of their chunk's start, after a repeat
+/// of the last picture. Chromium discards a frame that is within 1 ms of one that it has queued.
 const REPLAY_TICKS: u32 = 135;
+/// The duration of that repeat and of each replayed anchor but the last.
+const REPLAY_FRAME_TICKS: u32 = 2;
 /// The pictures of a chunk in which no layer has any.
 const MIN_REPEAT_COUNT: u8 = 5;
 
@@ -53,6 +55,11 @@ impl SampleWriter {
             Some((layer, replay)) => (Some(&layers[layer]), replay),
             None => (None, Vec::new()),
         };
+        let mut samples = Vec::new();
+        if let Some(height) = self.height.filter(|_| !replay.is_empty()) {
+            let repeat = RepeatSlice::new(height);
+            samples = self.write_samples(&[(0, repeat.as_frame(0))], height, REPLAY_FRAME_TICKS);
+        }
         if let Some(payload) =
             payload.filter(|payload| payload.has_keyframe() || !replay.is_empty())
         {
@@ -80,14 +87,21 @@ impl SampleWriter {
             let ticks = CHUNK_TICKS * u32::from(frame.picture_index) / u32::from(picture_count);
             ticks.max(start_ticks)
         };
-        let timed_frames: Vec<_> =
-            ((0..).step_by(2).zip(replay.iter().map(StoredAnchor::as_frame)))
-                .chain(frames.map(|frame| (add_offset(frame), frame)))
-                .collect();
-        self.write_samples(&timed_frames, height)
+        let replay_offsets = (1..).map(|position| position * REPLAY_FRAME_TICKS);
+        let timed_frames: Vec<_> = (replay_offsets.zip(replay.iter().map(StoredAnchor::as_frame)))
+            .chain(frames.map(|frame| (add_offset(frame), frame)))
+            .collect();
+        samples.extend(self.write_samples(&timed_frames, height, CHUNK_TICKS));
+        samples
     }
 
-    fn write_samples(&mut self, timed_frames: &[(u32, Frame)], height: u16) -> Vec<VideoSample> {
+    /// Returns the samples of `timed_frames`, whose last picture lasts until `end_ticks`.
+    fn write_samples(
+        &mut self,
+        timed_frames: &[(u32, Frame)],
+        height: u16,
+        end_ticks: u32,
+    ) -> Vec<VideoSample> {
         let mut offsets: Vec<_> = timed_frames.iter().map(|&(ticks, _)| ticks).collect();
         offsets.sort_unstable();
         let write_sample = |&(offset_ticks, ref frame): &(u32, Frame)| {
@@ -102,7 +116,7 @@ impl SampleWriter {
                 data.extend((unit.len() as u32).to_be_bytes());
                 data.extend(unit);
             }
-            let duration_ticks = offsets.get(rank + 1).unwrap_or(&CHUNK_TICKS) - offset_ticks;
+            let duration_ticks = offsets.get(rank + 1).unwrap_or(&end_ticks) - offset_ticks;
             VideoSample { data, offset_ticks, duration_ticks, is_keyframe }
         };
         let samples: Vec<_> = timed_frames.iter().map(write_sample).collect();

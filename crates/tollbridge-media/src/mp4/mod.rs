@@ -18,19 +18,19 @@ const AUDIO_FRAME_DURATION: i64 = AUDIO_FRAME_SAMPLE_COUNT as i64;
 /// One chunk as fragmented MP4.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Fragment {
+    /// A media segment with the chunk's frames before a change of size. It is usually empty.
+    pub earlier_media: Vec<u8>,
     /// The initialization segment, in the first fragment and whenever the picture size changes.
     pub initialization: Option<Vec<u8>>,
     /// One `moof` box and its `mdat` box.
     pub media: Vec<u8>,
-    /// Whether it starts with an IDR frame.
-    pub is_independent: bool,
 }
 
 impl Fragment {
     /// Returns what this fragment adds to a continuous stream.
     pub fn into_bytes(self) -> Vec<u8> {
         match self.initialization {
-            Some(initialization) => [initialization, self.media].concat(),
+            Some(initialization) => [self.earlier_media, initialization, self.media].concat(),
             None => self.media,
         }
     }
@@ -85,21 +85,31 @@ impl Mp4Muxer {
         }
         let previous_height = self.video.get_height();
         let samples = self.video.write_chunk(self.elapsed_count, &layers);
-        let Some(first_sample) = samples.first() else { return Ok(None) };
+        if samples.is_empty() {
+            return Ok(None);
+        }
         let new_height = self.video.get_height().filter(|&height| Some(height) != previous_height);
-        let runs = [self.build_video_run(&samples), self.build_audio_run(&layers)];
+        let size_change = new_height.and_then(|_| samples.iter().position(|own| own.is_keyframe));
+        let (earlier_samples, samples) = samples.split_at(size_change.unwrap_or(0));
+        let earlier_runs = [self.build_video_run(earlier_samples), TrackRun::default()];
+        let runs = [self.build_video_run(samples), self.build_audio_run(&layers)];
         self.elapsed_count = self.elapsed_count.wrapping_add(1);
         self.previous_chunk = Some(chunk);
+        let number = self.elapsed_count.wrapping_mul(2);
         Ok(Some(Fragment {
+            earlier_media: match earlier_samples {
+                [] => Vec::new(),
+                _ => build_media_segment(number.wrapping_sub(1), earlier_runs)?,
+            },
             initialization: new_height.map(build_initialization_segment).transpose()?,
-            media: build_media_segment(self.elapsed_count, runs)?,
-            is_independent: first_sample.is_keyframe,
+            media: build_media_segment(number, runs)?,
         }))
     }
 
     fn build_video_run(&self, samples: &[VideoSample]) -> TrackRun {
-        let mut run = TrackRun::new(u64::from(self.elapsed_count) * u64::from(CHUNK_TICKS));
-        let mut decode_ticks = 0;
+        let mut decode_ticks = samples.iter().map(|sample| sample.offset_ticks).min().unwrap_or(0);
+        let chunk_start = u64::from(self.elapsed_count) * u64::from(CHUNK_TICKS);
+        let mut run = TrackRun::new(chunk_start + u64::from(decode_ticks));
         for sample in samples {
             let delay = CHUNK_TICKS + sample.offset_ticks - decode_ticks;
             run.push_sample(&sample.data, sample.duration_ticks, delay, sample.is_keyframe);

@@ -104,9 +104,10 @@ fn mux_chunks(chunks: impl Iterator<Item = (u32, Vec<Vec<u8>>)>, first_chunk: u3
     for (number, layers) in chunks {
         // The muxer treats a chunk that it refuses as a skip.
         let fragment = muxer.push_chunk(number, &layers).ok().flatten();
-        bytes.extend(
-            fragment.filter(|_| number >= first_chunk).map_or_else(Vec::new, |own| own.media),
-        );
+        if let Some(fragment) = fragment.filter(|_| number >= first_chunk) {
+            bytes.extend(fragment.earlier_media);
+            bytes.extend(fragment.media);
+        }
     }
     bytes.into_boxed_slice().into()
 }

@@ -68,6 +68,21 @@ fn layers_are_dropped_at_once_and_added_at_a_keyframe() {
     assert_pictures(&CHUNKS, "11111555512222254321", "11111555512222254321");
 }
 
+/// Chromium presents the first of the frames within 1 ms, and discards the others.
+#[test]
+fn replayed_pictures_follow_a_repeat_of_the_last_picture_within_a_millisecond() {
+    for layer_count in [1, 3] {
+        let pictures =
+            list_pictures(&mux_chunks(
+                &CHUNKS[..5],
+                |chunk| if chunk < 4 { 5 } else { layer_count },
+            ));
+        let [last, repeat, .., last_replayed, first] = &pictures[19..27] else { unreachable!() };
+        assert_eq!(repeat.1, last.1);
+        assert!(last_replayed.0 < repeat.0 + 0.001 && first.0 > repeat.0 + 0.001, "{pictures:?}");
+    }
+}
+
 #[test]
 fn layers_of_50_frames_per_second_are_dropped_at_once() {
     let chunks = encode_clip(&render_fast_clip(10, 10), |_| {});
@@ -120,20 +135,20 @@ fn audio_is_contiguous_across_skips_and_keeps_the_time_of_the_pictures() {
 #[test]
 fn initialization_segment_precedes_each_new_size_with_an_ordinary_profile() {
     let mut muxer = Mp4Muxer::default();
-    for (chunk, layer_count, expected_size, is_independent) in [
-        (0, 5, Some("1280x720"), true),
-        (1, 5, None, false),
-        (2, 3, None, true),
-        (3, 2, Some("960x540"), true),
-        (4, 2, None, false),
-        (5, 3, Some("1280x720"), true),
+    for (chunk, layer_count, expected_size) in [
+        (0, 5, Some("1280x720")),
+        (1, 5, None),
+        (2, 3, None),
+        (3, 2, Some("960x540")),
+        (4, 2, None),
+        (5, 3, Some("1280x720")),
     ] {
         let fragment = muxer.push_chunk(chunk, &CHUNKS[chunk as usize].payloads[..layer_count]);
         let fragment = fragment.unwrap().unwrap();
-        assert_eq!(fragment.is_independent, is_independent, "chunk {chunk}");
+        assert_eq!(fragment.earlier_media.is_empty(), chunk != 3, "chunk {chunk}");
         assert_eq!(fragment.initialization.is_some(), expected_size.is_some(), "chunk {chunk}");
         let Some(size) = expected_size else { continue };
-        let stream = fragment.into_bytes();
+        let stream = [fragment.initialization.unwrap(), fragment.media].concat();
         assert!(stream.windows(8).any(|bytes| bytes == b"avcC\x01\x64\x00\x20"));
         let listing = String::from_utf8(run_ffmpeg("-i - -c copy -f framecrc -", &stream)).unwrap();
         for text in [size, "h264", "aac", "48000", "stereo"] {
@@ -169,5 +184,5 @@ fn damaged_payload_is_refused_or_muxed_and_the_muxer_stays_usable() {
     payload.frames[1].kind = FrameKind::Keyframe;
     let result = muxer.push_chunk(1, &[payload.to_bytes()]);
     assert!(matches!(result, Err(MuxError::InvalidPayload)));
-    assert!(muxer.push_chunk(5, &CHUNKS[5].payloads).unwrap().unwrap().is_independent);
+    assert!(muxer.push_chunk(5, &CHUNKS[5].payloads).unwrap().is_some());
 }
