@@ -59,6 +59,10 @@ In the simulator, on four audiences of 200 viewers, the sizes of 38 s of footbal
 The keyframe chunks are 1.83 times the mean against 1.62, and the enhancement layers use 95 % of their rates against 96 %.
 Limiting a chunk to 32 % of a second brought the keyframe chunks to 1.66, but the layers then used 92 to 95 %, the efficiency was 0.868, and the penalty rose by 0.02. It was not kept.
 
+## Dropping a layer
+The lower layer's anchors are replayed in the first 1.5 ms of the chunk. Chromium discards a frame within 1 ms of one that it has queued, so it kept the replayed keyframe, and showed an old
+picture 15 times in 70 s of frequent drops. A repeat of the last picture now comes first, in a media segment of its own if the size changes: no old picture in 51 drops. Firefox's were not counted.
+
 ## Rate control
 It is the prototype's, with these corrections.
 
