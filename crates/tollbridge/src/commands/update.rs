@@ -73,6 +73,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let resolved = OriginResolver::start(&descriptor).get_stream_descriptor();
     let mut sender = UpdateSender::new(resolved, &signing_key)?;
     let running_keys = fetch_update(&mut sender, &mut descriptor)?;
+    // A new number would rank a possibly outdated descriptor above the updates that it lacks.
+    let has_changes = !(arguments.add_origin.is_empty()
+        && arguments.remove_origin.is_empty()
+        && revoked.is_empty());
+    ensure!(has_changes || !running_keys.is_empty(), "no origin answers; nothing has changed");
     let (origins, key_files) = change_origins(&arguments, &descriptor, &running_keys)?;
     let previous =
         sender.get_update().map(|update| update.get_content().clone()).unwrap_or_default();

@@ -97,6 +97,21 @@ fn command_with_an_outdated_descriptor_undoes_nothing() {
 }
 
 #[test]
+fn failed_delivery_from_an_outdated_descriptor_undoes_nothing() {
+    let stream = Stream::create(&["127.0.0.1"], "");
+    fs::copy(stream.get_path("stream.toml"), stream.get_path("old.toml")).unwrap();
+    let reservation = reserve_udp_port();
+    let address = reservation.local_addr().unwrap();
+    stream.assert_failure(&format!("update stream.toml --add-origin {address}"), "has the update");
+    stream.assert_failure("update old.toml", "no origin answers");
+
+    let _origin = start_on_host(&stream, "a", "origin stream.toml --key origin-0.key");
+    stream.run_successfully("update old.toml");
+    let expected = load_descriptor(&stream, "stream.toml").origins;
+    assert_eq!(load_descriptor(&stream, "old.toml").origins, expected);
+}
+
+#[test]
 fn invalid_change_or_update_is_refused_and_changes_no_file() {
     let [stream, other] = [(); 2].map(|()| Stream::create(&["127.0.0.1"], ""));
     let _origin = stream.start_origin(0, "");
@@ -120,7 +135,7 @@ fn invalid_change_or_update_is_refused_and_changes_no_file() {
     }
     stream.assert_failure("update stream.url", "found a stream URL");
 
-    other.assert_failure("update stream.toml", "no origin answers");
+    other.assert_failure("update stream.toml --revoke-relay 0123456789abcdef", "no origin answers");
     let (own, foreign) =
         (descriptor.update.unwrap(), load_descriptor(&other, "stream.toml").update.unwrap());
     for (update, expected) in [
