@@ -42,7 +42,9 @@ help there: 562 of 1,000 never had a picture without it, and 148 with it, and `c
 - **Returning by one dial after 1 s.** In a partition of 14 % of a web audience with one of three origins, three viewers broke promise 3, with gaps of up to 4.5 s. A viewer that loses three quarters of its
   parents now probes all origins at once. The longest gaps of three seeds are 3.6, 2.3 and 2.1 s, against 2.4, 1.9 and 1.8 s without detachment. **One viewer of 1,800 still breaks promise 3 there,** and two do as newcomers, against none.
 - **Treating open relays like the rest.** With 15 open viewers for 45 behind symmetric NATs, the origin knew one or two, and 265 of 4,000 chunks were missed, against none. Keeping open relays eight
-  times as often gave 69. The mean efficiency of 16 seeds rose from 0.769 to 0.803; it is 0.767 without detachment.
+  times as often gave 69. The mean efficiency of 16 seeds rose from 0.769 to 0.803; it is 0.767 without detachment. That seed still missed chunks in 3 of 18 replicates,
+  and with 32 times in none, for about 5 to 10 more points of the loop.
+- **Checks to the neighbours that claim the least distance.** One token with three keys could receive and drop them all. A viewer's own checks now go to its oldest neighbours.
 - **A grace period of 5 s for a refused neighbour.** A revoked viewer that ignored the origins moved from relay to relay, and 24 of 24 still played after 45 s. With an immediate visit it was 8 of 9, and with no offers
   for an unchecked neighbour 3 of 18 after 40 s. Without detachment 4 of 9 do, which was not known.
 
@@ -61,11 +63,14 @@ Seed 2, without shards, with the fixed sample. The failure is at about 50 s, and
 The feared stampede is smaller than the queries that it replaces. In 200,000 browsers with shards, a crash of 70 % gave 3.5 and 3.9 layers, and one of the largest relays 3.8 and 4.1, without a skip.
 
 ## Results with shards
-One run each. No viewer is silent, and promises 1 to 3 hold, except in the derby.
+One run each. No viewer is silent, and promises 1 to 3 hold, except where stated.
 
 | Run | Result |
 |---|---|
 | The million native viewers, seed 840001 | All play. The loop ends at 24 % with 8,600 sessions, and the mean rate at 3,985 kbit/s. The count is 924, within one standard error of 1,000. |
+| The same audience with a steady period, seed 9, once all scarce relays stay | `steady_efficiency` 0.999, at a load of 34 % |
+| The million of a web audience, in 25 s | All play, but 88 break promise 3, and `steady_efficiency` is **0.17** after 70 s, at a load of 75 %. This is not traced. |
+| 66,000 viewers at one origin at full size, with 20 times the CPU | All play, with 66,000 sessions |
 | 90,000 browsers | `quality_efficiency` 0.995, with the fixed sample |
 | A restart of all origins, 93 % not relaying | 0.885; nobody detaches |
 | One origin at full size, 20,000 viewers in 7 s, fixed sample | The count is 20,019, and the sessions fall to 8,600 by 25 s. No skip. |
