@@ -79,7 +79,7 @@ One run each. No viewer is silent, and promises 1 to 3 hold, except where stated
 Before shards and waiting overlays, that derby scored 0.74 without detachment and 0.71 with the fixed sample, at loads of 0.72 and 0.65: the partition cost more. Detachment alone gains nothing at 200,000.
 
 On fibre, the clocks of detached viewers were within 9 ms after 400 s, in 16 runs. With a quarter of the viewers lying, the worst error in 200 s was 45 ms, and the bound 80 ms.
-Sixteen real processes with a sample of five detach, are counted, and follow a revocation and the end (`cli`'s `detachment` test). No real browser has detached in a test.
+Sixteen real processes with a sample of five detach, are counted, and follow a revocation and the end (`cli`'s `detachment` test). Detached Chromium pages outlasted crashes of their parents and followed a revocation, in trials that no test repeats.
 
 ## A viewer that no origin has answered
 It knows neither a chunk number nor whether a broadcast runs. bfca4071 gave `/chunks` a parameter for skips without a number, and 4139e1ef removed it: as the default it would break every
